@@ -56,7 +56,7 @@ def test_only_the_checks_look_at_frames_source_or_the_collector():
         r"(import|from) (gc|ast|dis|linecache|tokenize)\b|_getframe|currentframe|getsource|f_locals|f_back"
     )
     looking = {path.name for path in package.rglob("*.py") if re.search(looks, path.read_text())}
-    assert looking == {"_loader.py", "_stock_lightning.py"}
+    assert looking == {"stack.py"}
 
 
 def test_marks_and_commits_import_no_framework():

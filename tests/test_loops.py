@@ -13,7 +13,7 @@ from tqdm import tqdm
 from cluster import in_parallel
 from loop_judge import AHEAD, COUNTS, EPOCH_BATCHES, EPOCHS, MARKS, UNTOLD, Run, judge, number_of, outcomes
 from reshuffle import Error, one_for_one
-from reshuffle.torch._length_check import LengthDiffers
+from reshuffle.torch._checks.length import LengthDiffers
 from wrappers import IN_STEP, PREFETCHERS, REGROUPERS, in_groups, joined, merged, on_device
 
 WRAPPERS = IN_STEP | PREFETCHERS | REGROUPERS

@@ -8,7 +8,7 @@ import pytest
 import reshuffle
 from reshuffle._step_table import StepTable
 from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches
-from reshuffle.torch._passes import Pass
+from reshuffle.torch._checks.passes import Pass
 from reshuffle.torch._positions import RankPositions, as_run
 
 

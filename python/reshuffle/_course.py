@@ -1,15 +1,33 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
+import uuid
 import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from reshuffle import _exit
-from reshuffle._commits import Commits
-from reshuffle._marks import Mark, Tally, miscounted
+from reshuffle._marks import PEEK_BATCHES, Mark, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.errors import EpochRepeated, PositionUnknown
+from reshuffle.errors import EpochRepeated, Error, PositionUnknown
 
-PEEK_BATCHES = 3
+
+def is_repeat(earlier: Sequence[int], length: int) -> bool:
+    """Whether one more pass repeats an epoch, after passes of these lengths that were more than a peek.
+
+    One short pass may precede training, as for a normalisation's statistics.
+    """
+    return len(earlier) > 1 or 2 * sum(earlier) > length
+
+
+class Reading(Tally[Mark]):
+    """One iterator's way through a pass."""
+
+    def __init__(self, *, is_marked: bool = False) -> None:
+        super().__init__()
+        self.is_marked, self.is_open = is_marked, True
+        self.attempts = 0
+        """Its batches, with those that raised."""
+        self.spans: list[Span] = []
 
 
 @dataclass(eq=False)
@@ -23,7 +41,7 @@ class Pass:
     epoch: int
     is_named: bool = False
     """Whether the program has asked for it with `set_epoch`."""
-    tallies: list[Tally] = field(default_factory=list)
+    readings: list[Reading] = field(default_factory=list)
     is_read_through: bool = False
     ran_out_after: int = 0
     """Its batches, once an iterator has been asked for one more."""
@@ -33,20 +51,43 @@ class Pass:
     """Whether `end_epoch` has been called for it."""
 
     @property
-    def furthest(self) -> Tally:
-        return max(self.tallies, key=lambda it: it.attempts, default=Tally())
+    def furthest(self) -> Reading:
+        return max(self.readings, key=lambda it: it.attempts, default=None) or Reading()
 
-    def add(self, tally: Tally) -> None:
+    def add(self, reading: Reading) -> None:
         """Forgets finished peeks, of which there may be one for each step."""
         furthest = self.furthest
-        kept = [it for it in self.tallies if it.is_open or it.attempts > PEEK_BATCHES or it is furthest]
-        self.tallies = [*kept, tally]
+        kept = [it for it in self.readings if it.is_open or it.attempts > PEEK_BATCHES or it is furthest]
+        self.readings = [*kept, reading]
 
-    def tally_with(self, count: int, *, ahead: bool) -> Tally | None:
-        if ahead:
-            return self.furthest if self.furthest.count >= count else None
-        fitting = (it for it in reversed(self.tallies) if it.count == count)
-        return max(fitting, key=lambda it: it.is_open, default=None)
+    def reading_with(self, count: int, *, ahead: bool) -> Reading | None:
+        readings = [self.furthest] if ahead else reversed(self.readings)
+        return max(
+            (it for it in readings if it.fits(count, ahead=ahead)), key=lambda it: it.is_open, default=None
+        )
+
+
+@dataclass
+class Commits:
+    """What the program has said is done, since a loader was made, was loaded, or jumped."""
+
+    origin: Position
+    latest: Mark | None = None
+    issuer: int = field(default_factory=lambda: uuid.uuid4().int)
+    """Goes into each mark that these commits may name."""
+
+    def add(self, mark: Mark) -> None:
+        if mark.issuer != self.issuer:
+            raise Error(
+                "this mark is another loader's, or is from before load_state_dict() or a jump by set_epoch()"
+            )
+        if (latest := self.latest) and mark < latest:
+            raise EpochRepeated(
+                f"this commit goes back to batch {mark.batches} of epoch {mark.epoch}, from batch "
+                f"{latest.batches} of epoch {latest.epoch}, so batches are trained on again or out of order. "
+                "To fix it, commit in order, and call loader.set_epoch(epoch) after a pass that stops early"
+            )
+        self.latest = mark
 
 
 class Course:
@@ -63,7 +104,7 @@ class Course:
         """Whether commits account for the batches that are handed out."""
         self.is_staged = False
         """Whether stages read it, whose marks end with their pass."""
-        self._job = job
+        self.job = job
         self.commits = Commits(self._edge(0))
         self.current = Pass(self._edge(0), 0)
         self._previous: Pass | None = None
@@ -73,11 +114,12 @@ class Course:
         self._loop_epoch = 0
         self._read_epoch = -1
         self._has_left = self._awaits_loop = self._has_handed_out = False
-        self._counted: Tally | None = None
+        self._counted: Reading | None = None
 
     @property
     def position(self) -> Position:
-        return self.commits.position
+        commits = self.commits
+        return commits.latest.position if commits.latest else commits.origin
 
     @property
     def start(self) -> Position:
@@ -103,10 +145,8 @@ class Course:
         return self._loaded_start if self._loaded and is_untouched else None
 
     def commit(self, mark: Mark) -> None:
-        rest, is_first_word = (
-            self._previous,
-            not (self.is_told or self.commits.latest or self.current.is_named),
-        )
+        rest = self._previous
+        is_first_word = not (self.is_told or self.commits.latest or self.current.is_named)
         if rest and rest.may_be_a_look and mark.epoch > rest.epoch and is_first_word:
             raise _rest_was_not_committed(rest.epoch)
         self.commits.add(mark)
@@ -119,24 +159,22 @@ class Course:
     def mark_of(self, count: int, *, ahead: bool) -> Mark:
         """The mark after so many batches of the loop's pass. A wrapper may have begun the next already."""
         current, latest = self.current, self.commits.latest
-        tally = current.tally_with(count, ahead=ahead)
-        earlier = self._previous and self._previous.tally_with(count, ahead=ahead)
+        reading = current.reading_with(count, ahead=ahead)
+        earlier = self._previous and self._previous.reading_with(count, ahead=ahead)
         if earlier and (latest is None or earlier.mark(count) > latest):
-            if tally and (ahead or earlier.is_open) and not current.is_named:
+            if reading and (ahead or earlier.is_open) and not current.is_named:
                 raise PositionUnknown(
                     f"commit({count}) could mean this pass or the last, which still owes that "
                     "batch. Call loader.set_epoch(epoch) before each pass, or commit marks"
                 )
-            tally = tally or earlier
-        if tally is None:
-            raise miscounted(count, current.furthest.count)
-        mark = tally.mark(count)
-        if mark == latest and self._counted not in (None, tally):
+            reading = reading or earlier
+        mark = (reading or current.furthest).mark(count, ahead=ahead)
+        if mark == latest and self._counted not in (None, reading):
             raise EpochRepeated(
                 f"a new iterator has handed out batch {count} of epoch {mark.epoch} again, after its commit. "
                 "To fix it, keep one iterator for the whole pass"
             )
-        self._counted = tally
+        self._counted = reading
         return mark
 
     def end_epoch(self) -> None:
@@ -151,15 +189,23 @@ class Course:
                 f"end_epoch() could mean epoch {previous.epoch} or {ending.epoch}, of which some batches "
                 "have been read since. Call it before that look, or look with loader.peek(n)"
             )
-        if spans := ending.furthest.spans:
+        if end := self.end_mark(ending):
             ending.is_ended = True
-            self.commits.add(self.mark(spans[-1], len(spans[-1])))
+            self.commits.add(end)
         elif (start := self.resumes_from) and (start.is_mid_epoch or start.next_epoch <= self._read_epoch):
-            self.load(Saved(Position.edge(self._job, start.epoch, is_over=True)))
+            self.load(Saved(Position.edge(self.job, start.epoch, is_over=True)))
         self._has_handed_out = False
 
     def mark(self, span: Span, batches: int) -> Mark:
         return Mark(span.epoch, batches, span, self.commits.issuer)
+
+    def end_mark(self, read: Pass | None = None) -> Mark | None:
+        """Ends the epoch that a pass is in, by default the current, even if it has batches left."""
+        spans = (read or self.current).furthest.spans
+        return self.mark(spans[-1], len(spans[-1])) if spans else None
+
+    def owes(self, epoch: int) -> bool:
+        return self.position.next_epoch <= epoch or not self.is_told
 
     def next_epoch(self) -> int:
         """A program that asks is taken to start its loop there."""
@@ -222,7 +268,7 @@ class Course:
                 "before each pass. A loop that counts no epochs needs loader.set_epoch(loader.next_epoch) "
                 "after the load. If the loop drops them on purpose, call loader.end_epoch() before saving"
             )
-        if self._has_left and self.resumes_from and not (current.is_named or current.tallies):
+        if self._has_left and self.resumes_from and not (current.is_named or current.readings):
             warnings.warn(
                 f"this pass has only the batches that epoch {self.epoch} still owes, since the program has "
                 "read loader.next_epoch. If its loop starts elsewhere, call loader.set_epoch(epoch)",
@@ -239,20 +285,24 @@ class Course:
         self.current.start = start
         self.commits = Commits(start)
 
-    def hand_out(self, tally: Tally, mark: Mark, *, has_failed: bool) -> None:
+    def hand_out(self, reading: Reading, mark: Mark, *, has_failed: bool) -> None:
         current = self.current
-        tally.add(mark, has_failed=has_failed)
+        if mark.batches == 1:
+            reading.spans.append(mark.span)
+        if not has_failed:
+            reading.add(mark)
+        reading.attempts += 1
         self._has_handed_out = True
         if mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
-            current.may_be_a_look = current.start.is_mid_epoch and tally.count > 0
+            current.may_be_a_look = current.start.is_mid_epoch and reading.count > 0
             current.is_read_through, self._read_epoch = True, mark.epoch
 
-    def run_out(self, ended: Pass, tally: Tally) -> None:
+    def run_out(self, ended: Pass, reading: Reading) -> None:
         ended.is_read_through = True
         # Marks outlast their pass, so a later commit may still cover them.
-        ended.may_be_a_look &= self.is_staged or not tally.is_marked
+        ended.may_be_a_look &= self.is_staged or not reading.is_marked
         self._has_left |= ended is self.current and not self.is_led
 
     def saved(self) -> Saved:
@@ -278,11 +328,10 @@ class Course:
 
     def untold(self) -> Saved | None:
         """The state that says only what has been handed out. None if nothing has."""
-        tallies = [it.furthest for it in (self._previous, self.current) if it and it.furthest.count]
-        if not tallies:
+        readings = [it.furthest for it in (self._previous, self.current) if it and it.furthest.count]
+        if not (readings and (last := readings[-1].last)):
             return None
-        last = tallies[-1].mark(tallies[-1].count)
-        before = [span for it in tallies for span in it.spans if span.epoch == last.epoch - 1]
+        before = [span for it in readings for span in it.spans if span.epoch == last.epoch - 1]
         return Saved.of_untold([*before[-1:], last.span], last.batches)
 
     def _see_to_owed(self) -> None:
@@ -300,7 +349,7 @@ class Course:
         if latest and latest.is_last and latest.epoch == current.epoch:
             return True
         own = self._counted
-        if own and own in current.tallies and own.is_open and own.attempts < current.furthest.attempts:
+        if own and own in current.readings and own.is_open and own.attempts < current.furthest.attempts:
             return False  # only a look has come to the end
         # A program that has never committed may only be reading. If it is not, its first commit raises.
         is_in_doubt = current.may_be_a_look and (self.is_told or current.furthest.attempts <= PEEK_BATCHES)
@@ -321,7 +370,7 @@ class Course:
         return loaded.position if loaded and loaded.position.epoch == epoch else self._edge(epoch)
 
     def _edge(self, epoch: int) -> Position:
-        return Position.edge(self._job, epoch)
+        return Position.edge(self.job, epoch)
 
 
 def _rest_was_not_committed(epoch: int) -> PositionUnknown:

@@ -6,10 +6,18 @@ Imports no framework. See journal/the-position-is-committed.md.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from functools import cache
+from typing import Any, Generic, TypeVar
 
 from reshuffle._position import Position, Span
 from reshuffle.errors import Error
+
+M = TypeVar("M")
+
+# An iterator that hands out no more batches than this is only a look.
+PEEK_BATCHES = 3
+# How far a count may lie behind the batches handed out.
+MOST_BATCHES_AHEAD = 2**16
 
 
 @dataclass(frozen=True, order=True)
@@ -37,42 +45,39 @@ Pair = tuple[Any, Mark]
 Stage = Callable[[Iterator[Pair]], Iterable[Pair]]
 
 
-class Tally:
-    """Counts what one iterator has handed out, and turns a count of that into a mark."""
+class Tally(Generic[M]):
+    """What one iterator has handed out. It turns a count of batches into a mark, on any thread."""
 
-    def __init__(self, *, is_marked: bool = False) -> None:
-        self.is_marked = is_marked
+    def __init__(self, kept: int = MOST_BATCHES_AHEAD) -> None:
         self.count = 0
-        """The batches handed out. Those that raised are left out."""
-        self.is_open = True
-        self._firsts: list[Mark] = []
-        # The count at which each batch raised.
-        self._failures: list[int] = []
+        self.first: M | None = None
+        self._marks: dict[int, M] = {}
+        self._kept = kept
 
     @property
-    def attempts(self) -> int:
-        return self.count + len(self._failures)
+    def last(self) -> M | None:
+        return self._marks.get(self.count)
 
-    @property
-    def spans(self) -> list[Span]:
-        return [it.span for it in self._firsts]
+    def add(self, mark: M) -> None:
+        self.first, self._marks[self.count + 1] = self.first or mark, mark
+        self.count += 1
+        self._marks.pop(self.count - self._kept, None)
 
-    def add(self, mark: Mark, *, has_failed: bool) -> None:
-        if mark.batches == 1:
-            self._firsts.append(mark)
-        if has_failed:
-            self._failures.append(self.count)
-        else:
-            self.count += 1
+    def fits(self, count: int, *, ahead: bool) -> bool:
+        return count in self._marks and (ahead or count == self.count)
 
-    def mark(self, count: int) -> Mark:
-        """The mark of the `count`-th batch, counting from 1."""
-        batches = count + sum(it < count for it in self._failures)
-        for first in self._firsts if 0 < count <= self.count else ():
-            if batches <= len(first.span):
-                return Mark(first.epoch, batches, first.span, first.issuer)
-            batches -= len(first.span)
-        raise IndexError(f"there is no batch {count} among the {self.count} that were handed out")
+    def mark(self, count: int, *, ahead: bool = True) -> M:
+        """That of the `count`-th batch, counting from 1. Unless `ahead`, it must be the last."""
+        if count < 0:
+            raise ValueError(f"commit() counts batches, so it cannot take {count}")
+        if not self.fits(count, ahead=ahead):
+            raise Error(
+                f"commit({count}) does not fit this iterator, which has handed out {self.count} batches. "
+                "Count from 1 in each, also after a resume. Behind a prefetcher, pass ahead=True. Behind a "
+                f"wrapper that drops or merges batches, runs on across epochs or holds over {self._kept}, "
+                "iterate over marked() and commit the marks"
+            )
+        return self._marks[count]
 
 
 @dataclass(frozen=True)
@@ -108,38 +113,13 @@ def one_for_one(wrapper: Callable[[Iterator[Any]], Iterable[Any]]) -> Stage:
     return _OneForOne(wrapper)
 
 
-class StagedTally:
-    """The marks of the batches that have come out of the last stage."""
-
-    def __init__(self) -> None:
-        self._marks: list[Mark] = []
-
-    @property
-    def count(self) -> int:
-        return len(self._marks)
-
-    def add(self, mark: Mark) -> None:
-        if self._marks and mark <= self._marks[-1] and mark.issuer == self._marks[-1].issuer:
-            raise Error(
-                f"a stage has yielded {mark} after {self._marks[-1]}, so a commit would cover samples that "
-                "are still to come. A stage may drop or merge batches, but not split or reorder them"
-            )
-        self._marks.append(mark)
-
-    def mark(self, count: int) -> Mark:
-        """The mark of the `count`-th batch, counting from 1."""
-        if not 0 < count <= self.count:
-            raise IndexError(f"there is no batch {count} among the {self.count} that were handed out")
-        return self._marks[count - 1]
-
-
 class Staged:
-    """A loader behind stages. It yields bare batches, and has the loader's other attributes."""
+    """An `EpochLoader` behind stages. It yields bare batches, and has the loader's other attributes."""
 
     def __init__(self, loader: Any, stages: Sequence[Stage]) -> None:
-        self.loader = loader
-        self.latest_tally: StagedTally | None = None
-        self._stages = stages
+        self.loader, self._stages = loader, stages
+        self.tally: Tally[Mark] = Tally()
+        """The latest iterator's."""
 
     def __getattr__(self, name: str) -> Any:
         if name == "loader" or name.startswith("__"):
@@ -149,62 +129,61 @@ class Staged:
     def __bool__(self) -> bool:
         return True
 
-    @property
-    def has_length(self) -> bool:
-        return all(isinstance(it, _OneForOne) for it in self._stages)
-
     def __len__(self) -> int:
-        if not self.has_length:
+        if regroups(self):
             raise TypeError("a stage may drop or merge batches, so this loader has no len()")
         return len(self.loader)
 
-    def __iter__(self) -> "StagedBatches":
-        batches = StagedBatches(self)
-        self.latest_tally = batches.tally
-        return batches
+    def __iter__(self) -> Iterator[Any]:
+        self.loader._course.is_staged, self.tally = True, Tally()
+        return _StagedBatches(self.marked, self.tally)
 
     def through(self, *stages: Stage) -> "Staged":
         return type(self)(self.loader, (*self._stages, *stages))
 
     def marked(self) -> Iterator[Pair]:
-        pairs: Iterator[Pair] = self.loader.marked()
-        for stage in self._stages:
-            pairs = iter(stage(pairs))
-        return pairs
+        return through(self.loader.marked(), self._stages)
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """As the loader's, but a count is of the batches that the latest iterator has yielded."""
-        if not isinstance(at, Mark) and at != 0:
-            tally = self.latest_tally or StagedTally()
-            if not (at == tally.count or (ahead and 0 < at < tally.count)):
-                raise miscounted(at, tally.count)
-            at = tally.mark(at)
-        self.loader.commit(at)
+        if isinstance(at, Mark) or at == 0:
+            self.loader.commit(at)
+        else:
+            self.loader.commit(self.tally.mark(at, ahead=ahead))
+            self.loader._is_own &= regroups(self)  # any other count holds for all ranks
 
 
-class StagedBatches(Iterator[Any]):
+def regroups(loader: object) -> bool:
+    """Whether it has a stage that may drop or merge batches, and other ones on each rank."""
+    return isinstance(loader, Staged) and not all(isinstance(it, _OneForOne) for it in loader._stages)
+
+
+def through(pairs: Iterator[Any], stages: Iterable[Callable[[Any], Iterable[Any]]]) -> Iterator[Any]:
+    for stage in stages:
+        pairs = iter(stage(pairs))
+    return pairs
+
+
+def checked_pair(pair: Any, kind: type[M]) -> tuple[Any, M]:
+    if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], kind)):
+        raise TypeError(
+            "a stage must yield (item, mark) pairs; put a wrapper of bare items into one_for_one()"
+        )
+    return pair[0], pair[1]
+
+
+class _StagedBatches(Iterator[Any]):
     """Starts the stages only when a batch is wanted, since a prefetcher reads as soon as it is made."""
 
-    def __init__(self, staged: Staged) -> None:
-        self.tally = StagedTally()
-        self._staged = staged
-        self._pairs: Iterator[Pair] | None = None
+    def __init__(self, start: Callable[[], Iterator[Pair]], tally: Tally[Mark]) -> None:
+        self._start, self.tally = cache(start), tally
 
     def __next__(self) -> Any:
-        if self._pairs is None:
-            self._pairs = self._staged.marked()
-        pair: Any = next(self._pairs)
-        if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], Mark)):
-            raise TypeError(
-                "a stage must yield (batch, mark) pairs; put a wrapper of bare batches into one_for_one()"
+        (batch, mark), last = checked_pair(next(self._start()), Mark), self.tally.last
+        if last and mark <= last and mark.issuer == last.issuer:
+            raise Error(
+                f"a stage has yielded {mark} after {last}, so a commit would cover samples that are still to "
+                "come. A stage may drop or merge batches, but not split or reorder them"
             )
-        self.tally.add(pair[1])
-        return pair[0]
-
-
-def miscounted(count: int, handed_out: int) -> Error:
-    return Error(
-        f"commit({count}) does not fit this pass, which has handed out {handed_out} batches. Count from 1 in "
-        "each pass, also after a resume. Behind a prefetcher, pass ahead=True. Behind a wrapper that drops "
-        "or merges batches, or runs on across epochs, iterate over loader.marked() and commit the marks"
-    )
+        self.tally.add(mark)
+        return batch

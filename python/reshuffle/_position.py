@@ -51,6 +51,11 @@ class Position:
         return Position(self.epoch, False, json.dumps(self.dataset_state | {"trained": MAX_COUNT}))
 
 
+def is_loader_state(state: object) -> bool:
+    """Whether a part of a framework's checkpoint is the state of an `EpochLoader`."""
+    return isinstance(state, dict) and state.keys() == {it.name for it in fields(Position)}
+
+
 @dataclass(frozen=True)
 class Span:
     """The batches that a pass has of one epoch: all of them, or those that a resume has left."""

@@ -76,7 +76,9 @@ class StallHint:
         self._applies = False
 
     def observe(self, progress: Progress) -> None:
-        is_for_ranks = re.search(r"to ask for (an |the rest of )?epoch", progress.waiting_for)
+        # Just after its own epoch's release, a trainer may hear whom the next one waits for.
+        goal = rf"an epoch|(the rest of )?epoch {progress.epoch}\b"
+        is_for_ranks = re.search(f"to ask for ({goal})", progress.waiting_for)
         self._applies = bool(is_for_ranks) and self._socket in self._trained_at
         if self._applies and progress.waited_s >= EXPLAIN_AFTER_S and self._socket not in self._explained:
             self._explained.add(self._socket)

@@ -7,67 +7,35 @@ import os
 import sys
 import warnings
 import weakref
-from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
-from typing import Any, NamedTuple, TypeVar, get_args
+from functools import partial
+from typing import Any, TypeVar, get_args
 
 import torch.distributed as dist
-import torch.utils.data
+from torch.utils.data import get_worker_info
 
-from reshuffle import (
-    DividedTwice,
-    EpochRepeated,
-    Error,
-    PositionUnknown,
-    Progress,
-    Slice,
-    StateMismatch,
-    Worker,
-)
+from reshuffle import DividedTwice, Error, Progress, Slice, StateMismatch, Worker
 from reshuffle._changes import stamped
+from reshuffle._checkpoint import MAX_COUNT
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
-from reshuffle.torch._batch_sampler import GlobalBatchSampler
-from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches, UnevenShare
-from reshuffle.torch._checks import ReadChecks, Turn, only_a_share
+from reshuffle.torch._by_steps import BatchShare, GlobalBatches, in_parts
+from reshuffle.torch._checks.reads import ReadChecks
+from reshuffle.torch._checks.shares import Peers
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
-from reshuffle.torch._loader import is_accelerates_own_count
-from reshuffle.torch._positions import RankPositions, Tail, as_run, samples_per_rank
+from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
-from reshuffle.torch._shared import Shared
-from reshuffle.torch._state import Division
+from reshuffle.torch._shared import Cursor, Shared
+from reshuffle.torch._view import GlobalBatchSampler, View, counted_in
 
 T = TypeVar("T")
 A = TypeVar("A")
-Positions = RankPositions | EqualShare | UnevenShare | BatchShare
 
 log = logging.getLogger("reshuffle")
-
-
-class Cursor(NamedTuple):
-    """Where reading starts. It is shared, so that `set_epoch` reaches persistent loader processes."""
-
-    later_drops: int
-    release: int
-    """With `later_drops`, the two halves of the slice's lease. It is 0 before the first epoch."""
-    start: int
-    """How many of this rank's samples were trained on before a resume. It is beyond the last if other ranks
-    have gone on for longer, so that this rank's next state still serves for them. With a batch sampler it
-    counts the slice's steps."""
-    generation: int
-    """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
-
-    @property
-    def has_epoch(self) -> bool:
-        return self.release != 0
-
-    @property
-    def lease(self) -> int:
-        return self.later_drops << 64 | self.release
 
 
 class Dataset(WorkerDataset[T]):
@@ -119,37 +87,26 @@ class Dataset(WorkerDataset[T]):
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
         super().__init__(socket, transform, timeout, local)
-        self._tail = tail
+        self._tail, self._elastic, self._early_start, self._group = tail, elastic, early_start, group
         self._discards = Discards() if discard else None
-        self._elastic = elastic
-        self._early_start = early_start
-        self._cursor = Shared(Cursor(0, 0, 0, 0))
-        self._checks = ReadChecks(is_on=check_reads)
+        self._cursor = Shared(Cursor())
+        self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
-        self._slice: Slice | None = None
         self._batches: GlobalBatches | None = None
-        # In a job with readers: the positions last worked out, and what they depend on.
-        self._listed: tuple[object, Positions] | None = None
-        self._checked_for: object = None
+        self._last_view: View | None = None
         self._loaded_state: dict[str, Any] | None = None
-        # The state that the present epoch was resumed from.
+        # The state that the present epoch was resumed from, and whether other ranks may not share its count.
         self._resumed_from: dict[str, Any] | None = None
-        # The epoch and the start at which this process last read.
-        self._last_read: object = None
-        self._was_read_as_a_batch = False
-        # The generation in which the length was last asked for.
-        self._measured_at = 0
-        # The epoch that the program last asked for, until a loader with a count of its own has heard of it.
-        self._asked_epoch: int | None = None
-        self._is_beginning = False
-        # The state that an `EpochLoader` has loaded, until its epoch is set.
-        self._loader_resumes: Saved | None = None
-        # Whether this epoch was resumed from a count that other ranks may not share.
         self._may_differ = False
         self._epoch_with_members: int | None = None
-        # The epoch that the program last asked for, until a stock Accelerate loader begins a pass.
-        self._told_epoch: int | None = None
-        self._group = group
+        # Where this process last read, whether that was a batch, and when the length was last asked for.
+        self._last_read: object = None
+        self._was_read_as_a_batch, self._measured_at = False, 0
+        # For an `EpochLoader`: the epoch that the program has asked for, until that has heard of it; and the
+        # state that it has loaded, until its epoch is set.
+        self._asked_epoch: int | None = None
+        self._is_beginning = False
+        self._loader_resumes: Saved | None = None
         if elastic:
             waits_for_members[id(self)] = self
         self._learn_ranks(group)
@@ -165,94 +122,10 @@ class Dataset(WorkerDataset[T]):
                 the job's membership. An epoch begun under another membership starts anew, unless the
                 dataset is elastic.
         """
-        if is_accelerates_own_count():
-            self._check_accelerates_count(epoch)
-        else:
-            self._told_epoch = epoch
+        self._part_from_other_ranks()
+        self._checks.check_epoch(epoch)
         self._set_epoch(epoch, members)
         self._asked_epoch = None if self._is_beginning else epoch
-
-    def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
-        self._part_from_other_ranks()
-        self._learn_ranks(None)
-        ranks = self._ranks
-        saved = self._state_to_resume(epoch)
-        try:
-            suspicion = self._checks.check_finished_epoch()
-        except DividedTwice:
-            self._start_at(*self._current())  # ranks compare their reads by generation, so every call counts
-            raise
-        late = self._latecomer(epoch, saved) if members is None else None
-        if members is None and self._elastic:
-            members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
-        if members is not None:
-            members, self._epoch_with_members = sorted(members), None if late else epoch
-            ranks.check_membership(epoch, members)
-        checkpoint, state = self._resume_point(saved, epoch, members)
-        if self._elastic and ranks.by_worker:
-            is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
-            check_ranks_agree((epoch, checkpoint, state["start"] if state and is_common else 0), self._group)
-        if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
-            ranks.check_equal(self._tail)
-        worker = self._worker()
-        watch = MembershipWatch(worker, ranks, is_named=members is not None)
-
-        def on_wait(progress: Progress) -> None:
-            watch(progress)
-            if late:
-                late.check_wait(progress, self._timeout)
-
-        part = worker.epoch(
-            epoch,
-            self._timeout,
-            members=members,
-            checkpoint=checkpoint,
-            early_start=self._early_start,
-            first_position=int(state["start"]) * ranks.local_ranks if state else 0,
-            progress=ranks.local_rank == 0,
-            on_wait=on_wait,
-        )
-        ranks.check_membership(epoch, part.members)
-        if late:
-            late.check_slice(part)
-        _survivors.note_slice(self._socket, part)
-
-        start = self._start_in(state, part)
-        self._loader_resumes = None
-        self._loaded_state, self._resumed_from = None, saved
-        self._report_tail(part, start)
-        self._slice = part
-        self._start_at(part, start)
-        if suspicion and suspicion.is_confirmed(self._group):
-            raise only_a_share(suspicion.ranks)
-
-    def _latecomer(self, epoch: int, saved: _state.State | None) -> _survivors.Latecomer | None:
-        """None unless the epoch has begun, and nothing says who else trains on it."""
-        state, loaders = saved or self._loaded_state or {}, self._loader_resumes
-        is_told = self._ranks.by_worker or epoch == self._epoch_with_members
-        if is_told or not (self._elastic or state or loaders) or (self._cursor.get().has_epoch and not saved):
-            return None
-        if (job := self._job_in_time()).epoch != epoch:
-            return None
-        had_group = len(state.get("local_ranks", ())) > 1 or bool(loaders and loaders.had_group)
-        return _survivors.Latecomer(
-            is_elastic=self._elastic,
-            resumes=bool(state or loaders),
-            had_group=had_group and self._needs_group,
-            is_only_member=self._is_only_member(job),
-            trained_with=_survivors.training_members(self._socket, job),
-        )
-
-    def _start_in(self, state: _state.State | None, part: Slice) -> int:
-        self._may_differ = bool(state and _state.is_by_rank(state))
-        if not state:
-            return 0
-        start = _state.start_in(state, self._division(part), self._rank_name(part.worker))
-        if part._table and isinstance(own := self._positions(part, 0), UnevenShare):
-            earlier = part._table.as_of(_state.drops_in(state))
-            self._may_differ |= earlier is not part._table
-            return own.count_after(UnevenShare(earlier, self._ranks), start)
-        return start
 
     def batch_sampler(self, global_batch: int) -> GlobalBatchSampler:
         """In a job with readers, a DataLoader's `batch_sampler`: this rank's part of each global batch.
@@ -275,8 +148,9 @@ class Dataset(WorkerDataset[T]):
         if batches != self._batches:
             self._batches = batches
             if cursor.has_epoch:
-                self._start_at(*self._current())
-        return GlobalBatchSampler(self, global_batch, batches)
+                self._start_at(self.part, cursor.start)
+        share, length = partial(self._batch_share, batches), partial(self._batch_count, batches)
+        return GlobalBatchSampler(self, global_batch, steps, share, length)
 
     def join_group(self, dp_rank: int | None = None) -> Replica | None:
         """Learns the ranks from a process group made after the dataset. `EpochLoader` calls it on every rank.
@@ -300,19 +174,17 @@ class Dataset(WorkerDataset[T]):
     @property
     def part(self) -> Slice:
         """The whole machine's slice in this epoch."""
-        return self._current()[0]
+        return self._view().part
 
     @property
     def dropped_keys(self) -> list[str]:
         """The samples that this rank leaves out of this epoch."""
-        part, start = self._current()
-        return [part.keys[position] for position in self._positions(part, start).dropped()]
+        return [self.part.keys[position] for position in self._view().positions.dropped()]
 
     @property
     def repeated_keys(self) -> list[str]:
         """The samples that this rank reads as padding in this epoch."""
-        part, start = self._current()
-        return [part.keys[position] for position in self._positions(part, start).repeated()]
+        return [self.part.keys[position] for position in self._view().positions.repeated()]
 
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
@@ -320,8 +192,7 @@ class Dataset(WorkerDataset[T]):
         self._measured_at = self._generation
         if not self._cursor.get().has_epoch and self._tail != "uneven" and not self._batches:
             return self._whole_length()
-        part, start = self._current()
-        return max(0, len(self._positions_to_read(part, start)) - start)
+        return len(self._view().remaining)
 
     def __getitem__(self, index: int) -> T:
         self._was_read_as_a_batch = False
@@ -357,42 +228,23 @@ class Dataset(WorkerDataset[T]):
             )
         if not self._cursor.get().has_epoch:
             return stamped(self._loaded_state or _state.before_any_epoch())
-        part, start = self._current()
-        if consumed is not None and consumed < 0:
-            raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        division, length = self._division(part), len(self._positions(part, start))
-        if self._batches and part._table:
-            return stamped(self._state_by_steps(division, start, consumed, len(part._table.steps)))
+        view = self._view()
         if consumed is None:
-            return stamped(_state.saved(division, start, 0 if self._is_unread(part, start) else None, length))
+            return stamped(view.state(0 if self._is_unread() else None))
+        if consumed < 0:
+            raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
+        length, loader = len(view.positions), self._checks.latest_loader()
         if consumed:
-            self._checks.check_resumable(consumed, length - start, self._generation)
-        if not (self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()):
-            return stamped(_state.saved(division, start, consumed, length))
-        is_whole = consumed >= length - start or self._checks.is_whole_batches(consumed, self._generation)
-        rank, is_by_steps = self._rank_name(part.worker), bool(is_whole) and not self._may_differ
-        own = _counts.Count(rank, part.job, part.epoch, int(start + consumed), length, is_by_steps)
-        return stamped(_counts.state_of_group(division, own, self._group, alone=alone))
-
-    def _state_by_steps(
-        self, division: Division, start: int, consumed: int | None, steps: int
-    ) -> dict[str, Any]:
-        """A count of global batches holds for every rank, so none is asked."""
-        assert self._batches
-        if not consumed:
-            is_known = consumed == 0 or self._is_unread(self.part, start)
-            return _state.saved(division, start, 0 if is_known else None, steps)
-        own = self._batch_share()
-        self._checks.check_resumable(consumed, len(own) - start, self._generation)
-        if consumed >= len(own) - start:
-            return _state.saved(division, start, steps, steps)
-        batches = bisect_left(range(own.batches), consumed, key=own.samples_before)
-        if own.samples_before(batches) != consumed:
-            raise ValueError(
-                f"none of this rank's batches ends after {consumed} samples. They differ in size, so add up "
-                "their lengths, or let an EpochLoader count"
-            )
-        return _state.saved(division, start, batches * self._batches.steps, steps)
+            self._checks.check_resumable(consumed, length - view.start)
+        # A count of global batches holds for every rank, so none is asked.
+        has_others = self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()
+        if self._batches or not has_others:
+            return stamped(view.state(consumed))
+        size = loader.batch_size if loader and not loader.is_iterable else None
+        is_whole = not 0 < consumed < length - view.start or bool(size and consumed % size == 0)
+        part, trained, is_by_steps = view.part, int(view.start + consumed), is_whole and not self._may_differ
+        own = _counts.Count(self._rank_name(part.worker), part.job, part.epoch, trained, length, is_by_steps)
+        return stamped(_counts.state_of_group(view.division, own, self._group, alone=alone))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -403,31 +255,202 @@ class Dataset(WorkerDataset[T]):
         state = self._loaded_state = _state.loaded(state)
         self._last_read = None
         if not self._cursor.get().has_epoch:
-            self._asked_epoch = self._told_epoch = state.get("resume_at", state.get("epoch"))
+            self._asked_epoch = self._checks.told_epoch = state.get("resume_at", state.get("epoch"))
             return
         if not state or (part := self.part).epoch != state["epoch"]:
             return
         # A loader process must not ask for an epoch, so there another division can only raise.
-        may_ask = (self._elastic or part._table) and torch.utils.data.get_worker_info() is None
-        if may_ask and Division.saved_in(state) != self._division(part):
+        may_ask = (self._elastic or part._table) and get_worker_info() is None
+        if may_ask and _state.Division.saved_in(state) != self._view().division:
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
-            self._start_at(part, self._start_in(state, part))
+            self._resume(part, state)
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_slice": None, "_group": None, "_last_read": None, "_listed": None}
+        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None}
+
+    # Moving to an epoch.
+
+    def _set_epoch(self, epoch: int, members: Iterable[str] | None) -> None:
+        self._learn_ranks(None)
+        ranks, saved = self._ranks, self._state_to_resume(epoch)
+        try:
+            suspicion = self._checks.check_finished_epoch()
+        except DividedTwice:  # ranks compare their reads by generation, so every call counts
+            self._start_at(self.part, self._view().start)
+            raise
+        late = self._latecomer(epoch, saved) if members is None else None
+        if members is None and self._elastic:
+            members = [self._await(Worker.name)] if late and late.takes_all else ranks.by_worker
+        if members is not None:
+            members, self._epoch_with_members = sorted(members), None if late else epoch
+            ranks.check_membership(epoch, members)
+        checkpoint, state = self._resume_point(saved, epoch, members) if saved else (None, None)
+        start = int(state["start"]) if state else 0
+        if self._elastic and ranks.by_worker:
+            is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
+            check_ranks_agree((epoch, checkpoint, start if is_common else 0), self._group)
+        if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
+            ranks.check_equal(self._tail)
+
+        on_wait = late.check_wait if late else None
+        part = self._ask(self._worker(), epoch, self._timeout, members, checkpoint, start, on_wait)
+        if late:
+            late.check_slice(part)
+        _survivors.note_slice(self._socket, part)
+        self._resume(part, state)
+        self._loaded_state, self._loader_resumes, self._resumed_from = None, None, saved
+        own = self._view().positions
+        if dropped := len(own.dropped()):
+            log.info("epoch %d: this rank drops %d of its samples", epoch, dropped)
+        if repeated := len(own.repeated()):
+            log.info("epoch %d: this rank repeats %d samples as padding", epoch, repeated)
+        if suspicion:
+            suspicion.check()
+
+    def _ask(
+        self,
+        worker: Worker,
+        epoch: int,
+        timeout: float | None,
+        members: list[str] | None,
+        checkpoint: str | None,
+        start: int,
+        on_wait: Callable[[Progress], None] | None,
+    ) -> Slice:
+        """Waits for the slice, unless the job's members are not the process group's workers."""
+        ranks = self._ranks
+        part = worker.epoch(
+            epoch,
+            timeout,
+            members=members,
+            checkpoint=checkpoint,
+            early_start=self._early_start,
+            first_position=min(start * ranks.local_ranks, MAX_COUNT),
+            progress=ranks.local_rank == 0,
+            on_wait=MembershipWatch(worker, ranks, is_named=members is not None, then=on_wait),
+        )
+        ranks.check_membership(epoch, part.members)
+        return part
+
+    def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
+        """The state that was loaded for this epoch. It holds until another epoch or state is given."""
+        if state := self._loaded_state:
+            _state.check_job(state, self._await_job().id)
+        elif state is None:
+            state = self._resumed_from
+        return state if state and state["epoch"] == epoch else None
+
+    def _latecomer(self, epoch: int, saved: _state.State | None) -> _survivors.Latecomer | None:
+        """None unless the epoch has begun, and nothing says who else trains on it."""
+        state, loaders = saved or self._loaded_state or {}, self._loader_resumes
+        is_told = self._ranks.by_worker or epoch == self._epoch_with_members
+        if is_told or not (self._elastic or state or loaders) or (self._cursor.get().has_epoch and not saved):
+            return None
+        if (job := self._job_in_time()).epoch != epoch:
+            return None
+        had_group = len(state.get("local_ranks", ())) > 1 or bool(loaders and loaders.had_group)
+        return _survivors.Latecomer(
+            is_elastic=self._elastic,
+            resumes=bool(state or loaders),
+            had_group=had_group and self._needs_group,
+            is_only_member=self._is_only_member(job),
+            trained_with=_survivors.training_members(self._socket, job),
+            timeout=self._timeout,
+        )
+
+    def _resume_point(
+        self, state: _state.State, epoch: int, members: list[str] | None
+    ) -> tuple[str | None, _state.State | None]:
+        """The checkpoint whose rest to ask for, if any; and the state, if it is of that very slice."""
+        job, ranks = self._job_in_time(), self._ranks
+        if self._elastic or job.readers:
+            among = members or sorted(ranks.by_worker or job.members)
+            counted = counted_in(ranks, self._tail, self._batches)
+            here = _state.Division(job.id, epoch, state["checkpoint"], among, *counted)
+            if here != _state.Division.saved_in(state)._replace(tail=state["tail"].split()[0]):
+                return _state.checkpoint_for(state, here, job.readers), None
+            # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.
+            if job.rounds > 1 and (ranks.by_worker or job.epoch != epoch) and here.tail != "uneven":
+                with suppress(StateMismatch):
+                    return _state.checkpoint_for(state, here, job.readers), None
+        return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
+
+    def _resume(self, part: Slice, state: _state.State | None) -> None:
+        whole = View(part, 0, self._ranks, self._tail, self._batches)
+        start, self._may_differ = whole.start_of(state, self._rank_name(part.worker)) if state else (0, False)
+        self._start_at(part, start)
+
+    def _start_at(self, part: Slice, start: int) -> None:
+        view = View(part, start, self._ranks, self._tail, self._batches)
+        if len(view.positions) and not (len(part) or part._table):
+            raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
+        self._last_view = view
+        self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
+        self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
+        if self._discards:
+            self._discards.begin(part, view.positions.never_read_from(start))
+
+    def _part_from_other_ranks(self) -> None:
+        """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
+        if self._trainer_pid != os.getpid() and get_worker_info() is None:
+            self._trainer_pid = os.getpid()
+            self._cursor, self._checks = copy.deepcopy((self._cursor, self._checks))
+
+    # Reading.
 
     @property
     def _generation(self) -> int:
         return self._cursor.get().generation
 
-    def _part_from_other_ranks(self) -> None:
-        """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
-        if self._trainer_pid != os.getpid() and torch.utils.data.get_worker_info() is None:
-            self._trainer_pid = os.getpid()
-            self._cursor, self._checks = copy.deepcopy((self._cursor, self._checks))
+    def _view(self, cursor: Cursor | None = None) -> View:
+        """Follows the cursor, which another process may have moved."""
+        cursor, view = cursor or self._cursor.get(), self._last_view
+        if not cursor.has_epoch:
+            epoch = self._loaded_state["epoch"] if self._loaded_state else "epoch"
+            raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
+        part = (
+            view.part
+            if view and view.part.lease == cursor.lease
+            else Slice.reopen(self._socket, cursor.lease)
+        )
+        inputs = part, cursor.start, self._ranks, self._tail, self._batches
+        if view is None or (view.part, view.start, view.ranks, view.tail, view.batches) != inputs:
+            view = self._last_view = View(*inputs)
+        return view
+
+    def _read(self, indices: Sequence[int]) -> list[T]:
+        # Check this before whether there is an epoch, since a framework that divides may not have set one.
+        fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
+        view = self._view(cursor)
+        indices, positions = view.locate(indices)
+        self._last_read = cursor.place
+        self._checks.add_read(fetch, indices, cursor, len(view.remaining))
+        # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
+        # would go back to the kernel when freed, and faulting them in again costs more than reading them.
+        items: list[T] = []
+        for pairs in view.part._read_in_runs(positions):
+            items += self._checked_items(pairs)
+            if self._discards:  # at once, since with rounds a batch may be larger than the disk
+                read = positions[len(items) - len(pairs) : len(items)]
+                self._discards.add(view.part, view.positions.read_once(read))
+        return items
+
+    def _is_unread(self) -> bool:
+        """Whether this process has read an earlier epoch, and nothing of this one.
+
+        A StatefulDataLoader still has that epoch's count then, which the dataset's state must overrule.
+        """
+        last, place = self._last_read, self._cursor.get().place
+        if last is None or get_worker_info():
+            return False
+        is_unread = last != place and not self._checks.latest_loader()
+        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
+        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
+        self._checks.check_loaders_count(place, is_overruled=is_unread)
+        return is_unread
 
     def _whole_length(self, part: Slice | None = None) -> int:
         """This rank's samples in an epoch that is not resumed, or with a batch sampler its steps.
@@ -453,12 +476,24 @@ class Dataset(WorkerDataset[T]):
             per_worker = [max(dist.get_world_size() // len(members), 1)]
         return samples_per_rank(self._tail, samples, len(members), per_worker)
 
+    def _batch_share(self, batches: GlobalBatches) -> BatchShare:
+        if batches != self._batches:
+            raise Error("a batch_sampler with another global_batch has taken this one's place")
+        return self._view().batch_share
+
+    def _batch_count(self, batches: GlobalBatches) -> int:
+        if self._cursor.get().has_epoch:
+            return self._batch_share(batches).batches
+        return in_parts(self._whole_length(), batches.steps, self._tail)
+
+    # For an `EpochLoader`.
+
     def _take_asked_epoch(self) -> int | None:
         epoch, self._asked_epoch = self._asked_epoch, None
         return epoch
 
     def _begin(self, epoch: int, state: _state.State | None, is_own: bool) -> dict[str, Any]:
-        """Sets the epoch for an `EpochLoader`, and returns the state before its first sample."""
+        """Sets the epoch, and returns the state before its first sample."""
         if state:
             own = _state.for_ranks(state, {self._rank_name(): state["trained"]}) if is_own else state
             self._loaded_state = _state.loaded(own)
@@ -468,9 +503,7 @@ class Dataset(WorkerDataset[T]):
         finally:
             self._is_beginning = False
         self._resumed_from = None
-        part, start = self._current()
-        counted = part._table.steps if self._batches and part._table else self._positions(part, start)
-        return _state.saved(self._division(part), start, 0, len(counted))
+        return self._view().state(0)
 
     def _rank_name(self, worker: str | None = None) -> str:
         """Names this rank by the samples that it gets, which its number in a process group does not fix."""
@@ -479,147 +512,3 @@ class Dataset(WorkerDataset[T]):
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
         return from_all_ranks(own, self._group) if self._ranks.by_worker and has_process_group() else None
-
-    def _check_accelerates_count(self, count: int) -> None:
-        """Accelerate's loader sets its count of whole passes as the epoch. Raises unless that is meant."""
-        meant = self._told_epoch
-        if meant is None and self._cursor.get().has_epoch:
-            meant = self.part.epoch + (count > self.part.epoch or self._checks.has_been_read())
-        if meant is not None and count != meant:
-            raise EpochRepeated(
-                f"the loader from accelerator.prepare() counts its own passes, and would read epoch {count} "
-                f"in place of epoch {meant}. To fix it, call set_epoch(epoch) on that loader before each "
-                "pass, or use reshuffle.accelerate.prepare(accelerator, loader)"
-            )
-        self._told_epoch = None
-
-    def _state_to_resume(self, epoch: int) -> dict[str, Any] | None:
-        """The state that was loaded for this epoch. It holds until another epoch or state is given."""
-        if state := self._loaded_state:
-            _state.check_job(state, self._await_job().id)
-        elif state is None:
-            state = self._resumed_from
-        return state if state and state["epoch"] == epoch else None
-
-    def _is_unread(self, part: Slice, start: int) -> bool:
-        """Whether this process has read an earlier epoch, and nothing of this one.
-
-        A StatefulDataLoader still has that epoch's count then, which the dataset's state must overrule.
-        """
-        last, place = self._last_read, (part.epoch, part.checkpoint, start)
-        if last is None or torch.utils.data.get_worker_info():
-            return False
-        is_unread = last != place and not self._checks.is_read_in_batches(self._generation)
-        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
-        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
-        self._checks.check_loaders_count(place, is_overruled=is_unread)
-        return is_unread
-
-    def _start_at(self, part: Slice, start: int) -> None:
-        self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, self._generation + 1))
-        ranks, length = self._ranks, len(self._positions(part, start)) - start
-        counts = ranks.total(len(part.members)), ranks.local_ranks
-        others = self._group, bool(ranks.by_worker), self._socket, part.lease, ranks.local_rank
-        self._checks.start(Turn(self._generation, part.epoch, length, counts, *others))
-        if self._discards:
-            self._discards.begin(part, self._positions(part, start).never_read_from(start))
-
-    def _current(self) -> tuple[Slice, int]:
-        """This epoch's slice, and how many of the rank's samples a resume skips."""
-        cursor = self._cursor.get()
-        if not cursor.has_epoch:
-            epoch = self._loaded_state["epoch"] if self._loaded_state else "epoch"
-            raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
-        if self._slice is None or self._slice.lease != cursor.lease:
-            self._slice = Slice.reopen(self._socket, cursor.lease)
-        return self._slice, cursor.start
-
-    def _batch_share(self) -> BatchShare:
-        own = self._positions(*self._current())
-        assert isinstance(own, BatchShare)
-        return own
-
-    def _positions_to_read(self, part: Slice, start: int) -> Positions:
-        """Checks only now, since a batch sampler may be made after `set_epoch`."""
-        if part._table and not self._batches and self._checked_for != (ranks := (part.lease, self._ranks)):
-            self._ranks.check_divide(self._tail, part._table.job_readers, len(part.members))
-            self._checked_for = ranks
-        return self._positions(part, start)
-
-    def _positions(self, part: Slice, start: int) -> Positions:
-        ranks, length, batches = self._ranks, None, self._batches
-        if (table := part._table) and (batches or self._tail != "uneven" or table.drops):
-            inputs, listed = (part.lease, start, ranks, batches), self._listed
-            if listed is None or listed[0] != inputs:
-                own: Positions
-                if batches:
-                    own = BatchShare(table, ranks, batches, start)
-                elif self._tail == "uneven":
-                    own = UnevenShare(table, ranks)
-                else:
-                    own = EqualShare(table, ranks, self._tail)
-                listed = self._listed = inputs, own
-            return listed[1]
-        if self._tail != "uneven":
-            length = samples_per_rank(self._tail, part.divided_samples, len(part.members), ranks.per_worker)
-        return RankPositions(ranks.local_rank, ranks.local_ranks, len(part), length, part.is_padding)
-
-    def _read(self, indices: Sequence[int]) -> list[T]:
-        fetch = self._checks.current_fetch()
-        # Check this before whether there is an epoch, since a framework that divides may not have set one.
-        self._checks.check_division(fetch, indices)
-        part, start = self._current()
-        place = part.epoch, part.checkpoint, start
-        self._checks.check_one_epoch(fetch, place)
-        self._last_read = place
-        own = self._positions_to_read(part, start)
-        remaining = range(start, len(own))
-        if run := as_run(indices, len(remaining)):
-            indices, positions = run, own.positions(remaining[run.start : run.stop])
-        else:
-            positions = [own.position(remaining[index]) for index in indices]
-        self._checks.check_pass(fetch, indices, part.epoch, len(remaining), self._generation)
-        # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
-        # would go back to the kernel when freed, and faulting them in again costs more than reading them.
-        items: list[T] = []
-        for pairs in part._read_in_runs(positions):
-            items += self._checked_items(pairs)
-            if self._discards:  # at once, since with rounds a batch may be larger than the disk
-                self._discards.add(part, own.read_once(positions[len(items) - len(pairs) : len(items)]))
-        return items
-
-    def _division(self, part: Slice) -> Division:
-        return Division.of(part, *self._counted)
-
-    @property
-    def _counted(self) -> tuple[list[int], str]:
-        """The ranks and the tail of a state. A count of steps depends on neither."""
-        return ([1], "steps") if self._batches else (self._ranks.per_worker, self._tail)
-
-    def _resume_point(
-        self, state: _state.State | None, epoch: int, members: list[str] | None
-    ) -> tuple[str | None, _state.State | None]:
-        """The checkpoint whose rest to ask for, if any; and the state, if it is of that very slice."""
-        if not state:
-            return None, None
-        job = self._job_in_time()
-        if self._elastic or job.readers:
-            among = members or sorted(self._ranks.by_worker or job.members)
-            here = Division(job.id, epoch, state["checkpoint"], among, *self._counted)
-            if here != Division.saved_in(state)._replace(tail=state["tail"].split()[0]):
-                return _state.checkpoint_for(state, here, job.readers), None
-            # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.
-            if job.rounds > 1 and (self._ranks.by_worker or job.epoch != epoch) and here.tail != "uneven":
-                with suppress(StateMismatch, PositionUnknown):
-                    return _state.checkpoint_for(state, here, job.readers), None
-        return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
-
-    def _report_tail(self, part: Slice, start: int) -> None:
-        """Logs what this rank drops or repeats."""
-        own = self._positions(part, start)
-        if len(own) and not (len(part) or part._table):
-            raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
-        if dropped := len(own.dropped()):
-            log.info("epoch %d: this rank drops %d of its samples", part.epoch, dropped)
-        if repeated := len(own.repeated()):
-            log.info("epoch %d: this rank repeats %d samples as padding", part.epoch, repeated)

@@ -13,18 +13,16 @@ from typing import Any
 from torch.utils.data import DataLoader
 
 from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
-from reshuffle._course import PEEK_BATCHES, Course, Pass
-from reshuffle._marks import Mark, Stage, Staged, Tally, miscounted
+from reshuffle._course import Course, Pass, Reading, is_repeat
+from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Position, Saved, Span
 from reshuffle.torch import _state
-from reshuffle.torch._checks import epoch_repeated
+from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
+from reshuffle.torch._checks.length import LengthCheck
+from reshuffle.torch._checks.lightning import check_resume
 from reshuffle.torch._failures import Batches, Failure
-from reshuffle.torch._frameworks import EPOCH_LOADER
 from reshuffle.torch._group import Flags
-from reshuffle.torch._length_check import LengthCheck
-from reshuffle.torch._passes import is_repeat
 from reshuffle.torch._spans import SpanReader
-from reshuffle.torch._stock_lightning import check_resume
 
 # Each job, worker and local rank of which a loader in this process has read an epoch through.
 _read_through: set[tuple[str, str, int]] = set()
@@ -61,7 +59,7 @@ class EpochLoader:
     def __init__(self, loader: DataLoader[Any], *, dp_rank: int | None = None) -> None:
         self._loader, self._reader = loader, SpanReader(loader, dp_rank)
         self.dataset, self.batch_size = self._reader.dataset, loader.batch_size
-        self.latest_tally: Tally | None = None
+        self._reading: Reading | None = None
         job = self.dataset._await_job()
         self._job, self._rank = job.id, self.dataset._rank_name()
         self._is_alone = self.dataset._ranks.total(len(job.members)) == 1
@@ -76,9 +74,9 @@ class EpochLoader:
         # In a pickled copy, the state of an original that had no commit.
         self._untold: Saved | None = None
         # The iterator for which `len` was only a hint.
-        self._hinted: Tally | None = None
-        # The last epoch that the program has named itself, and not a framework through `sampler`.
-        self._named_epoch: int | None = None
+        self._hinted: Reading | None = None
+        # Whether the program has named an epoch itself, and not only a framework through `sampler`.
+        self._has_been_named = False
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -91,9 +89,7 @@ class EpochLoader:
         """
         if isinstance(at, Mark):
             self._commit(at, is_own=True)
-        elif (count := operator.index(at)) < 0:
-            raise ValueError(f"commit() counts batches, so it cannot take {count}")
-        elif count:
+        elif count := operator.index(at):
             self._commit(self._course.mark_of(count, ahead=ahead))
         else:
             self._course.is_told = True
@@ -187,7 +183,7 @@ class EpochLoader:
         Call it to jump, after a pass that stopped early, and before each pass if gradients carry over from
         one epoch to the next. After `load_state_dict`, the saved epoch goes on from the saved batch.
         """
-        self._named_epoch = epoch
+        self._has_been_named = True
         self._set_epoch(epoch)
 
     def _follow_sampler(self, epoch: int) -> None:
@@ -203,10 +199,10 @@ class EpochLoader:
 
     def _set_epoch(self, epoch: int) -> None:
         self.dataset._take_asked_epoch()
-        commits = self._course.commits
+        before = self._course.position
         self._course.set_epoch(operator.index(epoch))
         self._lengths.note_word()
-        if self._course.position != commits.position:
+        if self._course.position != before:
             self._is_own, self._gathered = False, None
 
     def __len__(self) -> int:
@@ -214,10 +210,10 @@ class EpochLoader:
 
         Epochs of a job with readers may differ in length. It is then that of the epoch last begun.
         """
-        tally, course = self.latest_tally, self._course
-        if self._is_checked and tally and tally.is_open and not tally.attempts:
+        reading, course = self._reading, self._course
+        if self._is_checked and reading and reading.is_open and not reading.attempts:
             # This is where `list(loader)` asks, which needs only a hint.
-            self._hinted = tally
+            self._hinted = reading
             if course.start.epoch < course.epoch and not course.is_read_through:
                 self._lengths.check_start(self._pass_length(self._open_pass()), is_asking=True)
         elif self._is_checked:
@@ -244,7 +240,7 @@ class EpochLoader:
         Args:
             stages: Each maps an iterator of `(batch, mark)` pairs to another. See `reshuffle.one_for_one`.
         """
-        return LoaderStages(self, stages)
+        return Staged(self, stages)
 
     def peek(self, batches: int = 1) -> list[Any]:
         """The next pass's first batches. It never counts as a pass."""
@@ -256,14 +252,14 @@ class EpochLoader:
     def __getstate__(self) -> dict[str, Any]:
         """A copy resumes from this loader's state, and has none of its iterators."""
         twin, course, saved = object.__new__(EpochLoader), self._course, self._saved_for_ranks()
-        vars(twin).update(vars(self), _course=Course(self._job), latest_tally=None, _hinted=None)
+        vars(twin).update(vars(self), _course=Course(self._job), _reading=None, _hinted=None)
         twin._lengths = copy.copy(self._lengths)
         twin._course.is_led, twin._course.is_told = course.is_led, course.is_told
         if saved.untold:
             twin._untold = saved
         elif not course.is_new:
             twin._load(saved)
-            if course.current.is_named and not course.current.tallies:
+            if course.current.is_named and not course.current.readings:
                 twin._course.set_epoch(course.epoch)
         return vars(twin)
 
@@ -272,26 +268,22 @@ class EpochLoader:
     def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
         """Commits for all ranks, or if `is_own` for this one only."""
         self._is_own = is_own
-        before, tally = self._course.commits.latest, self._course.current.furthest
+        before, last = self._course.commits.latest, self._course.current.furthest.last
         if mark != before:
             self._gathered = None
         self._course.commit(mark)
         if mark != before and self._is_checked:
-            self._lengths.note_commit(
-                before, mark, is_behind=not tally.count or mark < tally.mark(tally.count)
-            )
+            self._lengths.note_commit(before, mark, is_behind=not last or mark < last)
 
     def _doubt(self) -> None:
         """Says that training has gone on by an unknown amount. States are untold until the next commit."""
         self._course.is_told, self._gathered = False, None
 
     def _mark_in_hand(self) -> Mark:
-        tally = self._course.current.furthest
-        if tally.is_marked:
+        reading = self._course.current.furthest
+        if reading.is_marked:
             raise PositionUnknown("a stage may have read ahead; commit the batch's mark or count instead")
-        if not tally.count:
-            raise miscounted(1, 0)
-        return tally.mark(tally.count)
+        return reading.mark(reading.count or 1)
 
     def _most_batches(self) -> int | None:
         """After how many batches a whole epoch ends, if that is early."""
@@ -321,39 +313,39 @@ class EpochLoader:
         return self.dataset._checks.is_on and not self._course.is_led
 
     def _iterate(self, *, is_marked: bool) -> Batches:
-        tally = self.latest_tally = Tally(is_marked=is_marked)
-        return _CountedBatches(self._read_pass(tally), tally)
+        reading = self._reading = Reading(is_marked=is_marked)
+        return Batches(self._read_pass(reading), reading)
 
-    def _read_pass(self, tally: Tally) -> Generator[Any, None, None]:
+    def _read_pass(self, reading: Reading) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
         course, last, current = self._course, self._course.current, self._open_pass()
-        if last is not current and not (current.is_named or tally.is_marked):
+        if last is not current and not (current.is_named or reading.is_marked):
             self._lengths.check_end(*self._end_of(last), has_gone_on=True)
         length = self._pass_length(current)
-        goes_by_length = self._is_checked and tally is not self._hinted
+        goes_by_length = self._is_checked and reading is not self._hinted
         if self._is_checked:
-            check_resume(self)
-        if goes_by_length and (current.is_named or not tally.is_marked):
+            check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
+        if goes_by_length and (current.is_named or not reading.is_marked):
             self._lengths.check_start(length)
         epochs = self._epochs_of(current)
         if epochs.start == current.start.epoch:  # or else its count is not the pass's
-            current.add(tally)
+            current.add(reading)
         try:
             for span in map(self._open_span, epochs):
                 with closing(self._attempts(span)) as batches:
                     for number in range(1, len(span) + 1):
-                        self._check_may_go_on(current, tally, epochs, length)
+                        self._check_may_go_on(current, reading, epochs, length)
                         batch, mark = next(batches), course.mark(span, number)
                         has_failed = isinstance(batch, Failure)
-                        course.hand_out(tally, mark, has_failed=has_failed)
+                        course.hand_out(reading, mark, has_failed=has_failed)
                         if mark.is_last:
                             _read_through.add(self._samples())
-                        yield (batch, mark) if tally.is_marked and not has_failed else batch
+                        yield (batch, mark) if reading.is_marked and not has_failed else batch
                         if has_failed:  # and the loop goes on
                             self._raised.add(span.epoch)
         finally:
-            tally.is_open = False
-        course.run_out(current, tally)
+            reading.is_open = False
+        course.run_out(current, reading)
         if goes_by_length and current is course.current:
             current.ran_out_after = length
             self._lengths.note_end(*self._end_of(current))
@@ -385,7 +377,7 @@ class EpochLoader:
     def _epochs_of(self, current: Pass) -> range:
         """Leaves out owed batches that training has got past, since a look must not take the dataset back."""
         latest = self._course.commits.latest
-        past = [it.spans[-1].epoch for it in current.tallies if it.is_open and it.attempts > PEEK_BATCHES]
+        past = [it.spans[-1].epoch for it in current.readings if it.is_open and it.attempts > PEEK_BATCHES]
         if latest and (spans := current.furthest.spans):
             past.append(spans[-1].epoch)
         return range(max([current.start.epoch, *past]), current.epoch + 1)
@@ -395,12 +387,12 @@ class EpochLoader:
         passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
         return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 
-    def _check_may_go_on(self, current: Pass, tally: Tally, epochs: range, length: int) -> None:
+    def _check_may_go_on(self, current: Pass, reading: Reading, epochs: range, length: int) -> None:
         if current is not self._course.current:
             raise _overtaken()
-        if tally.attempts == PEEK_BATCHES and self.dataset._checks.is_on:
-            others = [it.attempts for it in current.tallies if it.attempts > PEEK_BATCHES]
-            if epochs.start > current.start.epoch or is_repeat(len(others), sum(others), length):
+        if reading.attempts == PEEK_BATCHES and self.dataset._checks.is_on:
+            others = [it.attempts for it in current.readings if it.attempts > PEEK_BATCHES]
+            if epochs.start > current.start.epoch or is_repeat(others, length):
                 raise epoch_repeated(current.epoch, f"{EPOCH_LOADER.to_set_epoch}, or look with peek(n)")
 
     def _samples(self) -> tuple[str, str, int]:
@@ -468,25 +460,6 @@ class EpochLoader:
             f"{self._to_load}, where the last k batches had not reached the weights: 0 just after a plain "
             "loop's step, and more if gradients waited or a wrapper read ahead"
         )
-
-
-class LoaderStages(Staged):
-    """An `EpochLoader` behind stages."""
-
-    def __iter__(self) -> Any:
-        self.loader._course.is_staged = True
-        return super().__iter__()
-
-    def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
-        super().commit(at, ahead=ahead)
-        if self.has_length and not isinstance(at, Mark) and at:  # such a count holds for all ranks
-            self.loader._is_own = False
-
-
-class _CountedBatches(Batches):
-    def __init__(self, attempts: Generator[Any, None, None], tally: Tally) -> None:
-        super().__init__(attempts)
-        self.tally = tally
 
 
 def _overtaken() -> Error:

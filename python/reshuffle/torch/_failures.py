@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from typing import Any
 
 from reshuffle import Error
-from reshuffle.torch._loader import is_error_of_one_batch
+from reshuffle._marks import Mark, Tally
+from reshuffle.torch._checks.stack import is_error_of_one_batch
 
 
 @dataclass
@@ -45,8 +46,8 @@ def attempts(loader: Iterable[Any]) -> Generator[Any, None, None]:
 class Batches(Iterator[Any]):
     """Raises each `Failure` in its turn. After any other error, raises each time that it is asked."""
 
-    def __init__(self, attempts: Generator[Any, None, None]) -> None:
-        self._attempts = attempts
+    def __init__(self, attempts: Generator[Any, None, None], tally: Tally[Mark] | None = None) -> None:
+        self._attempts, self.tally = attempts, tally
         self._ended_by: str | None = None
 
     def __next__(self) -> Any:

@@ -9,7 +9,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from reshuffle._marks import Mark
+from reshuffle._marks import Mark, regroups
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._group import Flags
 
@@ -24,9 +24,7 @@ class FrameworkLoader(EpochLoader):
     def __init__(self, loader: DataLoader[Any], dp_rank: int | None, untrained: int | None) -> None:
         super().__init__(loader, dp_rank=dp_rank)
         self._course.is_told, self._untrained = True, untrained
-        self._program_commits = False
-        self._program_reads_ahead = False
-        self._program_has_committed_step = False
+        self._program_commits = self._program_reads_ahead = self._program_has_committed_step = False
         self._may_gather = False
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
@@ -44,9 +42,12 @@ class FrameworkLoader(EpochLoader):
         super().load_state_dict(state, untrained=self._untrained if untrained is None else untrained)
         self._course.is_told = True
 
-    def _ranks_may_differ(self) -> bool:
-        """Whether a stage may drop or merge other batches on each rank."""
+    def _as_given(self) -> Any:
+        """This loader or its stages, as the framework reads it. None if another's wrapper hides it."""
         raise NotImplementedError
+
+    def _ranks_may_differ(self) -> bool:
+        return regroups(self._as_given())
 
     def _see_step(self, mark: Mark | None) -> None:
         """Notes that the weights have changed, by the batches up to `mark` or by an unknown amount."""
@@ -72,12 +73,6 @@ def lost_counts(loader: EpochLoader) -> Flags:
     """Flags for this loader alone, which say that a rank has lost count of its batches. A collective call."""
     names = loader.dataset._from_all_ranks(uuid.uuid4().hex)
     return Flags(names[0] if names else None)
-
-
-def end_of_pass(loader: EpochLoader) -> Mark | None:
-    """The mark that ends the epoch which is being read, even if its last batch has not been handed out."""
-    spans = loader._course.current.furthest.spans
-    return loader._course.mark(spans[-1], len(spans[-1])) if spans else None
 
 
 def has_gradients(optimizers: Iterable[Any]) -> bool:

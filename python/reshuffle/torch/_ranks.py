@@ -3,7 +3,7 @@
 import os
 import zlib
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 import torch.distributed as dist
@@ -150,15 +150,16 @@ class MembershipWatch:
     that `is_named` is waited for, unless one of its workers ceases to be a member meanwhile, by eviction say.
     """
 
-    def __init__(self, worker: Worker, ranks: Ranks, is_named: bool) -> None:
-        self._is_named = is_named
+    def __init__(
+        self, worker: Worker, ranks: Ranks, *, is_named: bool, then: Callable[[Progress], None] | None
+    ) -> None:
+        self._worker, self._ranks, self._is_named, self._then = worker, ranks, is_named, then
         self._were_members: set[str] = set()
-        self._worker = worker
-        self._ranks = ranks
-        self._polled_s = 0.0
-        self._matched_s = 0.0
+        self._polled_s = self._matched_s = 0.0
 
     def __call__(self, progress: Progress) -> None:
+        if self._then:
+            self._then(progress)
         if self._ranks.by_worker is None or progress.waited_s < self._polled_s + POLL_S:
             return
         self._polled_s = progress.waited_s

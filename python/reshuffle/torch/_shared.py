@@ -2,22 +2,50 @@
 
 import ctypes
 import struct
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 import torch
 
-Numbers = TypeVar("Numbers", bound=tuple[int, ...])
+Numbers = TypeVar("Numbers", bound=tuple[int | bytes, ...])
+
+
+class Cursor(NamedTuple):
+    """Where a dataset's reads start. It is shared, so that `set_epoch` reaches persistent processes."""
+
+    later_drops: int = 0
+    release: int = 0
+    """With `later_drops`, the two halves of the slice's lease. It is 0 before the first epoch."""
+    start: int = 0
+    """How many of this rank's samples were trained on before a resume. It is beyond the last if other ranks
+    have gone on for longer, so that this rank's next state still serves for them. With a batch sampler it
+    counts the slice's steps."""
+    epoch: int = 0
+    generation: int = 0
+    """Goes up with each `set_epoch` and resume, either of which allows one more pass."""
+
+    @property
+    def has_epoch(self) -> bool:
+        return self.release != 0
+
+    @property
+    def lease(self) -> int:
+        return self.later_drops << 64 | self.release
+
+    @property
+    def place(self) -> object:
+        """Fixes which sample each index stands for."""
+        return self[:3]
 
 
 class Shared(Generic[Numbers]):
-    """A tuple of unsigned integers in shared memory. That has no name, so a crash leaves nothing.
+    """A tuple of unsigned integers and bytes in shared memory. That has no name, so a crash leaves nothing.
 
     Loader processes share it, however they were started. A copy made by `pickle` or `copy` gets its own.
     """
 
     def __init__(self, initial: Numbers) -> None:
         self._type: Any = type(initial)
-        self._layout = f"<{len(initial)}Q"
+        self._layout = "<" + "".join(f"{len(it)}s" if isinstance(it, bytes) else "Q" for it in initial)
         size = struct.calcsize(self._layout)
         self._bytes = torch.zeros(size, dtype=torch.uint8, device="cpu").share_memory_()
         self.set(initial)

@@ -9,11 +9,11 @@ from typing import Any
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Slice
-from reshuffle._course import PEEK_BATCHES
+from reshuffle._marks import PEEK_BATCHES
 from reshuffle._position import Position, Span
-from reshuffle.torch._batch_sampler import GlobalBatchSampler
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import attempts
+from reshuffle.torch._view import GlobalBatchSampler
 
 
 class SpanReader:

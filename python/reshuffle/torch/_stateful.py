@@ -12,8 +12,8 @@ from typing import Any, cast
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import StateMismatch
+from reshuffle.torch._checks.stack import parts_of
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._loader import parts_of
 
 
 def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:

@@ -36,14 +36,15 @@ class Latecomer:
     """Whether a process group on several machines saved that state."""
     is_only_member: bool
     trained_with: list[str] | None
+    timeout: float | None
 
     @property
     def takes_all(self) -> bool:
         return self.is_elastic and self.resumes and self.is_only_member
 
-    def check_wait(self, progress: Progress, timeout: float | None) -> None:
+    def check_wait(self, progress: Progress) -> None:
         """Raises if it waits for its machine's other ranks, which may be reading on in their old slice."""
-        grace_s = RANKS_GRACE_S if timeout is None else min(RANKS_GRACE_S, max(0.8 * timeout, 3))
+        grace_s = RANKS_GRACE_S if self.timeout is None else min(RANKS_GRACE_S, max(0.8 * self.timeout, 3))
         if self.takes_all and progress.waited_s > grace_s and "local rank" in progress.waiting_for:
             raise MembershipMismatch(
                 f"only this machine is left, and dividing the epoch anew waits for {progress.waiting_for}; "

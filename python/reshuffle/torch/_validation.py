@@ -12,11 +12,11 @@ from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Error, MembershipMismatch, Removed, Timeout, ValidationPart
 from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._checks.validation import ValidationChecks
 from reshuffle.torch._failures import Batches, attempts
 from reshuffle.torch._ranks import POLL_S
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._survivors import training_members
-from reshuffle.torch._validation_checks import ValidationChecks
 
 T = TypeVar("T")
 

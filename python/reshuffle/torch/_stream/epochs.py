@@ -17,12 +17,11 @@ from typing import Any
 
 from reshuffle import Error, Progress, StateMismatch
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._ranks import MembershipWatch
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree
 from reshuffle.torch._stream.share import Room, Sample, Share
-from reshuffle.torch._stream.state import END, Position, Rest, digest
+from reshuffle.torch._stream.state import Position, Rest, digest
 
 # The samples last read stay in memory, for a new iterator that goes back across an epoch's end.
 RECENT_BYTES = 16 * 2**20
@@ -232,7 +231,6 @@ class Epochs:
         dataset, start, ranks = self._dataset, self._start, self._dataset._ranks
         worker, rest = dataset._worker(), start.rests.get(epoch, Rest())
         worker._explains_stalls = False
-        watch = MembershipWatch(worker, ranks, is_named=start.members is not None)
 
         def on_wait(progress: Progress) -> None:
             self._waiting_for = f"epoch {epoch}, which waits for {progress.waiting_for}"
@@ -240,20 +238,10 @@ class Epochs:
                 self._waiting_for += ". Only ranks in a process group can be in different epochs"
             self._check_stop()
             self._check_others(epoch)
-            watch(progress)
 
         first = start.position.first_needed(epoch)
         self._asked, self._waiting_for = epoch, f"epoch {epoch}"
-        part = worker.epoch(
-            epoch,
-            members=start.members,
-            checkpoint=rest.checkpoint,
-            early_start=dataset._early_start,
-            first_position=min(first * ranks.local_ranks, END),
-            progress=ranks.local_rank == 0,
-            on_wait=on_wait,
-        )
-        ranks.check_membership(epoch, part.members)
+        part = dataset._ask(worker, epoch, None, start.members, rest.checkpoint, first, on_wait)
         if self.digests.setdefault(epoch, digest(part.members)) != digest(part.members):
             raise StateMismatch(
                 f"the state was saved when epoch {epoch} had other members than {', '.join(part.members)}, "

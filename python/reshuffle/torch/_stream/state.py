@@ -8,10 +8,11 @@ from typing import Any
 
 from reshuffle import StateMismatch
 from reshuffle._changes import stamped, unstamped
+from reshuffle._checkpoint import MAX_COUNT
 
 VERSION = 1
 # An index beyond the end of any share.
-END = 2**32 - 1
+END = MAX_COUNT
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ from dataclasses import replace
 from typing import Any, Literal
 
 from reshuffle import Error, PositionUnknown, StateMismatch, StreamMark, Worker
+from reshuffle._marks import checked_pair, through
 from reshuffle._stream_mark import OUT_OF_ORDER
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._state import check_job
@@ -17,7 +18,7 @@ from reshuffle.torch._stream.board import Group
 from reshuffle.torch._stream.elastic import Fingerprints, rests_of
 from reshuffle.torch._stream.epochs import Epochs, Start
 from reshuffle.torch._stream.laggards import Meetings
-from reshuffle.torch._stream.ledger import TO_COMMIT, Ledger
+from reshuffle.torch._stream.ledger import TO_COMMIT, After, Ledger
 from reshuffle.torch._stream.source import Source, Transforms
 from reshuffle.torch._stream.state import Drawn, Position, Rest, State, rank_name
 
@@ -82,10 +83,7 @@ class Stream:
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
         )
         with closing(source.pairs(transforms)) as samples:
-            pairs: Iterator[Any] = samples
-            for stage in self._stages:
-                pairs = iter(stage(pairs))
-            yield from self._batches(epochs, source, pairs)
+            yield from self._batches(epochs, source, through(samples, self._stages))
 
     def commit(self, at: int | StreamMark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -96,7 +94,7 @@ class Stream:
             ahead: Allows a count below what has been handed out, as behind a prefetcher.
         """
         if isinstance(at, StreamMark) or operator.index(at):
-            mark = at if isinstance(at, StreamMark) else self._ledger.mark_of(int(at), ahead=ahead)
+            mark = at if isinstance(at, StreamMark) else self._ledger.handed_out.mark(at, ahead=ahead).mark
             if self._ledger.commit(mark):
                 self._gathered = None
         if not self._ledger.is_told:
@@ -222,7 +220,7 @@ class Stream:
                 _check_none_ahead(source, mark)
                 meetings.tell(pace.batches, source.epoch)
             mark = mark._leaving(pace.batches, source.skipped, source.skipped_to)
-            self._ledger.hand_out(source, mark)
+            self._ledger.handed_out.add(After(source, mark))
             if not self._ledger.is_told:
                 self._gathered = None
             yield batch, mark
@@ -270,13 +268,10 @@ def _check_arguments(
 def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:
     if pair is None:
         raise Error("a stage has ended, but a stream is endless; leave the training loop with `break`")
-    if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], StreamMark)):
-        raise TypeError(
-            "a stage must yield (item, mark) pairs; put a wrapper of bare items into one_for_one()"
-        )
-    if not pair[1]._follows(last):
+    item, mark = checked_pair(pair, StreamMark)
+    if not mark._follows(last):
         raise Error(OUT_OF_ORDER)
-    return pair[0], pair[1]
+    return item, mark
 
 
 def _check_none_ahead(source: Source, mark: StreamMark) -> None:

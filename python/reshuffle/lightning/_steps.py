@@ -1,34 +1,47 @@
 """Commits at the steps of a Lightning Trainer, for `reshuffle.lightning`."""
 
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable
+from typing import Any
 
-from lightning.pytorch import Callback
+from lightning.pytorch import Callback, Trainer
 from lightning.pytorch.loops.fetchers import _DataLoaderIterDataFetcher
 
-from reshuffle._marks import Mark
-from reshuffle.torch._framework_loader import end_of_pass, has_gradients
+from reshuffle._marks import Mark, Tally
+from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients
 
-if TYPE_CHECKING:
-    from reshuffle._lightning_loader import TrainerLoader
+
+def epochs_done(trainer: Trainer) -> int:
+    return int(trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
 
 
 class Steps(Callback):
     """Commits at the steps of one of the Trainer's epochs. It runs before the program's callbacks."""
 
-    def __init__(self, loader: "TrainerLoader", fetcher: Any, last: "Steps | None") -> None:
-        self._loader, self._trainer = loader, loader.trainer
-        self._loop: Any = loader.trainer.fit_loop.epoch_loop
-        self._is_manual = not loader.trainer.lightning_module.automatic_optimization
-        self._module_fetches = isinstance(fetcher, _DataLoaderIterDataFetcher)
-        self.epoch, self._first = loader.epochs_done(), self._loop.batch_progress.current.ready
-        pairs = zip(
-            fetcher.combined_loader.flattened, fetcher.combined_loader._iterator.iterators, strict=True
+    def __init__(
+        self,
+        loader: FrameworkLoader,
+        trainer: Trainer,
+        fetcher: Any,
+        ends_with: Callable[[int], bool],
+        last: "Steps | None",
+    ) -> None:
+        self._loader, self._course, self._trainer, self._ends_with = (
+            loader,
+            loader._course,
+            trainer,
+            ends_with,
         )
-        self._tally = next((batches.tally for it, batches in pairs if it is loader.as_given()), None)
+        self._loop: Any = trainer.fit_loop.epoch_loop
+        self._is_manual = not trainer.lightning_module.automatic_optimization
+        self._module_fetches = isinstance(fetcher, _DataLoaderIterDataFetcher)
+        self.epoch, self._first = epochs_done(trainer), self._loop.batch_progress.current.ready
+        combined, given = fetcher.combined_loader, loader._as_given()
+        pairs = zip(combined.flattened, combined._iterator.iterators, strict=True)
+        self._tally: Tally[Mark] | None = next((batches.tally for it, batches in pairs if it is given), None)
         self.is_through = False
         """Whether Lightning has processed the epoch's last batch."""
         # The marks of the batch in hand and of the one before, which may be the last epoch's.
-        self._mark: Mark | None = last._mark if last and loader.owes(last.epoch) else None
+        self._mark: Mark | None = last._mark if last and self._course.owes(last.epoch) else None
         self._mark_before: Mark | None = None
         # The optimizers that were asked to step since the batch began, and those that have.
         self._asked: set[int] = set()
@@ -44,9 +57,7 @@ class Steps(Callback):
             hook.remove()
 
     def mark_in_hand(self) -> Mark | None:
-        if self._module_fetches and self._tally and self._tally.count:
-            return self._tally.mark(self._tally.count)  # type: ignore[no-any-return]
-        return self._mark
+        return (self._tally.last if self._module_fetches and self._tally else None) or self._mark
 
     def on_train_batch_start(self, *_: Any) -> None:
         self._mark_before, self._mark = self._mark, None
@@ -60,7 +71,9 @@ class Steps(Callback):
         self._asked, self._stepped, self._global_step = set(), set(), self._trainer.global_step
         self._has_begun, self._has_worked = True, False
         # A module that has never stepped may be changing its weights in some other way.
-        if self._is_manual and not (self._global_step or self._loader.has_commits()):
+        if self._is_manual and not (
+            self._global_step or self._loader._program_commits or self._course.commits.latest
+        ):
             self._loader._doubt()
 
     def on_before_backward(self, *_: Any) -> None:
@@ -101,7 +114,7 @@ class Steps(Callback):
 
     def settle(self) -> None:
         """Once the epoch is through, commits the rest of it, unless batches may still wait for a step."""
-        loader, course = self._loader, self._loader._course
+        loader, course = self._loader, self._course
         is_open = course.epoch == self.epoch >= course.position.next_epoch
         # A new fit drops the gradients too, but is to make them again.
         if not (self.is_through and is_open) or self._trainer.fit_loop._combined_loader is None:
@@ -118,8 +131,7 @@ class Steps(Callback):
 
     def _end(self) -> Mark | None:
         """The end of the loader's epoch, if that comes with the Trainer's."""
-        is_known = not self._module_fetches and self._loader.ends_with(self.epoch)
-        return end_of_pass(self._loader) if is_known else None
+        return self._course.end_mark() if not self._module_fetches and self._ends_with(self.epoch) else None
 
     def _have_all_stepped(self) -> bool:
         return len(self._stepped) == len(self._trainer.optimizers)
@@ -127,5 +139,5 @@ class Steps(Callback):
     def _see_steps(self) -> None:
         is_whole = self._has_worked and self._have_all_stepped()
         self._owes_backward &= not is_whole
-        if not self.is_through or self._loader.owes(self.epoch):
+        if not self.is_through or self._course.owes(self.epoch):
             self._loader._see_step(self._mark if is_whole else None)

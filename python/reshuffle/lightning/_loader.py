@@ -12,9 +12,9 @@ from lightning.pytorch import Trainer
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
-from reshuffle._lightning_steps import Steps
 from reshuffle._marks import Mark, Staged
 from reshuffle._position import Position, Saved
+from reshuffle.lightning._steps import Steps, epochs_done
 from reshuffle.torch._framework_loader import FrameworkLoader
 
 # In a checkpoint's loops: how many batches a whole epoch had.
@@ -117,14 +117,10 @@ class TrainerLoader(FrameworkLoader):
         self.has_trained, self._stranded, self._told_epoch = False, None, None
         self._watch(None)
 
-    def as_given(self) -> Any:
-        """This loader or its stages, if the Trainer reads that with no wrapper in between."""
+    def _as_given(self) -> Any:
         combined = self.trainer.fit_loop._combined_loader
         loaders = [self] if combined is None else combined.flattened
         return next((it for it in loaders if (it.loader if isinstance(it, Staged) else it) is self), None)
-
-    def epochs_done(self) -> int:
-        return int(self.trainer.fit_loop.epoch_progress.state_dict()["current"]["processed"])
 
     def ends_with(self, epoch: int) -> bool:
         """Whether its pass ends with this epoch of the Trainer's. A wrapper may read on across those."""
@@ -132,15 +128,6 @@ class TrainerLoader(FrameworkLoader):
             self._told_epoch == epoch or self._course.is_read_through or len(self) in self._lengths_given()
         )
         return self._course.epoch == epoch and is_tied
-
-    def has_commits(self) -> bool:
-        return self._program_commits or self._course.commits.latest is not None
-
-    def owes(self, epoch: int) -> bool:
-        return self._course.position.next_epoch <= epoch or not self._course.is_told
-
-    def _ranks_may_differ(self) -> bool:
-        return isinstance(given := self.as_given(), Staged) and not given.has_length
 
     def _mark_in_hand(self) -> Mark:
         if mark := self._steps and self._steps.mark_in_hand():
@@ -160,14 +147,14 @@ class TrainerLoader(FrameworkLoader):
         if self._steps:
             self._steps.settle()
         saved = self._stranded or super()._saved()
-        return replace(saved, loop_epoch=self.epochs_done()) if self._owes_last_epoch() else saved
+        return replace(saved, loop_epoch=epochs_done(self.trainer)) if self._owes_last_epoch() else saved
 
     def _owes_last_epoch(self) -> bool:
         """Whether Lightning has counted an epoch as done whose last batches wait for a step in the next."""
         steps, course = self._steps, self._course
         if not (steps and steps.is_through and (course.is_read_through or course.epoch > steps.epoch)):
             return False
-        return course.position.next_epoch <= steps.epoch == self.epochs_done() - 1 <= course.epoch
+        return course.position.next_epoch <= steps.epoch == epochs_done(self.trainer) - 1 <= course.epoch
 
     def _most_batches(self) -> int | None:
         most = self.trainer.num_training_batches
@@ -194,12 +181,14 @@ class TrainerLoader(FrameworkLoader):
     def _watch(self, fetcher: Any) -> None:
         if self._steps:
             self._steps.close()
-        self._steps = None if fetcher is None else Steps(self, fetcher, self._steps)
+        self._steps = (
+            None if fetcher is None else Steps(self, self.trainer, fetcher, self.ends_with, self._steps)
+        )
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
-        if self.as_given() is not None:
-            self._wait_for(self.epochs_done())
+        if self._as_given() is not None:
+            self._wait_for(epochs_done(self.trainer))
         type(loop).on_run_start(loop)
 
     def _put_off_first_iterator(self) -> None:
@@ -211,7 +200,7 @@ class TrainerLoader(FrameworkLoader):
 
     def _run_pass(self, fetcher: Any) -> None:
         trainer: Any = self.trainer
-        loop, epoch, course = trainer.fit_loop.epoch_loop, self.epochs_done(), self._course
+        loop, epoch, course = trainer.fit_loop.epoch_loop, epochs_done(self.trainer), self._course
         # A wrapper may hide the `sampler` through which Lightning names each epoch.
         is_first = not self.has_trained and epoch in (course.epoch, course.position.epoch)
         if self._is_in_use() and self._told_epoch != epoch and (is_first or self.ends_with(epoch - 1)):

@@ -11,10 +11,9 @@ from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
-from reshuffle._lightning_loader import TrainerLoader
-from reshuffle._position import Position, Saved
+from reshuffle._position import Position, Saved, is_loader_state
+from reshuffle.lightning._loader import TrainerLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
-from reshuffle.torch._frameworks import is_loader_state
 
 __all__ = ["DataModule"]
 

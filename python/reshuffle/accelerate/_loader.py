@@ -13,13 +13,11 @@ from accelerate.utils import load, send_to_device
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, StateMismatch
-from reshuffle._course import PEEK_BATCHES, Pass
-from reshuffle._marks import Mark, Stage, Staged, StagedTally, Tally
-from reshuffle._position import Position, Saved, Span
-from reshuffle.torch._epoch_loader import LoaderStages
-from reshuffle.torch._framework_loader import FrameworkLoader, end_of_pass, has_gradients, lost_counts
-from reshuffle.torch._frameworks import is_loader_state
-from reshuffle.torch._weights import checksums
+from reshuffle._course import Pass, Reading
+from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
+from reshuffle._position import Position, Saved, Span, is_loader_state
+from reshuffle.accelerate._weights import checksums
+from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients, lost_counts
 
 
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
@@ -144,11 +142,10 @@ class Slots:
         return named
 
 
-class _PreparedStages(LoaderStages):
+class _PreparedStages(Staged):
     def __iter__(self) -> Any:
-        batches = super().__iter__()
         self.loader.stages = self
-        return self.loader.watched(batches, batches.tally)
+        return self.loader.watched(super().__iter__(), self.tally)
 
 
 class PreparedLoader(FrameworkLoader):
@@ -175,13 +172,13 @@ class PreparedLoader(FrameworkLoader):
 
     def _forget_batches(self) -> None:
         # Training's iterator, and its count and mark at the last backward pass.
-        self._tally: Tally | StagedTally | None = None
+        self._tally: Tally[Mark] | None = None
         self._count = 0
         self._mark: Mark | None = None
         # Since that pass: the iterators that have handed out batches, and the most that a dropped one had.
-        self._moved: list[Tally | StagedTally] = []
+        self._moved: list[Tally[Mark]] = []
         self._strays = 0
-        self._run_out: Tally | StagedTally | None = None
+        self._run_out: Tally[Mark] | None = None
         self._stepped: set[int] = set()
         self._has_gradients = self._is_step_due = False
         # Checksums of the weights from before the first batch, until an optimizer has stepped.
@@ -196,9 +193,9 @@ class PreparedLoader(FrameworkLoader):
     def through(self, *stages: Stage) -> Staged:
         return _PreparedStages(self, stages)
 
-    def watched(self, batches: Iterator[Any], tally: Tally | StagedTally) -> Generator[Any, None, None]:
+    def watched(self, batches: Iterator[Any], tally: Tally[Mark]) -> Generator[Any, None, None]:
         def is_last(_: int) -> bool:
-            return tally.count > 0 and tally.mark(tally.count).is_last
+            return bool(tally.last and tally.last.is_last)
 
         self._slots.watch_optimizers()
         if not (self._has_stepped or self._program_commits):
@@ -216,19 +213,20 @@ class PreparedLoader(FrameworkLoader):
         self._run_out = tally
         # The loop has caught the errors of the last batches, and has stepped on all before them.
         is_clean = not (self._unworked() or self._has_gradients or self._has_lost_count)
-        if is_clean and isinstance(tally, Tally) and tally.attempts > tally.count and self._course.is_told:
-            self._commit(end_of_pass(self) or tally.mark(tally.count))
+        has_failures = isinstance(tally, Reading) and tally.attempts > tally.count
+        if is_clean and has_failures and self._course.is_told and (end := self._course.end_mark()):
+            self._commit(end)
 
     def on_backward(self, *, has_new_batch: bool) -> None:
         if moved := self._unworked():
             # Of several iterators over one pass, the others are peeks that are still open.
             tally = self._tally if self._tally in moved else list(moved)[-1]
             assert tally, "it is one of those that have moved"
-            if moved[tally] > 1 or len({it.mark(1).epoch for it in moved}) > 1:
+            if moved[tally] > 1 or len({it.first.epoch for it in moved if it.first}) > 1:
                 self._lose_count()
             if self._is_step_due and not (self._has_stepped or self._program_commits):
                 self._doubt()
-            self._tally, self._count, self._mark = tally, tally.count, tally.mark(tally.count)
+            self._tally, self._count, self._mark = tally, tally.count, tally.last
         elif self._strays:
             self._mark = None
         elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
@@ -254,11 +252,11 @@ class PreparedLoader(FrameworkLoader):
         elif self._unworked() or self._strays:
             self._see_step(None)
 
-    def _unworked(self) -> dict[Tally | StagedTally, int]:
+    def _unworked(self) -> dict[Tally[Mark], int]:
         """How many batches each iterator has handed out since the last backward pass or jump."""
         counts = {it: it.count - self._count * (it is self._tally) for it in self._moved}
         issuer = self._course.commits.issuer
-        return {it: count for it, count in counts.items() if count and it.mark(1).issuer == issuer}
+        return {it: count for it, count in counts.items() if count and it.first and it.first.issuer == issuer}
 
     def _may_have_missed_steps(self) -> bool:
         """Whether batches have gone by that may have been trained on, or passed over, out of sight."""
@@ -289,16 +287,15 @@ class PreparedLoader(FrameworkLoader):
         super().end_epoch()
         self._forget_batches()
 
-    def _ranks_may_differ(self) -> bool:
-        return self.stages is not None and not self.stages.has_length
+    def _as_given(self) -> Any:
+        return self.stages or self
 
     def _mark_in_hand(self) -> Mark:
-        tally = self.stages.latest_tally if self.stages else None
-        return tally.mark(tally.count) if tally and tally.count else super()._mark_in_hand()
+        return (self.stages.tally.last if self.stages else None) or super()._mark_in_hand()
 
-    def _read_pass(self, tally: Tally) -> Generator[Any, None, None]:
-        with closing(super()._read_pass(tally)) as batches:
-            yield from batches if tally.is_marked and self.stages else self.watched(batches, tally)
+    def _read_pass(self, reading: Reading) -> Generator[Any, None, None]:
+        with closing(super()._read_pass(reading)) as batches:
+            yield from batches if reading.is_marked and self.stages else self.watched(batches, reading)
 
     def _attempts(self, span: Span) -> Generator[Any, None, None]:
         with closing(super()._attempts(span)) as batches:

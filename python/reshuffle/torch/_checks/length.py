@@ -9,7 +9,7 @@ from dataclasses import replace
 from reshuffle import Error, _exit
 from reshuffle._marks import Mark
 from reshuffle._position import Saved
-from reshuffle.torch._loader import is_in_a_progress_bar
+from reshuffle.torch._checks.stack import is_in_a_progress_bar
 
 
 class LengthDiffers(Error, TypeError):

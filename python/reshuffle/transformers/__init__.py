@@ -22,9 +22,9 @@ from transformers.trainer_utils import has_length
 
 from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import Staged
-from reshuffle._trainer_steps import TO_COMMIT, Steps
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader, _validation
+from reshuffle.transformers._steps import TO_COMMIT, Steps
 
 __all__ = ["Trainer", "last_checkpoint"]
 

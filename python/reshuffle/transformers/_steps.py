@@ -7,9 +7,9 @@ from transformers.trainer_callback import TrainerCallback, TrainerControl
 from transformers.trainer_utils import has_length
 
 from reshuffle import StateMismatch
-from reshuffle._marks import Staged, StagedTally, Tally
-from reshuffle.torch._epoch_loader import EpochLoader, LoaderStages
-from reshuffle.torch._framework_loader import end_of_pass, lost_counts
+from reshuffle._marks import Mark, Staged, Tally, regroups
+from reshuffle.torch._epoch_loader import EpochLoader
+from reshuffle.torch._framework_loader import lost_counts
 
 TO_COMMIT = (
     "have get_train_dataloader() return super().get_train_dataloader().through(one_for_one(Wrapper)), and "
@@ -29,15 +29,12 @@ class Steps(TrainerCallback):
 
     def __init__(self, loader: EpochLoader, given: Any, fetched: Callable[[], int]) -> None:
         self.loader, self._given, self._fetched = loader, given, fetched
-        loader._course.is_led, loader._to_commit, loader._to_load = (
-            True,
-            TO_COMMIT,
-            "call train(checkpoint, untrained=k)",
-        )
+        loader._course.is_led = True
+        loader._to_commit, loader._to_load = TO_COMMIT, "call train(checkpoint, untrained=k)"
         loader.set_epoch(0)
         loader.commit(0)
         self._lost_counts, self._control = lost_counts(loader), TrainerControl()
-        self._tally: Tally | StagedTally | None = None
+        self._tally: Tally[Mark] | None = None
         self._trained, self._has_lost_count = 0, False
         # How many batches the Trainer will take in this epoch, if that is known.
         self._batches: int | None = None
@@ -59,7 +56,7 @@ class Steps(TrainerCallback):
         (given if hasattr(given, "set_epoch") else self.loader).set_epoch(epoch)
         self._trained, self._has_lost_count, self._batches = 0, False, self._batches_left()
         batches: Any = iter(given)
-        is_ours = type(given).__iter__ in (EpochLoader.__iter__, LoaderStages.__iter__)
+        is_ours = type(given).__iter__ in (EpochLoader.__iter__, Staged.__iter__)
         self._tally = batches.tally if is_ours else None
         return _Begun(batches)
 
@@ -84,7 +81,7 @@ class Steps(TrainerCallback):
     def on_optimizer_step(self, args: Any, state: Any, control: TrainerControl, **_: Any) -> None:
         self._trained, self._control = self._trained + 1, control
         loader, tally = self.loader, self._tally
-        ranks_may_differ = isinstance(self._given, Staged) and not self._given.has_length
+        ranks_may_differ = regroups(self._given)
         if self._trained == self._batches:
             self._end_epoch_if(True)
         elif tally and tally.count == self._trained and not self._has_lost_count:
@@ -103,7 +100,7 @@ class Steps(TrainerCallback):
         self._end_epoch_if(not control.should_training_stop)
 
     def _end_epoch_if(self, is_over: bool) -> None:
-        if is_over and (end := end_of_pass(self.loader)):
+        if is_over and (end := self.loader._course.end_mark()):
             self.loader._commit(end)
 
     def _stateful(self) -> Any:

@@ -9,7 +9,7 @@ from accelerate import Accelerator
 from accelerate.utils import recursively_apply
 from torch.utils.data import DataLoader
 
-from reshuffle._accelerate_loader import PreparedLoader, Slots, announced, on_device
+from reshuffle.accelerate._loader import PreparedLoader, Slots, announced, on_device
 from reshuffle.torch import EpochLoader, ValidationLoader
 from reshuffle.torch._failures import Batches
 
