@@ -103,6 +103,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [The position is committed, and never inferred](the-position-is-committed.md), with [where each old test of loops went](the-tests-of-loops.md) and [a check of those tests](a-check-of-the-tests-of-loops.md)
 - [Loops whose calls could mean two things](loops-that-could-mean-two-things.md)
+- [The size of the Python package](the-size-of-the-python-package.md): a redesign, and what bounds it
 - [Batches by step](batches-by-step.md): global batches, holes, and what the simulation found in jobs with readers
 - [Ranks in neighbouring epochs](ranks-in-neighbouring-epochs.md): `Stream`, `pack` and `bucket`
 - [A client that holds nothing](a-client-that-holds-nothing.md): surviving forks and a worker's restart

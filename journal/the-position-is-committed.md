@@ -100,4 +100,4 @@ the frameworks' commits 600, and [later refusals](loops-that-could-mean-two-thin
 | client, datasets, ranks, states, validation, Ray | 2,970 | |
 
 A second reading merged five copies of one collective, two polling loops and two lists of loader options, for a few dozen lines. A scan for unused names had found none.
-Even with every check deleted the package would be over the aim, so reaching it means dropping a feature as well. No redesign of the checks or the frameworks' modules was built.
+Even with every check deleted the package would be over the aim, so reaching it means dropping a feature as well. [A later redesign](the-size-of-the-python-package.md) saved little.

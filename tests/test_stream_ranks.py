@@ -289,3 +289,12 @@ def test_a_loop_that_waits_for_ranks_with_batches_left_is_told_why(up, monkeypat
 
     assert "ran out of batches" in wait_until(timeout, "the wait is for w1")
     assert caplog.text.count("reshuffle.torch.Stream") == 1
+
+
+def test_a_trainer_whose_epoch_is_released_is_not_told_that_ranks_ran_dry(caplog):
+    with (hint := _progress.StallHint("a socket")):
+        pass
+    hint.observe(reshuffle.Progress(1, 3600, 5, 5, "w0, w1 to ask for epoch 12"))
+    assert not caplog.text
+    hint.observe(reshuffle.Progress(12, 3600, 5, 5, "w1 to ask for epoch 12"))
+    assert "ran out of batches" in caplog.text

@@ -3,13 +3,10 @@
 import os
 import weakref
 from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING
+from typing import Any
 
 from reshuffle import _native
 from reshuffle.errors import Error, StateMismatch, Unreachable
-
-if TYPE_CHECKING:
-    from reshuffle._slice import Slice
 
 MAX_COUNT = 2**32 - 1
 JOB_VARIABLE = "RESHUFFLE_JOB_ID"
@@ -17,13 +14,13 @@ JOB_VARIABLE = "RESHUFFLE_JOB_ID"
 # Counts of samples mean nothing in another shuffle, so a checkpoint names its job. Names do not tell that, so
 # it is the job that this process trains in. These are its slices, and the sockets of its workers, each with
 # the job of the last slice from there.
-_slices: weakref.WeakSet["Slice"] = weakref.WeakSet()
+_slices: weakref.WeakSet[Any] = weakref.WeakSet()
 _jobs: dict[str, str] = {}
 
 
-def remember_job(socket: str, part: "Slice") -> None:
+def remember_job(socket: str, job: str, part: object) -> None:
     _slices.add(part)
-    _jobs[socket] = part.job
+    _jobs[socket] = job
 
 
 def remember_worker(socket: str) -> None:
@@ -43,7 +40,7 @@ def check_workers_job(text: str | None, socket: str, job: str) -> None:
 def _job_of(members: Iterable[str]) -> str:
     """For a process that trains in several, all of them with commas, unless `members` is a slice's own."""
     if owner := next((part for part in list(_slices) if vars(part).get("members") is members), None):
-        return owner.job
+        return str(owner.job)
     running = {_job_at(socket, last) for socket, last in _jobs.copy().items()}
     return ",".join(sorted((running | {os.environ.get(JOB_VARIABLE, "")}) - {""}))
 

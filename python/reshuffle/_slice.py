@@ -3,7 +3,7 @@
 import operator
 import os
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import Any, SupportsIndex, TypeVar, overload
 
@@ -39,11 +39,8 @@ os.register_at_fork(
 class _LazySequence(Sequence[T]):
     """Indexes as a list does, but fetches each item only when asked."""
 
-    def __init__(self, native: _native.Slice) -> None:
-        self._native = native
-
-    def _fetch(self, position: int) -> T:
-        raise NotImplementedError
+    def __init__(self, native: _native.Slice, fetch: Callable[[int], T]) -> None:
+        self._native, self._fetch = native, fetch
 
     def _position(self, index: SupportsIndex) -> int:
         position, count = operator.index(index), len(self)
@@ -80,42 +77,23 @@ class _LazyList(_LazySequence[T]):
         return repr(list(self))
 
 
-class Keys(_LazyList[str]):
-    def _fetch(self, position: int) -> str:
-        return self._native.key(position)
-
-
-class Sizes(_LazyList[int]):
-    def _fetch(self, position: int) -> int:
-        return self._native.size(position)
-
-
-class Steps(_LazyList[int]):
-    def __init__(self, native: _native.Slice, table: StepTable) -> None:
-        super().__init__(native)
-        self._table = table
-
-    def _fetch(self, position: int) -> int:
-        return self._table.step(position)
-
-
 class Samples(_LazySequence[bytes]):
     """Some of a worker's samples, in order. `part[i]` is a sample's bytes, checked against its hash."""
 
     def __init__(self, socket: str, native: _native.Slice) -> None:
-        super().__init__(native)
+        super().__init__(native, native.read)
         self._socket = socket
         _open_slices.add(native)
 
     @property
     def keys(self) -> Sequence[str]:
         """Each sample's path inside the corpus. Bytes that are not UTF-8 appear as in `os.fsdecode`."""
-        return Keys(self._native)
+        return _LazyList(self._native, self._native.key)
 
     @property
     def sizes(self) -> Sequence[int]:
         """`sizes[i]` is `len(part[i])`, without reading the sample."""
-        return Sizes(self._native)
+        return _LazyList(self._native, self._native.size)
 
     @cached_property
     def members(self) -> list[str]:
@@ -125,9 +103,6 @@ class Samples(_LazySequence[bytes]):
     @property
     def worker(self) -> str:
         return self._native.worker
-
-    def _fetch(self, position: int) -> bytes:
-        return self._native.read(position)
 
     def _read_in_runs(self, positions: Sequence[int]) -> Iterator[list[tuple[str, bytes]]]:
         """Yields `(key, sample)` for the positions, in runs. Small samples share one native call."""
@@ -149,7 +124,7 @@ class Slice(Samples):
     def __init__(self, socket: str, native: _native.Slice, tied_to: str | None = None) -> None:
         super().__init__(socket, native)
         self._tie = f"@{tied_to}" if tied_to else ""
-        remember_job(socket, self)
+        remember_job(socket, native.job, self)
 
     @classmethod
     def reopen(cls, socket: str, lease: int) -> "Slice":
@@ -170,7 +145,7 @@ class Slice(Samples):
         """In a job with readers, the step that each sample belongs to. It is the same on any machines."""
         if self._table is None:
             raise Error("only a job with readers has steps; start one with --readers")
-        return Steps(self._native, self._table)
+        return _LazyList(self._native, self._table.step)
 
     @cached_property
     def _table(self) -> StepTable | None:

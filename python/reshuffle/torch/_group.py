@@ -55,9 +55,13 @@ class TimedStore:
         return answer.result()
 
 
+def default_store() -> Any:
+    return dist.distributed_c10d._get_default_store()
+
+
 def group_store(prefix: str | None = None, *, is_saving: bool = False) -> Any:
     """Its calls raise `Timeout` when the group's collectives would, or sooner in a save."""
-    store: Any = dist.distributed_c10d._get_default_store()
+    store = default_store()
     patience_s = SAVE_PATIENCE_S if is_saving else store.timeout.total_seconds()
     return TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
 

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
-from reshuffle.torch._group import TimedStore, from_all_ranks, has_process_group
+from reshuffle.torch._group import TimedStore, default_store, from_all_ranks, has_process_group
 from reshuffle.torch._ranks import Ranks
 
 T = TypeVar("T")
@@ -64,7 +64,7 @@ class Board:
         self._prefix, self._ranks = f"reshuffle/stream/{name}/", ranks
         self._world = weakref.ref(dist.group.WORLD)
         # The trainer may block the group's own connection, as when NCCL sets up a group's first collective.
-        store = _default_store()
+        store = default_store()
         inner = getattr(store, "_underlying_non_prefix_store", None)
         is_shared = isinstance(inner, dist.TCPStore)  # type: ignore[attr-defined]
         self._own_connection = store.clone() if is_shared and hasattr(store, "clone") else None
@@ -104,7 +104,7 @@ class Board:
         """Keeps no reference to the group's store, whose file or port must go when the group is destroyed."""
         if dist.group.WORLD is None or self._world() is not dist.group.WORLD:
             raise Error("this stream's process group has been destroyed; make a new dataset and stream")
-        store = self._own_connection or _default_store()
+        store = self._own_connection or default_store()
         return TimedStore(store, store.timeout.total_seconds())
 
 
@@ -123,7 +123,3 @@ class Wait:
         if now - self._warned > WARN_EVERY_S:
             self._warned = now
             log.warning("reshuffle: %s", line)
-
-
-def _default_store() -> Any:
-    return dist.distributed_c10d._get_default_store()
