@@ -1,4 +1,5 @@
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, TypeAlias, final
 
 from typing_extensions import Self
@@ -46,6 +47,8 @@ class Slice:
     def worker(self) -> str: ...
     @property
     def changed_samples(self) -> int: ...
+    @property
+    def lease_file(self) -> Path: ...
     @property
     def corpus_samples(self) -> int: ...
     @property

@@ -130,7 +130,7 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        check_slice(native.job, native.changed_samples)
+        check_slice(native.job, native.changed_samples, native.lease_file)
         return Slice(self.socket, native, saved_in)
 
     def validation(

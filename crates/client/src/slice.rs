@@ -120,6 +120,11 @@ impl Slice {
         self.header.changed_samples
     }
 
+    /// It says how many samples have changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
+    pub fn lease_file(&self) -> &Path {
+        &self.header.lease_file
+    }
+
     pub fn corpus_samples(&self) -> u64 {
         self.header.corpus_samples
     }

@@ -116,11 +116,11 @@ impl CorpusError {
         )
     }
 
-    pub(crate) fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {
+    pub fn unusable(name: String, problem: impl Into<String>, remedy: &'static str) -> Self {
         Self::Unusable { name, problem: problem.into(), remedy }
     }
 
-    pub(crate) fn reading(path: &Path, cause: io::Error) -> Self {
+    pub fn reading(path: &Path, cause: io::Error) -> Self {
         use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound, PermissionDenied};
         let lasting = matches!(cause.kind(), InvalidFilename | NotADirectory | NotFound | PermissionDenied);
         if lasting || cause.raw_os_error() == Some(libc::ELOOP) {

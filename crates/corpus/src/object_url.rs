@@ -48,6 +48,10 @@ impl Store {
 }
 
 impl ObjectUrl {
+    pub(crate) fn with_extension(&self, extension: &str) -> Self {
+        Self { path: format!("{}.{extension}", self.path), ..self.clone() }
+    }
+
     /// `scheme://bucket/`
     pub(crate) fn base(&self) -> String {
         format!("{}://{}/", self.store.scheme(), self.bucket)

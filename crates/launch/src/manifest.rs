@@ -16,7 +16,9 @@ use reshuffle_corpus::{
 };
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
-    indexing, logging,
+    indexing,
+    kept_changes::{self, KeptChanges},
+    logging,
     pinning::{self, LostManifest, ManifestPlace},
     ports::claim_port,
     units::show_bytes,
@@ -59,6 +61,10 @@ impl Launch {
         }
         let manifest = if let Some(place) = &self.args.manifest {
             let manifest = place.open(&corpus, || self.own_manifest(&corpus, earlier_jobs, true))?;
+            let has_readers = self.args.job.grid.key().is_some();
+            let read = || KeptChanges::read(place, self.args.job_name.name());
+            let kept = if has_readers { indexing::outlasting_outages(|| false, read)? } else { Vec::new() };
+            kept_changes::allow_for(&manifest, &self.args.job, kept.iter().chain(self.folder.changed_job()))?;
             let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
@@ -101,11 +107,8 @@ impl Launch {
         let means_a_job = earlier_jobs.iter().any(|it| self.request().is_for(it.job, it.origin.as_ref()));
         let cached = || Some((Manifest::open(&self.path_in_cache().filter(|_| !means_a_job)?).ok()?, true));
         let kept = self.stored_manifest(corpus, earlier_jobs, is_pinned)?.or_else(cached);
-        // The files of dropped samples may be gone, and new ones be the job's. Senders check each sample as they read it.
-        if let Some((kept, _)) = kept.as_ref().filter(|_| self.folder.has_changed_corpus())
-            && kept.selection() == corpus.selection
-        {
-            return Ok(kept.clone());
+        if let Some((kept, _)) = &kept {
+            kept_changes::allow_for(kept, &self.args.job, self.folder.changed_job())?;
         }
         let is_named = kept.as_ref().is_some_and(|(_, is_named)| *is_named);
         let outcome = match kept

@@ -9,6 +9,7 @@ use anyhow::Result;
 use reshuffle_program::{
     host::path_text,
     logging,
+    pinning::ManifestPlace,
     process::{NodeEntry, Process},
     settings,
 };
@@ -132,7 +133,8 @@ impl Launch {
         let launch = flag("--launch", start.launch.to_string());
         let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
         let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
-        let corpus = [corpus.to_args()?, flag("--manifest", path_text(&folder.manifest())?)].concat();
+        let corpus =
+            [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
         let interface = args.interface.clone().map_or(Vec::new(), |name| flag("--interface", name));
         let ip = if start.address.is_loopback() { start.address } else { any_address_like(start.address) };
         let listen = |port| flag("--listen", SocketAddr::new(ip, port).to_string());

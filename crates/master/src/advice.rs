@@ -45,6 +45,7 @@ impl Master {
             run: record.map(|record| record.run),
             spec: self.spec().cloned(),
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
+            has_etcd: self.council.has_etcd(),
             master_incarnation: Some(self.config.incarnation),
             leads: self.council.is_leading()
                 && self.has_quorum(now)

@@ -67,6 +67,8 @@ impl MasterConfig {
 /// The settings that a master's flags insist on. It takes the others from the record.
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
+    /// Of jobs with this name, as they are kept beside `--manifest`. A record that lacks their changes is out of date.
+    pub changed: Vec<JobSpec>,
     pub seed: Option<u64>,
     pub scheme: Option<SchemeKind>,
     pub spare: Option<f64>,
@@ -79,8 +81,22 @@ pub struct Expected {
 }
 
 impl Expected {
+    /// These settings with the job's confirmed changes, which then follow the release of this serial.
+    pub(crate) fn completing(&self, spec: &JobSpec, serial: u64) -> JobSpec {
+        self.changes_of(spec).map_or_else(|| spec.clone(), |kept| spec.with_changes_of(kept, serial))
+    }
+
+    pub(crate) fn has_more_changes_than(&self, spec: &JobSpec) -> bool {
+        self.changes_of(spec).is_some_and(|kept| kept.changed_samples() > spec.changed_samples())
+    }
+
+    fn changes_of(&self, spec: &JobSpec) -> Option<&JobSpec> {
+        self.changed.iter().find(|kept| kept.is_same_job(spec))
+    }
+
     pub fn exactly(spec: &JobSpec) -> Self {
         Self {
+            changed: Vec::new(),
             seed: Some(spec.seed),
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),

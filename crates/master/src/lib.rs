@@ -35,7 +35,7 @@ use reshuffle_wire::{
     ballot::Standing,
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
-    record::JobRecord,
+    record::{Decisions, JobRecord},
 };
 
 pub use self::{
@@ -71,6 +71,8 @@ pub struct Master {
     launch: LaunchNotes,
     /// What the corpus and the flags come to, once the corpus is indexed.
     settings_to_found: Option<JobSpec>,
+    /// As of the last [`Self::note_changes_kept`].
+    changes_kept: Result<u64, String>,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
     /// Some worker has it first in its `--master`.
@@ -105,6 +107,7 @@ impl Master {
             requests: BTreeMap::new(),
             launch: LaunchNotes::default(),
             settings_to_found: None,
+            changes_kept: Ok(0),
             proposed: None,
             is_listed_first: false,
             was_leading: false,
@@ -133,7 +136,17 @@ impl Master {
         if self.council.current().is_none() {
             self.director.set_link_for(&spec);
         }
-        (self.settings_to_found, self.has_news) = (Some(spec), true);
+        (self.settings_to_found, self.has_news) = (Some(self.config.expected.completing(&spec, 0)), true);
+    }
+
+    /// What it has committed last, if it leads and has no proposal open.
+    pub fn settled_decisions(&self) -> Option<&Decisions> {
+        self.council.latest().filter(|_| self.is_settled()).map(|record| &record.payload)
+    }
+
+    /// Says how many changed samples are kept beside a pinned job's manifest, or why the last are not.
+    pub fn note_changes_kept(&mut self, changed_samples: Result<u64, String>) {
+        (self.changes_kept, self.has_news) = (changed_samples, true);
     }
 
     /// Whether it would found the job now, or give an unnamed one its name, if it had the settings.

@@ -95,6 +95,7 @@ impl Logbook {
             launch: state.roster.launch.id,
             master_incarnation: None,
             masters: self.masters.clone(),
+            has_etcd: false,
             leads: false,
             members: state.roster.members.clone(),
             released_members: release.map(|release| release.members.clone()),

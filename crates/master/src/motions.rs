@@ -132,7 +132,7 @@ impl Master {
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
         let base = match self.council.decisions_to_build_on() {
             Some(decided) if self.council.is_starting_anew() => {
-                roster::started_anew(Decisions { name, ..decided }, self.config.expected.order)
+                roster::started_anew(Decisions { name, ..decided }, &self.config.expected)
             }
             Some(decided) => Decisions { name, ..decided },
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
@@ -199,7 +199,7 @@ impl Master {
     }
 
     /// Whether this master leads, and has no proposal open. Only then are the director's members those of the base.
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed)
     }
 

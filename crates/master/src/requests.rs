@@ -113,6 +113,14 @@ impl Master {
         }
     }
 
+    /// A job with neither etcd nor `--manifest` has no place for them, which the command says.
+    fn would_new_machines_know_the_changes(&self) -> bool {
+        let changed = self.spec().map_or(0, JobSpec::changed_samples);
+        self.council.has_etcd()
+            || self.config.corpus.pinned.is_empty()
+            || self.changes_kept.as_ref().is_ok_and(|&kept| kept >= changed)
+    }
+
     pub(crate) fn has_named_record(&self) -> bool {
         self.council.current().is_some_and(|record| record.payload.name.is_some())
     }
@@ -140,6 +148,18 @@ impl Master {
             }
             _ => request.is_committed,
         };
+        if is_done && matches!(wish, Wish::Corpus(_)) && !self.would_new_machines_know_the_changes() {
+            let (cause, patience) = match &self.changes_kept {
+                Ok(_) => ("its store is slow", CONFIRM_WITHIN),
+                Err(cause) => (cause.as_str(), AWAIT_THE_HOLDERS_FOR),
+            };
+            return (waited >= patience).then(|| {
+                Order::Unconfirmed(format!(
+                    "the job has it, but machines that are all new would not, since it is not yet kept beside \
+                     --manifest: {cause}"
+                ))
+            });
+        }
         if is_done {
             let is_awaited =
                 waited < AWAIT_THE_ADDED_FOR && wish.added().iter().any(|it| self.director.lacks_roster(it));

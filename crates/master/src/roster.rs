@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::{JobSpec, Membership, grid::OrderKey};
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
     control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
     record::Decisions,
 };
+
+use crate::Expected;
 
 const REMEMBERED_REMOVALS: usize = 1024;
 /// Each worker saves these names, and has them twice as it does, within its 256 KiB for bookkeeping.
@@ -65,18 +67,18 @@ pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
 }
 
 /// For a job whose workers have all been started anew, perhaps to read in another order. Its new trainers must not be
-/// handed a release that was made in the old order.
-pub fn started_anew(mut decided: Decisions, order: Option<OrderKey>) -> Decisions {
-    let (mut spec, serial) = (decided.spec.clone(), decided.serial());
-    if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
+/// handed a release that was made in the old order. And its disks may be from before some changes of its corpus.
+pub fn started_anew(mut decided: Decisions, expected: &Expected) -> Decisions {
+    let serial = decided.serial();
+    let mut spec = expected.completing(&decided.spec, serial);
+    if let Some((grid, order)) = spec.grid.as_mut().zip(expected.order) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
-    if decided.spec != spec {
+    if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {
         let roster = &mut decided.roster;
         roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
-        roster.version += 1;
     }
-    Decisions { spec, ..decided }
+    with_spec(decided, spec)
 }
 
 fn with_members(old: &Roster, members: Membership) -> Roster {

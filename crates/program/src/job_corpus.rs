@@ -1,17 +1,20 @@
 //! A job's corpus with the sources that were added to it since it began.
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, key_under, locate};
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 
-use crate::{corpus::CorpusSpec, indexing::with_progress};
+use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
 
 pub struct JobManifests {
     /// The one that the job began with.
     first: Manifest,
     added: Vec<AddedSource>,
+    /// The job's `--manifest`. Those of added sources are kept beside it, since they cannot be made again once the
+    /// files of dropped samples are gone.
+    pinned: Option<ManifestPlace>,
 }
 
 pub struct AddedSource {
@@ -29,16 +32,16 @@ impl AddedSource {
 }
 
 impl JobManifests {
-    pub fn new(first: Manifest) -> Self {
-        Self { first, added: Vec::new() }
+    pub fn new(first: Manifest, pinned: Option<ManifestPlace>) -> Self {
+        Self { first, added: Vec::new(), pinned }
     }
 
-    pub fn of(first: Manifest, spec: &JobSpec) -> Result<Self> {
-        let mut manifests = Self::new(first);
+    pub fn of(first: Manifest, pinned: Option<ManifestPlace>, spec: &JobSpec) -> Result<Self> {
+        let mut manifests = Self::new(first, pinned);
         manifests.catch_up_with(spec).map(|()| manifests)
     }
 
-    /// Finds the manifests that it lacks in the cache, or else indexes their sources.
+    /// Finds the manifests that it lacks in the cache or beside `--manifest`, or else indexes their sources.
     pub fn catch_up_with(&mut self, spec: &JobSpec) -> Result<()> {
         let additions = || spec.grid.iter().flat_map(|grid| grid.added());
         let pairs = self.added.iter().zip(additions());
@@ -55,12 +58,26 @@ impl JobManifests {
 
     fn find(&self, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
         let is_wanted = |manifest: &Manifest| manifest.digest() == addition.digest;
-        if let Some(cached) = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted) {
-            return Ok(cached);
+        let kept = || self.place_of(addition.digest)?.open_existing().ok().filter(is_wanted);
+        let cached = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted);
+        if let Some(found) = cached.or_else(kept) {
+            return Ok(found);
         }
         let made = self.index(corpus, &addition.extends, Some(addition.samples))?;
         ensure!(is_wanted(&made), "{} has other samples than were added; put them back", corpus.location);
         Ok(made)
+    }
+
+    /// Keeps the manifest of an added source beside `--manifest`, if the job has one.
+    pub fn keep_beside_the_first(&self, added: &Manifest) -> Result<()> {
+        let Some(place) = self.place_of(added.digest()).filter(|it| it.open_existing().is_err()) else {
+            return Ok(());
+        };
+        place.create(&mut File::open(added.path())?).with_context(|| format!("cannot write {place}"))
+    }
+
+    fn place_of(&self, digest: [u8; 32]) -> Option<ManifestPlace> {
+        Some(self.pinned.as_ref()?.beside(&suffix(digest)))
     }
 
     /// Indexes the files that these sources of the job lack: all, or the oldest that hold so many `samples`.

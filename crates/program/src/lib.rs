@@ -7,6 +7,7 @@ pub mod host;
 pub mod huge_pages;
 pub mod indexing;
 pub mod job_corpus;
+pub mod kept_changes;
 pub mod logging;
 pub mod pinning;
 pub mod ports;

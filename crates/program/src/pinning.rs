@@ -3,13 +3,24 @@
 //! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored
 //! ([`resume`]), or failing both is made again ([`LostManifest`]).
 
-use std::{ffi::OsString, fmt, fs, path::PathBuf};
+use std::{
+    ffi::{OsStr, OsString},
+    fmt, fs,
+    io::{self, Read},
+    path::{self, Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays};
+use reshuffle_folder::{create_anew, refuse_planted};
+use reshuffle_wire::status::CorpusPaths;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress};
+use crate::{
+    corpus::CorpusSpec,
+    host::{self, path_text},
+    indexing::with_progress,
+};
 
 /// The value of `--manifest`.
 #[derive(Clone, Debug)]
@@ -20,11 +31,15 @@ pub enum ManifestPlace {
 
 impl ManifestPlace {
     pub fn parser() -> impl TypedValueParser<Value = Self> {
-        OsStringValueParser::new().try_map(|text: OsString| match Location::from_os_str(&text)? {
+        OsStringValueParser::new().try_map(|text: OsString| Self::from_os_str(&text))
+    }
+
+    fn from_os_str(text: &OsStr) -> Result<Self, String> {
+        match Location::from_os_str(text)? {
             Location::Objects(url) if url.names_an_object() => Ok(Self::Url(SharedManifest(url))),
             Location::Folder(path) => Ok(Self::Path(path)),
             _ => Err(String::from("name a file, by its path or as in s3://bucket/job.manifest")),
-        })
+        }
     }
 
     /// A URL that has no manifest yet gets the one from `make`. A path must have one.
@@ -52,6 +67,80 @@ impl ManifestPlace {
                 shared.fetch()?.with_context(|| format!("manifest {self} does not exist; check the URL"))
             }
         }
+    }
+}
+
+/// What is kept beside a job's manifest is in a place of the same kind, and is written once.
+impl ManifestPlace {
+    pub fn pinned_in(paths: &CorpusPaths) -> Option<Self> {
+        Self::from_os_str(paths.pinned.as_ref()).ok().filter(|_| !paths.pinned.is_empty())
+    }
+
+    pub fn absolute(&self) -> io::Result<Self> {
+        Ok(if let Self::Path(path) = self { Self::Path(path::absolute(path)?) } else { self.clone() })
+    }
+
+    /// The flags by which a node reads a copy of the manifest, and knows of the one that the user has `given`.
+    pub fn to_args(copy: &Path, given: Option<&Self>) -> Result<Vec<String>> {
+        let original = match given.map(Self::absolute).transpose()? {
+            Some(Self::Path(path)) => format!("={}", path_text(&path)?),
+            Some(url) => format!("={url}"),
+            None => String::new(),
+        };
+        Ok(vec![format!("--copy-of{original}"), "--manifest".into(), path_text(copy)?])
+    }
+
+    pub fn beside(&self, extension: &str) -> Self {
+        match self {
+            Self::Path(path) => Self::Path(path.with_added_extension(extension)),
+            Self::Url(shared) => Self::Url(shared.beside(extension)),
+        }
+    }
+
+    /// `None` if nobody has written it.
+    pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
+        match self {
+            Self::Path(path) => match refuse_planted(path).and_then(|()| fs::read(path)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+                outcome => outcome.map(Some).map_err(|cause| CorpusError::reading(path, cause)),
+            },
+            // That is how S3 says "not there" to keys that may not list.
+            Self::Url(shared) => shared.read().or_else(|it| if it.is_denied() { Ok(None) } else { Err(it) }),
+        }
+    }
+
+    /// Returns once it is durable. Does nothing if somebody else has written it first.
+    pub fn create(&self, content: &mut dyn Read) -> Result<()> {
+        let path = match self {
+            Self::Path(path) => path.clone(),
+            Self::Url(shared) => shared.path_of_copy(),
+        };
+        let draft = path.with_added_extension(format!("{:016x}", host::random()));
+        let mut write = || {
+            let mut file = create_anew(&draft, if matches!(self, Self::Path(_)) { 0o666 } else { 0o600 })?;
+            io::copy(content, &mut file)?;
+            if let Self::Url(shared) = self {
+                return Ok(shared.upload(&draft)?);
+            }
+            file.sync_all()?;
+            // Some file systems have no links.
+            if fs::hard_link(&draft, &path).is_err() && !path.exists() {
+                fs::rename(&draft, &path)?;
+            }
+            Ok(fs::File::open(path.parent().context("it is in no folder")?)?.sync_all()?)
+        };
+        let outcome = write();
+        _ = fs::remove_file(&draft);
+        outcome
+    }
+
+    pub fn damaged(&self) -> CorpusError {
+        let remedy = "put it back, or install the version of reshuffle that wrote it";
+        CorpusError::unusable(
+            self.to_string(),
+            "has a job's changes of its corpus, but cannot be read",
+            remedy,
+        )
     }
 }
 

@@ -160,6 +160,11 @@ impl Slice {
     }
 
     #[getter]
+    fn lease_file(&self) -> &std::path::Path {
+        self.0.lease_file()
+    }
+
+    #[getter]
     fn corpus_samples(&self) -> u64 {
         self.0.corpus_samples()
     }

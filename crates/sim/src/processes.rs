@@ -14,7 +14,7 @@ use reshuffle_store::OpenError;
 use reshuffle_wire::{
     control::{MasterId, RunId},
     frame::Incarnation,
-    local::{Lease, LocalRank, NO_LEASE},
+    local::{Lease, LeaseNote, LocalRank, NO_LEASE},
 };
 use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
 
@@ -91,7 +91,7 @@ impl Scenario {
     ) -> Result<Worker, OpenError> {
         let lease = folder.lease.clone();
         lease.store(NO_LEASE.0, Relaxed);
-        let write_lease = Arc::new(move |Lease(value)| {
+        let write_lease = Arc::new(move |LeaseNote { lease: Lease(value), .. }| {
             lease.store(value, Relaxed);
             true
         });

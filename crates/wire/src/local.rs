@@ -32,6 +32,20 @@ newtype! {
 
 pub const NO_LEASE: Lease = Lease(0);
 
+/// What the lease file says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeaseNote {
+    pub lease: Lease,
+    /// As [`SliceHeader::changed_samples`], but up to date. A checkpoint names it, and must not wait for the worker.
+    pub changed_samples: u64,
+}
+
+impl LeaseNote {
+    pub fn to_bytes(self) -> Vec<u8> {
+        [self.lease.0, self.changed_samples].map(u64::to_le_bytes).concat()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Answered by `Waiting` about once a second, then by `Slice` or `Refused`. The ask stands even if

@@ -35,6 +35,9 @@ pub struct Status {
     /// The addresses that workers list, if those are several.
     #[serde(default)]
     pub masters: Vec<String>,
+    /// The master that says this keeps the record in etcd.
+    #[serde(default)]
+    pub has_etcd: bool,
     /// The master that says this has committed the latest record, and hears a quorum.
     pub leads: bool,
     /// The membership of epochs not yet released.
@@ -120,6 +123,9 @@ pub struct CorpusPaths {
     pub manifest: String,
     /// `--format` and `--exclude`, as they would be typed.
     pub selection: String,
+    /// The `--manifest` that the user gave, beside which changes of the corpus are kept. Empty if there is none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub pinned: String,
 }
 
 impl CorpusPaths {

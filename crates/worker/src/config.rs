@@ -7,7 +7,7 @@ use reshuffle_node::{Identity, Memory};
 use reshuffle_plan::DiskLimit;
 use reshuffle_wire::{
     control::LaunchId,
-    local::{Lease, LocalRank},
+    local::{LeaseNote, LocalRank},
     record::JobName,
 };
 
@@ -48,4 +48,4 @@ pub type NewList = fn(usize) -> io::Result<List>;
 pub type HasHadASlice = Arc<dyn Fn(LocalRank) -> bool + Send + Sync>;
 
 /// Writes the lease file, or leaves it with no lease. It may block. Returns false if an earlier lease may be left.
-pub type WriteLease = Arc<dyn Fn(Lease) -> bool + Send + Sync>;
+pub type WriteLease = Arc<dyn Fn(LeaseNote) -> bool + Send + Sync>;

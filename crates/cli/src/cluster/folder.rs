@@ -37,6 +37,9 @@ pub struct RunFolder {
     handle: Folder,
 }
 
+/// Tells a manifest which of its files the job has dropped.
+type AllowForChanges<'a> = &'a dyn Fn(&Manifest) -> Result<(), CorpusError>;
+
 impl RunFolder {
     /// Locks the folder. Refuses, touching nothing, one that is in use or holds someone's files.
     pub fn claim(path: &Path) -> Result<Self> {
@@ -74,20 +77,22 @@ impl RunFolder {
         spec: &CorpusSpec,
         given: Option<&ManifestPlace>,
         is_named: bool,
+        allow_for_changes: AllowForChanges,
     ) -> Result<Manifest> {
         if let Location::Folder(folder) = &spec.location
             && self.path.starts_with(folder)
         {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
-        let Some(place) = given else { return self.own_manifest(spec, is_named) };
-        let manifest = place.open(spec, || self.own_manifest(spec, true))?;
+        let Some(place) = given else { return self.own_manifest(spec, is_named, allow_for_changes) };
+        let manifest = place.open(spec, || self.own_manifest(spec, true, allow_for_changes))?;
         let recorded = self.recorded_corpus();
         ensure!(
             recorded.is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to a job with another manifest than {place}; drop --manifest, or give another --dir",
             self.path.display()
         );
+        allow_for_changes(&manifest)?;
         pinning::hold_to(spec, &manifest, Strays::Ignore, true)?;
         if recorded.is_none() {
             self.mark(&spec.location)?;
@@ -95,8 +100,13 @@ impl RunFolder {
         self.keep(&manifest)
     }
 
-    fn own_manifest(&self, spec: &CorpusSpec, is_named: bool) -> Result<Manifest> {
-        self.build_or_check(spec, is_named).or_else(|error| {
+    fn own_manifest(
+        &self,
+        spec: &CorpusSpec,
+        is_named: bool,
+        allow_for_changes: AllowForChanges,
+    ) -> Result<Manifest> {
+        self.build_or_check(spec, is_named, allow_for_changes).or_else(|error| {
             if let Some(CorpusError::OtherVersion { .. }) = error.downcast_ref() {
                 return Err(error);
             }
@@ -128,7 +138,12 @@ impl RunFolder {
         Self::master_dirs(&self.path).into_iter().filter_map(record_in)
     }
 
-    fn build_or_check(&self, spec: &CorpusSpec, is_named: bool) -> Result<Manifest> {
+    fn build_or_check(
+        &self,
+        spec: &CorpusSpec,
+        is_named: bool,
+        allow_for_changes: AllowForChanges,
+    ) -> Result<Manifest> {
         let (corpus, options) = (&spec.location, spec.index_options());
         let (own, ahead_of_time) = (self.manifest(), spec.default_manifest_path());
         let first_corpus = fs::read_to_string(self.path.join(MARKER)).ok().filter(|_| own.exists());
@@ -142,19 +157,10 @@ impl RunFolder {
             return self.keep(&indexing::index(corpus, &ahead_of_time, &options)?);
         };
         let run = self.path.display();
-        let changed =
-            self.records().next().map(|record| record.spec).filter(|spec| spec.has_changed_corpus());
         let checked = match Manifest::open(&own) {
-            // The files of dropped samples may be gone, and new ones be the job's. Senders check each sample as they read it.
-            Ok(kept)
-                if first_corpus == corpus.to_string()
-                    && changed.is_some_and(|it| it.corpus == kept.digest()) =>
-            {
-                kept.check_selection(&spec.selection).map(|()| kept)
-            }
             // A start that was refused may have left one that is not the job's.
             Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
-                pinning::resume(spec, &kept, is_named).map(|()| kept)
+                allow_for_changes(&kept).and_then(|()| pinning::resume(spec, &kept, is_named)).map(|()| kept)
             }
             _ => indexing::index(corpus, &own, &options),
         };

@@ -27,7 +27,9 @@ use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags, Transport},
     host::{self, path_text},
-    indexing, logging,
+    indexing,
+    kept_changes::{self, KeptChanges},
+    logging,
     pinning::ManifestPlace,
     process::{NodeEntry, Process},
     settings,
@@ -90,7 +92,14 @@ impl Cluster {
         let stored_name = folder.records().find_map(|record| record.name);
         let name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
-        let manifest = folder.index(&folder.with_staging(corpus), given_manifest, is_named)?;
+        let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
+        if let Some(place) = given_manifest.filter(|_| job.grid.key().is_some()) {
+            changed.extend(KeptChanges::read(place, name.as_ref())?);
+        }
+        let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
+        let manifest =
+            folder.index(&folder.with_staging(corpus), given_manifest, is_named, allow_for_changes)?;
+        allow_for_changes(&manifest)?;
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
@@ -127,7 +136,7 @@ impl Cluster {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
         let corpus_args =
-            [corpus.to_args()?, vec!["--manifest".into(), path_text(&cluster.folder.manifest())?]].concat();
+            [corpus.to_args()?, ManifestPlace::to_args(&cluster.folder.manifest(), given_manifest)?].concat();
         // 0.1.0 kept the number only in `cluster.json`, which goes now.
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_corpus::{Joined, Manifest, Member};
+use reshuffle_corpus::{Joined, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId};
 use reshuffle_program::job_corpus::JobManifests;
 use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
@@ -46,14 +46,13 @@ impl ChangingCorpus {
     /// Also returns what to call with each new goal.
     pub fn start(
         first: Arc<dyn Corpus>,
-        manifest: Manifest,
+        manifests: JobManifests,
         staging_root: Option<PathBuf>,
     ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, u64)) {
-        let samples = manifest.sizes().all_samples();
+        let samples = manifests.first().sizes().all_samples();
         let state = State { corpus: first.clone(), samples, problem: None, erased: Vec::new() };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
-        let manifests = JobManifests::new(manifest);
         let follower = Follower { shared: shared.clone(), manifests, staging_root, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
@@ -196,6 +195,12 @@ impl Follower {
         let corpus = Arc::new(Joined::new(first.digest(), members));
         self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
         self.open = wanted;
+        if let Err(error) = added.iter().try_for_each(|it| self.manifests.keep_beside_the_first(&it.manifest))
+        {
+            tracing::warn!(
+                "new machines will index an added source again, so keep all of its files: {error:#}"
+            );
+        }
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use reshuffle_plan::{
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
     job_corpus::JobManifests,
+    logging,
     pinning::ManifestPlace,
     readers::weight_of_source,
 };
@@ -70,12 +71,21 @@ pub fn run(args: Args) -> Result<()> {
     let status = args.run.ask(&ToMaster::AskStatus)?;
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
-    let manifests = JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &spec)?;
+    let pinned = ManifestPlace::pinned_in(&status.corpus);
+    let outlasts_its_machines = pinned.is_some() || status.has_etcd;
+    let manifests =
+        JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, pinned, &spec)?;
     let job = Job { spec, grid, manifests, location: status.corpus.location };
     let (from_epoch, what) = match args.change {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
+    if !outlasts_its_machines {
+        logging::warning(
+            "only the job's own disks have this change, so machines that are all new would not know of it; launch the \
+             job with --manifest or --etcd before it moves",
+        );
+    }
     if !args.json {
         eprintln!("{what}");
     }

@@ -64,6 +64,10 @@ pub struct CorpusFlags {
     /// Where the corpus's manifest is, or is to be made: a path or a URL [default: where `reshuffle index` puts it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
+    /// That --manifest is the job's own copy: of this one, or of none that the user gave. `run` and `up` give this
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]
+    #[allow(clippy::option_option, reason = "clap's way to say that the value may be left out")]
+    copy_of: Option<Option<ManifestPlace>>,
 }
 
 impl CorpusFlags {
@@ -75,6 +79,17 @@ impl CorpusFlags {
 
     pub fn names_a_manifest(&self) -> bool {
         self.manifest.is_some()
+    }
+
+    /// The `--manifest` that the user gave.
+    pub fn pinned(&self) -> Result<Option<ManifestPlace>> {
+        Ok(self
+            .copy_of
+            .as_ref()
+            .unwrap_or(&self.manifest)
+            .as_ref()
+            .map(ManifestPlace::absolute)
+            .transpose()?)
     }
 
     pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {

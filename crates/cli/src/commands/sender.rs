@@ -2,7 +2,7 @@ use std::num::NonZeroU16;
 
 use anyhow::{Error, Result, anyhow};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
-use reshuffle_program::{flags, host, indexing};
+use reshuffle_program::{flags, host, indexing, job_corpus::JobManifests};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::{access::Role, status::StoreTraffic};
@@ -65,7 +65,8 @@ pub fn run(args: Args) -> Result<()> {
     }
     let sizes = manifest.sizes().clone();
     let reader = reshuffle_corpus::open(&corpus.location, manifest.clone(), &corpus.staging_path())?;
-    let (reader, on_goal) = ChangingCorpus::start(reader, manifest, corpus.staging_root.clone());
+    let manifests = JobManifests::new(manifest, args.corpus.pinned()?);
+    let (reader, on_goal) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
     let secret = network.security().voucher_secret();

@@ -66,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
-    let members = args.members.unwrap_or(status.members);
+    let members = args.members.unwrap_or(status.members.clone());
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
@@ -94,7 +94,7 @@ pub fn run(args: Args) -> Result<()> {
             reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
         }
     };
-    let manifests = JobManifests::of(manifest, spec)?;
+    let manifests = JobManifests::of(manifest, ManifestPlace::pinned_in(&status.corpus), spec)?;
     let mut out = BufWriter::new(stdout().lock());
     for sample in slice {
         writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;

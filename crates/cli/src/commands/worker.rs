@@ -16,11 +16,7 @@ use reshuffle_program::{
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
-use reshuffle_wire::{
-    access::Role,
-    control::LaunchId,
-    local::{Lease, NO_LEASE},
-};
+use reshuffle_wire::{access::Role, control::LaunchId, local::LeaseNote};
 use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord};
 use rustix::{fs::Mode, process::umask};
 
@@ -80,12 +76,12 @@ pub fn run(args: Args) -> Result<()> {
         lease.with_context(|| format!("cannot write {}", lease_file.display()))
     })?;
     let lease_path = lease_file.clone();
-    let write_lease = move |value: Lease| {
+    let write_lease = move |note: LeaseNote| {
         // Trainers that find no lease ask the worker at each read: slower, and still right.
-        lease.write_all_at(&value.0.to_le_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
-            || fs::read(&lease_path).is_ok_and(|said| said.iter().all(|&byte| byte == 0))
+        lease.write_all_at(&note.to_bytes(), 0).or_else(|_| lease.set_len(0)).is_ok()
+            || fs::read(&lease_path).is_ok_and(|said| said.iter().take(8).all(|&byte| byte == 0))
     };
-    write_lease(NO_LEASE);
+    write_lease(LeaseNote::default());
     set_access(&args.dir, args.allow_group).with_context(|| {
         format!("cannot keep other users out of {}; give --dir a folder of your own", args.dir.display())
     })?;

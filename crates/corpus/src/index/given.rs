@@ -68,11 +68,14 @@ pub fn check_files(
     if let Some(flags) = &other_flags {
         flags.check_names(&mut expected)?;
     }
-    let Survey { mut own, new } =
+    let Survey { mut own, mut new } =
         Survey::of(source, selection, indexed, |file| expected.contains_key(&file.path), &meter)?;
     if let Some(flags) = &other_flags {
         flags.check_the_rest(source, &new, &expected, &meter)?;
     }
+    expected.retain(|path, _| !manifest.is_spent(path));
+    own.retain(|file| !manifest.is_spent(&file.path));
+    new.retain(|_| !manifest.has_grown());
     add_unlisted(&mut own, location, &expected);
     compare_listing(source, &own, &expected)?;
     if let (Strays::Refuse, Some(stray)) = (strays, new.first()) {

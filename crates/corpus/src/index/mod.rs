@@ -5,7 +5,7 @@ mod classes;
 mod files;
 mod given;
 mod held_out;
-mod indexed_file;
+pub(crate) mod indexed_file;
 mod listing;
 mod options;
 mod other_flags;

@@ -5,6 +5,7 @@ mod format;
 mod parts;
 mod read;
 mod shared;
+mod spent;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use rayon::prelude::*;
@@ -37,6 +37,7 @@ pub(super) struct Opened {
     parts: Vec<Part>,
     version: u8,
     pub summary: Summary,
+    pub allowance: OnceLock<super::spent::Allowance>,
 }
 
 impl Manifest {
@@ -88,7 +89,15 @@ impl Manifest {
                 parts.push(Part { name, manifest: Self::within(path, file.clone(), range)? });
             }
         }
-        Ok(Self(Arc::new(Opened { path: path.into(), file, start, parts, version, summary })))
+        Ok(Self(Arc::new(Opened {
+            path: path.into(),
+            file,
+            start,
+            parts,
+            version,
+            summary,
+            allowance: OnceLock::new(),
+        })))
     }
 
     /// The sources, if it is of a mixture.

@@ -1,6 +1,9 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use reshuffle_folder::{create_anew, refuse_planted};
 
@@ -36,9 +39,25 @@ impl SharedManifest {
 
     /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
     pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        LoneObject::new(&self.0)?.create(manifest.path())?;
+        self.upload(manifest.path())?;
         self.fetch()?
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
+    }
+
+    /// The object whose name has this extension too. It need not be a manifest.
+    pub fn beside(&self, extension: &str) -> Self {
+        Self(self.0.with_extension(extension))
+    }
+
+    /// Its bytes, whatever they are.
+    pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
+        let mut bytes = Vec::new();
+        Ok(LoneObject::new(&self.0)?.download(&mut bytes, &self.path_of_copy())?.then_some(bytes))
+    }
+
+    /// Does nothing if another has come first.
+    pub fn upload(&self, file: &Path) -> Result<(), CorpusError> {
+        LoneObject::new(&self.0)?.create(file)
     }
 
     /// Refuses a URL at which the manifest would become a sample.
@@ -54,7 +73,7 @@ impl SharedManifest {
         Ok(())
     }
 
-    fn path_of_copy(&self) -> PathBuf {
+    pub fn path_of_copy(&self) -> PathBuf {
         beside(&default_manifest_path(&Location::Objects(self.0.clone()), &Selection::default()), ".fetched")
     }
 

@@ -34,7 +34,8 @@ pub fn stage(
     };
     let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(progress));
     folder.close();
-    let missing = || files.staged.iter().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
+    let needed = || files.staged.iter().filter(|staged| !manifest.is_spent(&staged.file.path));
+    let missing = || needed().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
     if missing().is_empty() {
         return Ok(());
     }

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use reshuffle_folder::belongs_to_another_user;
-use reshuffle_plan::JobId;
+use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_program::host;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header, OpenError};
@@ -26,8 +26,8 @@ pub struct Contents {
     pub vote: Option<Vote>,
     /// The job that the worker's samples were handed on to, if it has yet to begin.
     pub heir: Option<JobId>,
-    /// Samples have been added to the job, or dropped.
-    pub has_changed_corpus: bool,
+    /// The job's settings, if samples have been added to it or dropped.
+    pub changed: Option<JobSpec>,
 }
 
 impl Contents {
@@ -59,13 +59,13 @@ impl Contents {
             |it: &&JobRecord| last.as_ref().is_some_and(|last| last.may_go_on && last.id == it.number.launch);
         let is_inherited = record.is_none() && kept.as_ref().is_some_and(|kept| kept.heritage.is_some());
         let heir = header.as_ref().filter(|_| is_inherited).map(|header| header.job);
-        let has_changed_corpus = record.is_some_and(|record| record.payload.spec.has_changed_corpus());
+        let changed = record.map(|it| &it.payload.spec).filter(|spec| spec.has_changed_corpus()).cloned();
         let vote = record.filter(is_open).zip(header).map(|(record, header)| Vote {
             folder: seat_of(header.identity, Incarnation(0)).folder,
             rank: RecordLabel::of(record).rank(),
             voters: record.open_lists().cloned().collect(),
         });
-        Self { released: record.and_then(last_release), vote, last, heir, has_changed_corpus }
+        Self { released: record.and_then(last_release), vote, last, heir, changed }
     }
 }
 

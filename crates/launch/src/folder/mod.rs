@@ -142,8 +142,8 @@ impl MachineFolder {
         self.contents.released.clone()
     }
 
-    pub fn has_changed_corpus(&self) -> bool {
-        self.contents.has_changed_corpus
+    pub fn changed_job(&self) -> Option<&JobSpec> {
+        self.contents.changed.as_ref()
     }
 
     /// The job's settings and its last epoch, if a master has left its record here.

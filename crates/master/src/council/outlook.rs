@@ -149,7 +149,7 @@ impl Council {
         self.remotes
             .get(&link)
             .is_some_and(|it| it.is_examined && (self.lists(link) || self.is_confirmed_since(it.came_at)))
-            && !self.is_about_to_reorder()
+            && !self.is_about_to_change_the_settings()
     }
 
     /// Whether this master has yet to lead, and hears no worker that has run since the latest record.
@@ -157,10 +157,13 @@ impl Council {
         self.led_in().is_none() && self.remotes.values().all(|remote| !remote.place.is_listed_process)
     }
 
-    fn is_about_to_reorder(&self) -> bool {
+    fn is_about_to_change_the_settings(&self) -> bool {
         let recorded = self.current().and_then(|record| Some(record.payload.spec.grid.as_ref()?.order_key()));
-        recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
-            && self.led_in().is_none()
+        let lacks_changes =
+            || self.current().is_some_and(|it| self.config.expected.has_more_changes_than(&it.payload.spec));
+        self.led_in().is_none()
+            && (recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
+                || lacks_changes())
     }
 
     /// Whether the current record lists the process on this link.

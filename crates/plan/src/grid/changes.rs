@@ -68,6 +68,14 @@ impl GridSpec {
     pub fn added(&self) -> impl Iterator<Item = (&Source, &Addition)> {
         self.sources.iter().filter(|source| source.added_at.is_some()).zip(&self.additions)
     }
+
+    /// Drops those of the samples that it has not dropped yet.
+    fn remove(&mut self, mut samples: Vec<SampleId>, after_serial: u64, from_epoch: Epoch) {
+        samples.sort_unstable();
+        samples.dedup();
+        samples.retain(|id| self.removals.iter().all(|it| it.samples.binary_search(id).is_err()));
+        self.removals.extend((!samples.is_empty()).then_some(Removal { after_serial, from_epoch, samples }));
+    }
 }
 
 impl JobSpec {
@@ -115,6 +123,35 @@ impl JobSpec {
         added.chain(grid.removals.iter().map(|it| it.samples.len() as u64)).sum()
     }
 
+    /// With the changes of another copy of the job's settings too, as if they followed the release of this serial.
+    /// Where the two have added different sources, the other copy's are the ones that were confirmed.
+    pub fn with_changes_of(&self, other: &Self, serial: u64) -> Self {
+        let mut spec = self.clone();
+        let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
+        if !grid.additions.starts_with(&theirs.additions) {
+            let common = grid.added().zip(theirs.added()).take_while(|(own, it)| own.1 == it.1).count();
+            let lost = grid.added().skip(common).map(|(source, _)| source.samples).sum::<u64>();
+            for removal in &mut grid.removals {
+                removal.samples.retain(|&id| id < self.sizes.samples() - lost);
+            }
+            (grid.sources, grid.additions) = (theirs.sources.clone(), theirs.additions.clone());
+            spec.sizes = other.sizes.clone();
+        }
+        for Removal { from_epoch, samples, .. } in &theirs.removals {
+            grid.remove(samples.clone(), serial, *from_epoch);
+        }
+        spec
+    }
+
+    /// These settings without the removals that an earlier copy has. Absent if that copy lacks no change.
+    pub fn changes_beyond(&self, earlier: Option<&Self>) -> Option<Self> {
+        let Some(earlier) = earlier else { return self.has_changed_corpus().then(|| self.clone()) };
+        let all = earlier.with_changes_of(self, 0);
+        let mut new = self.clone();
+        new.grid.as_mut()?.removals = all.removals()[earlier.removals().len()..].into();
+        (all != *earlier).then_some(new)
+    }
+
     /// With a change that follows the release of this serial and epoch, if there has been one. A change that has been
     /// made already changes nothing, so that a request can be repeated.
     pub fn changed(
@@ -147,16 +184,7 @@ impl JobSpec {
                 grid.additions.push(addition);
                 spec.sizes = SizeProfile::joined([&self.sizes, &sizes]);
             }
-            CorpusChange::Drop(mut samples) => {
-                samples.sort_unstable();
-                samples.dedup();
-                samples.retain(|id| grid.removals.iter().all(|it| it.samples.binary_search(id).is_err()));
-                grid.removals.extend((!samples.is_empty()).then_some(Removal {
-                    after_serial,
-                    from_epoch,
-                    samples,
-                }));
-            }
+            CorpusChange::Drop(samples) => grid.remove(samples, after_serial, from_epoch),
         }
         if !spec.sizes.is_valid() {
             return Err(GridError::Sources);

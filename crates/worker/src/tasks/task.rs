@@ -6,7 +6,7 @@ use reshuffle_store::{
     Disk, Header, OpenError,
     tasks::{CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced, WriteTask, Written},
 };
-use reshuffle_wire::local::Lease;
+use reshuffle_wire::local::LeaseNote;
 
 use super::{
     decode::{DecodeTask, Decoded},
@@ -47,7 +47,7 @@ pub enum Task {
     List(ListTask),
     Serve(ServeTask),
     SaveRecord(Header),
-    WriteLease(WriteLease, Lease),
+    WriteLease(WriteLease, LeaseNote),
 }
 
 /// How a [`Task`] ended.
@@ -60,7 +60,7 @@ pub enum Done {
     Serve(Served),
     SaveRecord(io::Result<()>),
     /// Absent if the file is as it was.
-    WriteLease(Option<Lease>),
+    WriteLease(Option<LeaseNote>),
 }
 
 /// The outcomes that concern only the cache.

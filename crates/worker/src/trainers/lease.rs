@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_node::{Time, machine::ms};
-use reshuffle_wire::local::{Lease, NO_LEASE};
+use reshuffle_wire::local::{Lease, LeaseNote};
 
 use crate::{
     config::WriteLease,
@@ -14,33 +14,33 @@ const TRY_AGAIN_AFTER: Duration = ms(1000);
 
 pub struct LeaseFile {
     write: WriteLease,
-    says: Lease,
+    says: LeaseNote,
     is_being_written: bool,
     /// Present while it says what it should not, since a write has failed.
     try_again_at: Option<Time>,
 }
 
 impl LeaseFile {
-    /// The file must say [`NO_LEASE`].
+    /// The file must name no lease.
     pub fn new(write: WriteLease) -> Self {
-        Self { write, says: NO_LEASE, is_being_written: false, try_again_at: None }
+        Self { write, says: LeaseNote::default(), is_being_written: false, try_again_at: None }
     }
 
     pub fn says(&self, lease: Lease) -> bool {
-        !self.is_being_written && self.says == lease
+        !self.is_being_written && self.says.lease == lease
     }
 
     /// Call it at every poll: nothing happens while an earlier write is under way.
-    pub fn set(&mut self, now: Time, lease: Lease, pool: &mut dyn DiskPool) {
-        if self.says(lease) {
+    pub fn set(&mut self, now: Time, note: LeaseNote, pool: &mut dyn DiskPool) {
+        if !self.is_being_written && self.says == note {
             self.try_again_at = None;
         } else if !self.is_being_written && self.try_again_at.is_none_or(|at| now >= at) {
             self.is_being_written = true;
-            pool.submit(Task::WriteLease(self.write.clone(), lease));
+            pool.submit(Task::WriteLease(self.write.clone(), note));
         }
     }
 
-    pub fn finish_write(&mut self, now: Time, written: Option<Lease>) {
+    pub fn finish_write(&mut self, now: Time, written: Option<LeaseNote>) {
         (self.says, self.is_being_written) = (written.unwrap_or(self.says), false);
         self.try_again_at = written.is_none().then_some(now + TRY_AGAIN_AFTER);
     }

@@ -45,7 +45,7 @@ use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
 use reshuffle_wire::{
     control::{EarlyStart, Release},
-    local::{self, Holding, Lease, NO_LEASE, Refusal, Request, Response},
+    local::{self, Holding, Lease, LeaseNote, NO_LEASE, Refusal, Request, Response},
 };
 
 use self::{
@@ -233,7 +233,7 @@ impl TrainerSessions {
         self.listings.iter_mut()
     }
 
-    pub fn finish_lease_write(&mut self, now: Time, written: Option<Lease>) {
+    pub fn finish_lease_write(&mut self, now: Time, written: Option<LeaseNote>) {
         self.lease_file.finish_write(now, written);
     }
 
@@ -312,7 +312,8 @@ impl TrainerSessions {
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> bool {
-        self.lease_file.set(now, self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease), pool);
+        let lease = self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease);
+        self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, state.released_repeats(), cache);
             for position in mem::take(&mut self.early_discards) {

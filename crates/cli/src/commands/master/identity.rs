@@ -10,7 +10,12 @@ use clap::{ArgMatches, Command, parser::ValueSource};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
 use reshuffle_master::{Expected, Saved};
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing, pinning};
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    flags::JobFlags,
+    indexing, kept_changes,
+    pinning::{self, ManifestPlace},
+};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -33,6 +38,7 @@ impl GivenFlags {
             grid: if is_named { job.grid.key_as_given().map(Some) } else { Some(job.grid.key()) },
             order: (self.order || !is_named).then(|| job.grid.order(job.seed)),
             corpus: None,
+            changed: Vec::new(),
         }
     }
 }
@@ -69,16 +75,26 @@ pub struct GivenCorpus {
     is_manifest_named: bool,
     /// A launch has only just listed the corpus, and this machine may not even see it.
     trusts_the_manifest: bool,
+    pinned: Option<ManifestPlace>,
+    /// The flags, and the changes that are kept for jobs of this name.
+    job: Option<(JobFlags, Vec<JobSpec>)>,
 }
 
 impl GivenCorpus {
     pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
         let (corpus, manifest_path) = flags.resolve()?;
-        Ok(Self { corpus, manifest_path, is_manifest_named: flags.names_a_manifest(), trusts_the_manifest })
+        let (is_manifest_named, pinned) = (flags.names_a_manifest(), flags.pinned()?);
+        Ok(Self { corpus, manifest_path, is_manifest_named, trusts_the_manifest, pinned, job: None })
+    }
+
+    /// Files that these changes have left the job no use for may be gone.
+    pub fn allow_for(&mut self, job: &JobFlags, changed: &[JobSpec]) {
+        self.job = Some((job.clone(), changed.into()));
     }
 
     pub fn paths(&self) -> CorpusPaths {
-        self.corpus.to_record(&self.manifest_path)
+        let pinned = self.pinned.as_ref().map(ToString::to_string).unwrap_or_default();
+        CorpusPaths { pinned, ..self.corpus.to_record(&self.manifest_path) }
     }
 
     pub fn manifest_path(&self) -> &Path {
@@ -88,6 +104,9 @@ impl GivenCorpus {
     /// The manifest for a new job.
     pub fn index(&self) -> Result<Manifest, CorpusError> {
         let (at_hand, is_pinned) = (Manifest::open(&self.manifest_path).ok(), self.is_pinned());
+        if let Some((manifest, (job, changed))) = at_hand.as_ref().zip(self.job.as_ref()) {
+            kept_changes::allow_for(manifest, job, changed.iter().filter(|_| !self.trusts_the_manifest))?;
+        }
         let holds = |it: &&Manifest| {
             self.trusts_the_manifest
                 || is_pinned

@@ -1,4 +1,5 @@
-//! A master's state machine, joined to what runs beside it: the indexing, the forecast and etcd's lease.
+//! A master's state machine, joined to what runs beside it: the indexing, the forecast, the keeping of
+//! changes and etcd's lease.
 
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use reshuffle_wire::{
     message,
 };
 
-use super::founding::Indexer;
+use super::{change_keeper::ChangeKeeper, founding::Indexer};
 
 const ADVISE_EVERY: Duration = Duration::from_millis(200);
 const LOOK_AT_THE_INDEXER_EVERY: Duration = Duration::from_millis(10);
@@ -21,6 +22,7 @@ pub struct Running<'a> {
     master: Master,
     indexer: &'a mut Indexer,
     advice: &'a mut Advice,
+    keeper: Option<ChangeKeeper>,
     lease: Option<&'a LeaderLease>,
     /// From then on a corpus that cannot be indexed is an error, unless a record has been found.
     needs_corpus_at: Option<Instant>,
@@ -32,10 +34,11 @@ impl<'a> Running<'a> {
         master: Master,
         indexer: &'a mut Indexer,
         advice: &'a mut Advice,
+        keeper: Option<ChangeKeeper>,
         lease: Option<&'a LeaderLease>,
         needs_corpus_at: Option<Instant>,
     ) -> Self {
-        Self { master, indexer, advice, lease, needs_corpus_at, advise_at: Time::ZERO }
+        Self { master, indexer, advice, keeper, lease, needs_corpus_at, advise_at: Time::ZERO }
     }
 
     fn has_lost_the_lease(&self, out: &mut Outbox) -> bool {
@@ -89,6 +92,9 @@ impl Machine for Running<'_> {
         if self.lacks_settings() {
             self.supply_settings(out);
             poll_at = now + LOOK_AT_THE_INDEXER_EVERY;
+        }
+        if let Some(keeper) = &mut self.keeper {
+            keeper.follow(&mut self.master);
         }
         poll_at = poll_at.min(self.master.poll(now, out));
         if let Some(lease) = self.lease {

@@ -1,3 +1,4 @@
+mod change_keeper;
 mod founding;
 mod identity;
 mod machine;
@@ -21,6 +22,8 @@ use reshuffle_program::{
     flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
     host::{self, retry_while_disk_is_full},
     indexing,
+    kept_changes::KeptChanges,
+    pinning::ManifestPlace,
     security::SecurityFlags,
 };
 use reshuffle_shell::{
@@ -37,6 +40,7 @@ use reshuffle_wire::{
 };
 
 use self::{
+    change_keeper::ChangeKeeper,
     founding::Indexer,
     identity::{GivenCorpus, GivenFlags},
     machine::Running,
@@ -102,11 +106,11 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
-    let corpus =
+    let mut corpus =
         args.corpus.location()?.map(|_| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
 
     let job = args.job.clone();
-    let config = MasterConfig {
+    let mut config = MasterConfig {
         incarnation: identity.incarnation,
         id: MasterId::default(),
         fresh_run: RunId::default(),
@@ -119,6 +123,17 @@ pub fn run(args: Args) -> Result<()> {
         evict_after: args.job.evict_after,
         sealer: network.security().sealer(),
     };
+    // A master that restarts within its launch has read them, and need not wait for their store again.
+    let has_launched = record.is_some_and(|it| Some(it.payload.roster.launch.id) == args.launch);
+    let has_readers =
+        args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
+    let paths = saved.as_ref().filter(|_| corpus.is_none()).map_or(&config.corpus, |it| &it.logbook.corpus);
+    if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
+        let read =
+            || indexing::outlasting_outages(|| false, || KeptChanges::read(&manifest, config.job.as_ref()));
+        config.expected.changed = network.reject_callers_during(read)??;
+        corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &config.expected.changed));
+    }
     let mut node = MasterNode {
         advice: Advice::start(&args.job, corpus.as_ref().map(|it| it.manifest_path().to_owned()))?,
         indexer: Indexer::new(corpus.clone(), args.job.clone()),
@@ -197,6 +212,7 @@ impl MasterNode {
         };
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
+        let keeper = ManifestPlace::pinned_in(&config.corpus).map(ChangeKeeper::start);
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,
@@ -205,7 +221,8 @@ impl MasterNode {
         if let Some(record) = recalled {
             master.recall(network.now(), record);
         }
-        let mut running = Running::new(master, &mut self.indexer, &mut self.advice, lease, needs_corpus_at);
+        let mut running =
+            Running::new(master, &mut self.indexer, &mut self.advice, keeper, lease, needs_corpus_at);
         network.run(&mut running).unwrap_or_else(|error| Exit::Fatal(error.to_string()))
     }
 

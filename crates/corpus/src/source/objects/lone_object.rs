@@ -26,7 +26,7 @@ impl<'a> LoneObject<'a> {
     }
 
     /// Copies it into `file`, which lies at `path`. Returns whether it exists.
-    pub fn download(&self, mut file: &fs::File, path: &Path) -> Result<bool, CorpusError> {
+    pub fn download(&self, mut file: impl Write, path: &Path) -> Result<bool, CorpusError> {
         let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(false) };
         for offset in (0..object.stamp.bytes).step_by(PART_BYTES) {
             let mut part = vec![0; PART_BYTES.min((object.stamp.bytes - offset) as usize)];

@@ -1,0 +1,61 @@
+//! The files that a job no longer needs, since it has dropped all of their samples.
+
+use rayon::prelude::*;
+use reshuffle_plan::{JobSpec, SampleId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Manifest, Origin};
+use crate::{CorpusError, index::indexed_file::IndexedFile};
+
+/// How a job's corpus may rightly differ from the manifest that it began with.
+pub(super) struct Allowance {
+    spent_files: FxHashSet<Vec<u8>>,
+    /// New files may be those that were added to the job.
+    has_grown: bool,
+}
+
+impl Manifest {
+    /// From now on, checking and staging the corpus allow for this job's changes. Only the first call counts.
+    pub fn allow_for_changes(&self, job: &JobSpec) -> Result<(), CorpusError> {
+        let dropped = Vec::from_iter(job.grid.iter().flat_map(|grid| grid.dropped()));
+        let sources = self.parts().iter().map(|part| &part.manifest);
+        let mut first = 0;
+        for source in sources.chain(self.parts().is_empty().then_some(self)) {
+            let ids = first..first + source.sizes().samples();
+            let own = Vec::from_iter(dropped.iter().filter(|it| ids.contains(it)).map(|it| it - first));
+            let allowance = Allowance {
+                spent_files: source.files_of_only(&own)?,
+                has_grown: !job.additions().is_empty(),
+            };
+            _ = source.0.allowance.set(allowance);
+            first = ids.end;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_spent(&self, path: &[u8]) -> bool {
+        self.0.allowance.get().is_some_and(|it| it.spent_files.contains(path))
+    }
+
+    pub(crate) fn has_grown(&self) -> bool {
+        self.0.allowance.get().is_some_and(|it| it.has_grown)
+    }
+
+    fn files_of_only(&self, samples: &[SampleId]) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
+        let (Origin::Files(files), false) = (self.origin(), samples.is_empty()) else {
+            return Ok(FxHashSet::default());
+        };
+        let path_of = |&sample: &SampleId| {
+            let mut entry = self.entry(sample)?;
+            entry.key.truncate(entry.place.ok_or_else(|| self.damaged_at(sample))?.path_bytes);
+            Ok(entry.key)
+        };
+        let mut counts = FxHashMap::<_, u64>::default();
+        for path in samples.par_iter().map(path_of).collect::<Result<Vec<_>, CorpusError>>()? {
+            *counts.entry(path).or_default() += 1;
+        }
+        let all = IndexedFile::all_in(self, files)?;
+        counts.retain(|path, count| all.get(path).is_some_and(|file| file.samples.count == *count));
+        Ok(counts.into_keys().collect())
+    }
+}
