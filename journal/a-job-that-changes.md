@@ -37,6 +37,30 @@ So **ranks divide by the release's table, and only then pass over the dropped.**
 - A worker that is cut off from the master while the ballot passes cannot know of it, and serves the old slice until it is back. The alternative is to serve nothing without a master.
 - A launch still releases the epoch again. It is the operator's word that all trainers are new, and it gets the bytes off the disks in a job of one long epoch.
 
+## Machines that have no record
+
+With no etcd, machines that were all new founded the job again from its flags, and trained on dropped samples. Machines of an earlier allocation did the same from their old record. Only a checkpoint from a later epoch could tell.
+A job that expects new machines has `--manifest`, so **the changes are kept beside it.**
+
+| choice | why |
+|---|---|
+| the master writes them, not the command | It has the path and the credentials, wherever the command runs. It also catches up if the command was killed, or the job is pinned later |
+| numbered files that are written once | Stores already had to honour "create if absent" for the manifest. Nothing is listed or overwritten, and two jobs on one manifest cannot lose each other's changes |
+| each has only the new removals | Whole copies would grow with the square of the drops |
+| they are merged into any record whose workers have all restarted | One rule serves blank and old disks. A running job's record needs none, so a master that restarts within its launch does not wait for the store |
+| they go by the job's name and id | A sweep has many jobs with one manifest and one id |
+| senders keep the manifests of added sources there too | One cannot be made again once a dropped sample's file is deleted |
+
+A job with neither has no place for them. The user's cache was considered, and left: it is shared only by luck, and a job begun afresh would inherit changes unasked. The command warns.
+The worker also writes the count of changes after the lease, so that any checkpoint saved after a change names it, with no request. It used to name only those from before its slice.
+
+A launch skipped listing a changed corpus, since files of dropped samples may be gone. But with `--manifest` it listed all the same, and refused the job for ever. Now the check excuses just the files whose samples are all dropped.
+
+## An addition after going back
+
+An addition counts from the epoch after the last release, so in a job that has gone back it changes epochs that have checkpoints. A resume from one trained 48 of 600 samples twice, with no error.
+Counting from the highest epoch ever released could put the addition off for days. To keep both orders, every request and release would have to name its additions. So a state now names its epoch's number of steps, and is refused if that has changed.
+
 ## A second job
 
 **Nodes count the layout's epochs, and the offset is applied at the trainers' socket.** A second job's epoch 0 is then simply the next epoch, which has often been prefetched. With the offset inside the planner, the last release would have had to be epoch -1.

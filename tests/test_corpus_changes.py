@@ -3,13 +3,14 @@
 import json
 import random
 import shutil
+from itertools import islice
 
 import pytest
 
 import reshuffle
 from cluster import Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
-from recipes import TRANSPORTS, launch, over, read, refusal
+from recipes import TRANSPORTS, command, launch, over, read, refusal
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -163,6 +164,40 @@ def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
     resumed = open_loader()
     resumed.load_state_dict(state)
     assert list(map(list, resumed)) == [[key for key in batch if key not in gone] for batch in batches[5:]]
+
+
+@pytest.mark.parametrize("members", [["w0"], ["w1"]])
+def test_a_checkpoint_is_refused_once_samples_have_been_added_to_its_epoch(up, folder, members):
+    from torch.utils.data import DataLoader
+
+    from reshuffle.torch import Dataset, EpochLoader, Stream
+
+    write_corpus(folder / "a", 96), write_corpus(folder / "b", 16)
+    job = up(2, "--source", f"a={folder}/a", "--readers", 4)
+    job.command("members", "remove", "w1")
+
+    def open_both(worker):
+        datasets = [Dataset(job.socket(worker), tail="uneven", elastic=True) for _ in range(2)]
+        loader = DataLoader(datasets[0], batch_sampler=datasets[0].batch_sampler(8), collate_fn=list)
+        return EpochLoader(loader), Stream(datasets[1])
+
+    loader, stream = open_both("w0")
+    loader.set_epoch(1)
+    next(iter(loader))
+    loader.commit(1)
+    assert len(list(islice(stream, 100))) == 100
+    stream.commit(100, ahead=True)
+    stream.close()
+    job.epoch(0, ["w0"])
+    assert "changes epochs 1 to 1" in command("corpus", job.run, "add", f"b={folder}/b").stderr
+    if members == ["w1"]:
+        job.command("members", "add", "w1")
+        job.command("members", "remove", "w0")
+        job.await_added("w1")
+    for saved, resumed in zip([loader, stream], open_both(members[0]), strict=True):
+        resumed.load_state_dict(saved.state_dict())
+        with pytest.raises(reshuffle.StateMismatch, match="had 24 steps and now has 28"):
+            next(iter(resumed))
 
 
 def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, corpus):

@@ -43,7 +43,7 @@ def test_machines_that_are_new_or_out_of_date_go_on_with_the_changes(tmp_path, f
     for key in gone:
         (folder / key).unlink()
     for machines in ["new", "old"]:
-        shutil.rmtree(tmp_path / "cache")
+        shutil.rmtree(tmp_path / "cache", ignore_errors=True)
         assert keys(machines, 0, 1, 2) == [sorted(sources["a"].keys() - gone), *changed[1:]]
 
 

@@ -41,6 +41,16 @@ def unstamped(state: Mapping[str, Any]) -> dict[str, Any]:
     return {**state, "job": job}
 
 
+def check_steps(epoch: int, saved: int, now: int) -> None:
+    """Raises if the epoch has gained or lost samples since a state was saved within it."""
+    if saved != now:
+        raise StateMismatch(
+            f"the state was saved within epoch {epoch}, which then had {saved} steps and now has {now}: "
+            "`reshuffle corpus add` has changed that epoch since, as when the job had gone back to an "
+            "earlier one. Resume from a later state, or from one that was saved at an epoch's end"
+        )
+
+
 def check_slice(job: str, changed: int, lease_file: Path) -> None:
     _of_slice[job] = changed, lease_file
     if changed < (saved := _of_state.pop(job, 0)):

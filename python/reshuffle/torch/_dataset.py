@@ -218,6 +218,8 @@ class Dataset(WorkerDataset[T]):
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
 
+        if saved:
+            _state.check_epoch(saved, part)
         start = self._start_in(state, part)
         self._loader_resumes = None
         self._loaded_state, self._resumed_from = None, saved
@@ -414,6 +416,7 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
+            _state.check_epoch(state, part)
             self._start_at(part, self._start_in(state, part))
 
     def __getstate__(self) -> dict[str, Any]:

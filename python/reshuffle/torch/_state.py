@@ -1,11 +1,12 @@
 """A dataset's saved state, and where it resumes: in the same slice, or in the epoch's rest divided anew."""
 
 import json
+import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
-from reshuffle._changes import unstamped
+from reshuffle._changes import check_steps, unstamped
 from reshuffle._checkpoint import MAX_COUNT, at_step
 
 VERSION = 2
@@ -28,13 +29,20 @@ class Division(NamedTuple):
     local_ranks: list[int]
     """For each member, or one number for all."""
     tail: str
-    """The dataset's, or "steps" with a batch sampler. "uneven" also says if it passes over holes."""
+    """The dataset's, or "steps" with a batch sampler. With readers, words follow that tell a changed corpus:
+    "uneven past holes and 2 drops in 19"."""
 
     @classmethod
     def of(cls, part: Slice, local_ranks: list[int], tail: str) -> "Division":
         if tail == "uneven" and (table := part._table) and (table.all_holes or table.drops):
             tail += f" past holes and {len(table.drops)} drops"
+        if part._table:
+            tail += f" in {part._table.steps.stop}"
         return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
+
+    @property
+    def kind_of_tail(self) -> str:
+        return self.tail.split()[0]
 
     @classmethod
     def saved_in(cls, state: State) -> "Division":
@@ -113,7 +121,7 @@ def start_in(state: State, division: Division, rank: str) -> int:
             if name == "members" and len(value) == len(state[name]):
                 other_way = f"launch with `reshuffle run --members {','.join(state[name])}`, or {other_way}"
             raise _mismatch(state, name, value, other_way)
-    if state["trained"] is None and state["tail"] != division.tail:
+    if state["trained"] is None and drops_in(state) != drops_in(division._asdict()):
         other_way = "give a StatefulDataLoader's state to reshuffle.torch.load_loader_state()"
         raise _mismatch(state, "tail", division.tail, other_way)
     return start_of(state, rank)
@@ -121,7 +129,15 @@ def start_in(state: State, division: Division, rank: str) -> int:
 
 def drops_in(state: State) -> int:
     """After how many `corpus drop`s a state counted its samples under "uneven"."""
-    return int(state["tail"].split()[-2]) if "drops" in state["tail"] else 0
+    return int(found[1]) if (found := re.search(r"(\d+) drops", state["tail"])) else 0
+
+
+def check_epoch(state: State, part: Slice) -> None:
+    """Raises if samples have been added to the epoch that the state has begun."""
+    check_job(state, part.job)
+    has_begun = state["trained"] != 0 or state["checkpoint"]
+    if has_begun and state["resume_at"] == part.epoch and part._table:
+        check_steps(part.epoch, int(state["tail"].split()[-1]), part._table.steps.stop)
 
 
 def checkpoint_for(state: State, division: Division, readers: int | None) -> str | None:
@@ -144,7 +160,7 @@ def checkpoint_for(state: State, division: Division, readers: int | None) -> str
     # A machine's ranks take turns through its slice, so together they have trained on the start of it.
     counts = [state["trained"] * ranks for ranks in state["local_ranks"]]
     trained = counts[0] if len(counts) == 1 else dict(zip(state["members"], counts, strict=True))
-    pad = division.tail == "pad"
+    pad = division.kind_of_tail == "pad"
     text = checkpoint(state["members"], trained, after=state["checkpoint"], pad=pad, job=division.job)
     # A state names its job itself, and must give the same text on a rank that has only loaded it.
     return text.partition("@")[0]
@@ -152,7 +168,7 @@ def checkpoint_for(state: State, division: Division, readers: int | None) -> str
 
 def _steps_taken(state: State, readers: int) -> int:
     first, trained, ranks = int(state["checkpoint"] or 0), int(state["trained"]), state["local_ranks"]
-    if state["tail"] == "steps" or trained in (0, MAX_COUNT):
+    if Division.saved_in(state).kind_of_tail == "steps" or trained in (0, MAX_COUNT):
         return first + trained
     steps, beyond = divmod(trained * int(ranks[0]) * len(state["members"]), readers)
     # Ranks that pass over holes are at different steps after equal counts of samples.

@@ -80,6 +80,15 @@ pub fn run(args: Args) -> Result<()> {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
+    let first = from_epoch.saturating_sub(job.grid.epoch_offset);
+    let last_released = status.epochs.iter().map(|it| it.epoch).max().filter(|&it| it >= first);
+    let has_grown = matches!(args.change, Change::Add) && status.epoch.is_some_and(|it| it < first);
+    if let Some(last) = last_released.filter(|_| has_grown) {
+        logging::warning(&format!(
+            "the job had gone back, so this changes epochs {first} to {last}, which it has released before; \
+             checkpoints from within those no longer resume"
+        ));
+    }
     if !outlasts_its_machines {
         logging::warning(
             "only the job's own disks have this change, so machines that are all new would not know of it; launch the \
@@ -89,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
     if !args.json {
         eprintln!("{what}");
     }
-    Ok(writeln!(stdout(), r#"{{"from_epoch": {}}}"#, from_epoch.saturating_sub(job.grid.epoch_offset))?)
+    Ok(writeln!(stdout(), r#"{{"from_epoch": {first}}}"#)?)
 }
 
 impl Args {

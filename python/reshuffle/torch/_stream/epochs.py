@@ -16,6 +16,7 @@ from itertools import count
 from typing import Any
 
 from reshuffle import Error, Progress, StateMismatch
+from reshuffle._changes import check_steps
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._ranks import MembershipWatch
 from reshuffle.torch._stream.board import Board, Wait
@@ -45,6 +46,8 @@ class Start:
     """None unless the dataset is elastic."""
     members: list[str] | None
     """Those to name when asking for an epoch."""
+    epoch_steps: dict[int, int]
+    """As in the state that was loaded. Each epoch that is opened is added."""
 
 
 class _Stopped(Error):
@@ -258,6 +261,8 @@ class Epochs:
                 f"the state was saved when epoch {epoch} had other members than {', '.join(part.members)}, "
                 "so its position means nothing here; resume on the machines that it had"
             )
+        if table := part._table:
+            check_steps(epoch, start.epoch_steps.setdefault(epoch, table.steps.stop), table.steps.stop)
         self.members = part.members
         turns = slice(ranks.local_rank, None, ranks.local_ranks)
         share = Share(part, turns, first, rest, discards=dataset._discards is not None)

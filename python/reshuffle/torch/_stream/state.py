@@ -3,7 +3,7 @@
 import json
 import zlib
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from reshuffle import StateMismatch
@@ -73,6 +73,15 @@ class State:
     """What an elastic resume needs of each rank."""
     uncommitted: int = 0
     """If the program never committed, the batches handed out. The position is then after those."""
+    epoch_steps: dict[int, int] = field(default_factory=dict)
+    """In a job with readers, the length of each epoch that a rank has begun. Adding samples changes it."""
+
+    def with_epoch_steps(self, known: Mapping[int, int]) -> "State":
+        positions = self.positions.values()
+        begun = [
+            at for at in self.open_epochs if at in self.rests or any(it.first_undrawn(at) for it in positions)
+        ]
+        return replace(self, epoch_steps={at: known[at] for at in begun if at in known})
 
     @property
     def is_complete(self) -> bool:

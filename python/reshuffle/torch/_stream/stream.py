@@ -124,7 +124,7 @@ class Stream:
                 f"PositionUnknown. To fix it, {TO_COMMIT}",
                 stacklevel=2,
             )
-        return state.as_dict()
+        return state.with_epoch_steps(self._epoch_steps).as_dict()
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next iterator go on from there. Call it on every rank.
@@ -159,6 +159,7 @@ class Stream:
                 f"this state has the position of rank {min(saved.positions)} but not of rank {self._rank}. "
                 "Load each rank's own state, or call stream.gather() on all ranks before state_dict()"
             )
+        self._epoch_steps.update(saved.epoch_steps)
 
     @property
     def epoch(self) -> int:
@@ -179,6 +180,7 @@ class Stream:
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
         self._rests = rests
+        self._epoch_steps: dict[int, int] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
         )
@@ -194,7 +196,12 @@ class Stream:
             self._meetings = Meetings(board, self._job.corpus_samples // self._group.size, dataset._timeout)
         is_named = dataset._elastic and bool(self._group.size or members == [self._worker])
         start = Start(
-            self._rank, self._ledger.position, self._rests, self._fingerprints, members if is_named else None
+            self._rank,
+            self._ledger.position,
+            self._rests,
+            self._fingerprints,
+            members if is_named else None,
+            self._epoch_steps,
         )
         self._epochs = Epochs(dataset, start, board, self._spill_dir, skips=self._skips)
         return self._epochs
