@@ -6,10 +6,12 @@ import collections
 import functools
 import itertools
 import json
+import math
 import operator
 import sys
 
 from draws import Draws
+from launch_draws import LaunchDraws
 
 RULES = {
     "right_bytes": "B1 B2",
@@ -47,6 +49,9 @@ RULES = {
     "launch_goes_on": "D74 D76",
     "launch_ends": "D74 D79",
     "nothing_left": "D75",
+    "same_batches": "G14 P2",
+    "streamed_once": "P1 P2 P3",
+    "second_job": "G15",
 }
 OVERRUN_S = 1.5 + 3  # What is documented, and what a busy machine may add.
 # Other rules judge `Removed` and `SliceExpired`.
@@ -508,13 +513,30 @@ class ReadersChecker(Draws, Checker):
 class LaunchChecker(Record):
     """Judges a job under `reshuffle run`."""
 
+    def jobs(self):
+        """The events by kind, of the first job and of each that followed it on the same disks."""
+        for start, end in itertools.pairwise([0, *(it["t"] for it in self.of["second_job"]), math.inf]):
+            yield {
+                kind: [it for it in self.of[kind] if start <= it["t"] < end]
+                for kind in ("step", "draws", "goal")
+            }
+
+    def final_weights(self, goal):
+        finished = [it for it in self.of["finished"] if it["t"] > goal["t"]]
+        # When torchrun restarts its ranks, a Trainer that saves on SIGTERM returns as if it were done.
+        return [it["weights"] for it in finished if it is finished[-1] or not it.get("may_be_early")]
+
     def check_weights(self):
+        for of in self.jobs():
+            yield from self.descents(of)
+
+    def descents(self, of):
         """Follows every line of descent of the weights, also those that a restart has dropped. An epoch ends
         with the step that brings its last sample, and only that step may repeat any, to pad the tail.
         """
         count = sum(not key.startswith("val") for key in self.corpus)
         held = {None: (0, frozenset())}  # By the weights' name: whole epochs, and the samples of the next.
-        for step in self.of["step"]:
+        for step in of["step"]:
             t, places = step["t"], step["places"]
             if step["before"] not in held:
                 yield "trained_once", t, "a step began with weights that no step had made"
@@ -534,11 +556,8 @@ class LaunchChecker(Record):
                     )
                 else:
                     held[step["after"]] = (epoch + 1, frozenset()) if is_last else (epoch, after)
-        for goal in self.of["goal"]:
-            finished = [it for it in self.of["finished"] if it["t"] > goal["t"]]
-            # When torchrun restarts its ranks, a Trainer that saves on SIGTERM returns as if it were done.
-            finished = [it for it in finished if it is finished[-1] or not it.get("may_be_early")]
-            ends = [held.get(it["weights"]) for it in finished]
+        for goal in of["goal"]:
+            ends = [held.get(weights) for weights in self.final_weights(goal)]
             found = [(epochs, len(samples)) for epochs, samples in filter(None, ends)]
             if not ends or set(found) - {(goal["epochs"], 0)}:
                 yield "all_epochs", goal["t"], f"{goal['epochs']} epochs ended on (epochs, samples) {found}"
@@ -557,11 +576,23 @@ class LaunchChecker(Record):
                 for it in self.of["fault"]
                 if self.round_at(error["t"])["t"] <= it["t"] < error["t"]
             )
-            if (
-                error["error"]
-                not in ["Unreachable", "Removed", "MembershipMismatch"] + ["SliceExpired"] * was_away
-            ):
+            is_foreign = any(it["t"] < error["t"] < it["until"] for it in self.of["foreign_state"])
+            known = ["Unreachable", "Removed", "MembershipMismatch"]
+            if error["error"] not in known + ["SliceExpired"] * was_away + ["StateMismatch"] * is_foreign:
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
+
+    def check_second_jobs(self):
+        for it in self.of["foreign_state"]:
+            errors = [error["error"] for error in self.of["error"] if it["t"] < error["t"] < it["until"]]
+            if "StateMismatch" not in errors:
+                yield "second_job", it["t"], "the first job's checkpoint was not refused"
+        for it in self.of["first_epoch"]:
+            if it["passes"] > (most := 0.02 if it["has_new_seed"] else it["ordinary"] + 0.1):
+                yield (
+                    "second_job",
+                    it["t"],
+                    f"its first epoch cost {it['passes']:.3f} passes, over {most:.3f}",
+                )
 
     def check_launches(self):
         for expect in self.of["expect"]:
@@ -580,16 +611,25 @@ class LaunchChecker(Record):
                 (code == 0) != (expect["outcome"] == "success") for code in codes.values()
             ):
                 yield rule, start, f"the launch was a {expect['outcome']}, and its exit codes were {codes}"
+        for refusal in self.of["refused"]:
+            yield "launch_goes_on", refusal["t"], "a change was refused, though the launch went on"
         for left in self.of["left"]:
             yield "nothing_left", left["t"], f"{left['host']} still runs {left['processes']}"
         for exit in self.of["exit"]:
             yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
 
 
+class LaunchDrawsChecker(LaunchDraws, LaunchChecker):
+    """Judges such a job if it has readers or a `Stream`."""
+
+
 def checker_for(events):
-    if any(event["kind"] == "job" and event["settings"].get("readers") for event in events):
-        return ReadersChecker(events)
-    return (LaunchChecker if any(event["kind"] == "launch" for event in events) else Checker)(events)
+    settings = next(event["settings"] for event in events if event["kind"] == "job")
+    if any(event["kind"] == "launch" for event in events):
+        return (LaunchDrawsChecker if settings.get("readers") or settings.get("stage") else LaunchChecker)(
+            events
+        )
+    return (ReadersChecker if settings.get("readers") else Checker)(events)
 
 
 def load(path):

@@ -9,6 +9,12 @@ def source_of(key):
     return key.split("/")[0]
 
 
+def times_an_epoch(weight):
+    """At least and at most. An epoch of a fraction may begin and end within passes."""
+    slack = weight != int(weight)
+    return max(0, math.floor(weight) - slack), math.ceil(weight) + slack
+
+
 def first_step(name):
     return int(name[1] or 0)
 
@@ -83,10 +89,7 @@ class Draws:
         return must - may_be_gone - gone, may - gone
 
     def times_an_epoch(self, key):
-        """At least and at most. An epoch of a fraction may begin and end within passes."""
-        weight = self.weights[source_of(key)]
-        slack = weight != int(weight)
-        return max(0, math.floor(weight) - slack), math.ceil(weight) + slack
+        return times_an_epoch(self.weights[source_of(key)])
 
     def check_divisions(self):
         for got in self.leases.values():

@@ -46,6 +46,15 @@ def sh(*argv, text=None):
     return subprocess.run(list(map(str, argv)), input=text, text=True, check=True, capture_output=True).stdout
 
 
+def command(*argv, timeout):
+    """The exit code, the output and the error."""
+    try:
+        done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=timeout)
+        return done.returncode, done.stdout, done.stderr.strip()
+    except subprocess.TimeoutExpired:
+        return None, "", "no answer"
+
+
 def etcd_argv(folder):
     urls = ["--listen-client-urls", ETCD, "--advertise-client-urls", ETCD]
     return ["etcd", "--data-dir", folder, *urls, "--log-level", "error"]
@@ -516,16 +525,7 @@ class Job:
             )
 
     def command(self, *argv, timeout):
-        try:
-            done = subprocess.run(
-                [self.program("operator"), *map(str, [*argv, *self.keys])],
-                capture_output=True,
-                text=True,
-                timeout=timeout,
-            )
-            return done.returncode, done.stdout, done.stderr.strip()
-        except subprocess.TimeoutExpired:
-            return None, "", "no answer"
+        return command(self.program("operator"), *argv, *self.keys, timeout=timeout)
 
     def change(self, verb, names, masters=None, force=False):
         began = time.monotonic()

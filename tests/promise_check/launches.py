@@ -7,6 +7,7 @@ import json
 import math
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -14,14 +15,37 @@ import sys
 import time
 from pathlib import Path
 
+import launch_references
 from checker import load
-from job import ETCD, IP, NAME, WORKERS, Disk, etcd_argv, sh, write_corpus
+from job import ETCD, IP, NAME, WORKERS, Disk, command, etcd_argv, sh, write_corpus
+from reader_jobs import Curator
 from rounds import until
 
 MACHINES = WORKERS[:5]
-FRAMEWORKS = ["ddp", "epoch_loader", "accelerate", "lightning", "transformers"]
+STAGES = ["pack", "bucket"]  # A loop over a `Stream` with this stage.
+FRAMEWORKS = ["ddp", "epoch_loader", "accelerate", "lightning", "transformers", *STAGES]
 EVICT_AFTER_S, LAUNCH_TIMEOUT_S = 15, 30
 BOUND_S = 150  # PyTorch's own timeouts, of 30 s, may follow each other.
+
+
+def settings_for(frameworks, base, rng):
+    framework = rng.choice([it for it in frameworks if it not in STAGES or not base["upgrade_from"]])
+    settings = {"framework": framework, "masters": rng.choice([1, 1, 2, 3])}
+    # The first launch that has a `--job`. Any after launch 1 adopts the job.
+    settings["named_from"] = rng.choice([None, 2, 3] + [1, 1] * (not base["upgrade_from"]))
+    if (framework in STAGES or base["readers"]) and base["samples"] < 601:
+        settings |= {"samples": 601, "size": 12_000}
+    if framework in STAGES:
+        settings |= {"stage": framework, "has_a_laggard": rng.random() < 0.25}
+    if base["readers"]:
+        settings["by_steps"] = (
+            framework in ("epoch_loader", "accelerate", "lightning") and rng.random() < 0.85
+        )
+        # A `batch_size` needs a number that the machines divide.
+        settings["readers"] = (
+            rng.choice([15, 16, 24]) if settings["by_steps"] else 24 if framework in STAGES else 60
+        )
+    return settings
 
 
 def processes(host):
@@ -43,11 +67,17 @@ class Site:
     def __init__(self, root, settings):
         self.root, self.settings, self.rng = root, settings, random.Random(settings["seed"])
         self.runs, self.hosts, self.launches, self.etcd = {}, [], 0, None
+        self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
+        self.keepers = set()  # Machines whose disks have every change of the corpus.
 
     def __enter__(self):
         corpus = write_corpus(self.root / "corpus", self.settings, self.rng)
         self.note("job", settings=self.settings, corpus=corpus)
         sh("reshuffle", "credentials", self.root / "keys")
+        self.corpus_bytes = sum(size for _, size in corpus.values())
+        self.curator = Curator(self, corpus) if self.settings["changes"] else None
+        if self.curator:
+            sh("reshuffle", "index", *(it for it in self.selection() if it != "--corpus"))
         self.disks = {host: Disk(self.root / host) for host in MACHINES}
         self.start_etcd()
         return self
@@ -70,6 +100,36 @@ class Site:
         with (self.root / "record.jsonl").open("a") as record:
             record.write(json.dumps({"kind": kind, "t": time.monotonic(), **fields}) + "\n")
 
+    def command(self, *argv, timeout):
+        return command("reshuffle", *argv, "--credentials", self.root / "keys", timeout=timeout)
+
+    def addresses(self, _masters=None):
+        """Of the masters, as a running worker has them."""
+        lines = [it for host in self.runs for it in processes(host).values() if it[1:2] == ["worker"]]
+        found = [re.search(r"--master[ =](\S+)", " ".join(it))[1] for it in lines]
+        return found[0] if found else f"{self.head}:7400"
+
+    def selection(self):
+        """Files of dropped samples get deleted, and the guide then says to keep a manifest."""
+        s, corpus = self.settings, self.root / "corpus"
+        flags = [f"--source={name}={corpus / name}" for name in s["weights"] or ()] or ["--corpus", corpus]
+        return (
+            flags
+            + ["--validation=val"] * s["validation"]
+            + [f"--manifest={self.root}/manifest"] * s["changes"]
+        )
+
+    def job_flags(self):
+        """All that decides the slices."""
+        s = self.settings
+        flags = [f"--repeat={name}={weight}" for name, weight in (s["weights"] or {}).items()]
+        flags += [f"--seed={self.seed}", *(f"--{it}={s[it]}" for it in ["transport", "scheme", "spare"])]
+        flags += [f"--readers={s['readers']}", f"--rounds={s['rounds']}"] * bool(s["readers"])
+        return self.selection() + flags + self.order
+
+    def is_named(self):
+        return self.launches >= (self.settings["named_from"] or math.inf)
+
     def start_etcd(self):
         if self.settings["etcd"]:
             with (self.root / "etcd.log").open("a") as log:
@@ -83,12 +143,14 @@ class Site:
         if wipes:
             shutil.rmtree(self.root / "etcd", ignore_errors=True)
 
-    def launch(self, hosts=None, without=None):
+    def launch(self, hosts=None, without=None, ranks=None, begins_anew=False):
         """On three or four machines. The first has torchrun's store. It is also the head, unless the launch
         is one that can outlive its head.
         """
         machines = [host for host in MACHINES if host != without]
-        earlier, self.hosts = self.hosts, hosts or self.rng.sample(machines, self.rng.choice([3, 4]))
+        while not hosts or (self.keepers and not self.keepers & set(hosts)):
+            hosts = self.rng.sample(machines, self.rng.choice([3, 4]))
+        earlier, self.hosts, self.begins_anew = self.hosts, hosts, begins_anew
         # Only here does the guide ask for the operator's word: the silent machine may go on with a majority.
         evicts = self.settings["is_elastic"] or self.settings["masters"] > 1
         is_minority = 2 * len(set(earlier) & set(self.hosts)) < len(earlier)
@@ -96,7 +158,7 @@ class Site:
         self.replaces = has_a_master and evicts and is_minority and not self.settings["etcd"]
         self.head = self.hosts[self.settings["is_elastic"] and self.settings["masters"] > 1]
         self.launches += 1
-        self.ranks = self.rng.choice([1, 1, 2])
+        self.ranks = ranks or self.rng.choice([1, 1, 2])
         self.note("launch", hosts=self.hosts, head=self.head, replaces=self.replaces)
         for host in self.rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
@@ -104,11 +166,10 @@ class Site:
     def start(self, host):
         settings, store = self.settings, self.hosts[0]
         flags = f"--evict-after {EVICT_AFTER_S}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
-        flags += "".join(f" --{name} {settings[name]}" for name in ["seed", "transport", "scheme", "spare"])
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
-        flags += " --validation val" * settings["validation"] + " --replace" * self.replaces
-        flags += f" --job {NAME}" * (self.launches >= (settings["named_from"] or math.inf))
+        flags += " --replace" * self.replaces + f" --job {NAME}" * self.is_named()
+        flags += " --new-job" * (self.begins_anew and self.is_named())
         if settings["is_elastic"]:
             place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.
@@ -123,7 +184,7 @@ class Site:
         program, python = (
             (f"{earlier}/reshuffle", f"{earlier}/python") if earlier else ("reshuffle", sys.executable)
         )
-        run = [program, "run", "--corpus", self.root / "corpus", "--credentials", self.root / "keys"]
+        run = [program, "run", *self.job_flags(), "--credentials", self.root / "keys"]
         run += ["--dir", self.disks[host].path / "dir", *flags.split(), "--"]
         torchrun = ["torchrun", *place.split(), "--nproc-per-node", str(self.ranks), "--no-python"]
         trainer = [python, "-B", Path(__file__).with_name("torch_trainer.py"), self.root]
@@ -159,6 +220,9 @@ class Site:
                 self.kill(host)
 
     def wipe(self, host):
+        if self.keepers == {host}:  # As the guide says, machines that are all new know of no change.
+            return
+        self.keepers.discard(host)
         self.note("fault", what="blank disk", hosts=[host])
         shutil.rmtree(self.disks[host].path / "dir", ignore_errors=True)
 
@@ -178,16 +242,29 @@ class Site:
         """Waits for two more epochs."""
         self.note("expect", rule="launch_goes_on", bound=BOUND_S)
         wanted = self.epochs() + 2
-        return until(lambda: time.sleep(0.1) or self.epochs() >= wanted, BOUND_S)
+        if not until(lambda: time.sleep(0.1) or self.epochs() >= wanted or self.has_ended(), BOUND_S):
+            return False
+        if self.curator and self.epochs() >= wanted:
+            self.keepers = {host for host in self.hosts if host in self.runs}
+        return self.epochs() >= wanted
+
+    def has_ended(self):
+        return all(run.poll() is not None for run in self.runs.values())
+
+    def last_epochs(self):
+        """As `status` has them."""
+        code, out, _ = self.command("status", self.addresses(), "--json", timeout=20)
+        return json.loads(out)["epochs"] if code == 0 else []
+
+    def steps(self):
+        """Those of the latest job."""
+        events = load(self.root / "record.jsonl")
+        return [it for it in events if it["kind"] == "step" and it["t"] > self.began]
 
     def goes_on_or_ends(self):
         """Either will do. The machines are then launched again."""
         wanted = self.epochs() + 2
-
-        def has_ended():
-            return all(run.poll() is not None for run in self.runs.values())
-
-        until(lambda: time.sleep(0.1) or has_ended() or self.epochs() >= wanted, BOUND_S)
+        until(lambda: time.sleep(0.1) or self.has_ended() or self.epochs() >= wanted, BOUND_S)
         if self.epochs() >= wanted:
             preempted(self)
         else:
@@ -382,6 +459,74 @@ def etcd_restarts(site):
     site.start_etcd()
 
 
+def resumed(site):
+    """On as many machines and ranks, perhaps new ones, and from a checkpoint that is some steps back."""
+    site.note("fault", what="SIGKILL", hosts=list(site.runs))
+    send([run.pid for run in site.runs.values()], signal.SIGKILL)
+    site.ends("failure")
+    site.launch(site.rng.sample(MACHINES, len(site.hosts)), ranks=site.ranks)
+
+
+def corpus_changes(site):
+    """Samples are added and dropped just before another round's fault."""
+    for _ in range(site.rng.randint(1, 3)):
+        site.curator.change()
+        time.sleep(site.rng.choice([0, 0, 1]) * site.rng.random())
+    site.rng.choice([node_dies, blip, rank_dies, preempted, resumed, stopped, blackout, machine_lost])(site)
+    if not site.goes_on():
+        return
+    if not site.curator.repeat_unconfirmed():
+        site.note("refused")
+    elif site.goes_on():
+        site.curator.search([site.disks[host].path for host in site.runs])
+
+
+def second_job(site):
+    """Another order or seed, on the same disks. It must refuse the first job's checkpoint."""
+    s, before = site.settings, site.last_epochs()[-3:]
+    has_new_seed = (
+        s["transport"] == "peers" and not s["changes"] and (not s["readers"] or site.rng.random() < 0.4)
+    )
+    site.stop()
+    launch_references.note_draws(site)
+    logs = [(site.root / f"{host}.log").read_text().rpartition("--- launch")[2] for host in site.hosts]
+    offset = (
+        0 if has_new_seed else max(map(int, re.findall(r"--epoch-offset (\d+)", "".join(logs))), default=0)
+    )
+    if has_new_seed:
+        site.seed, site.order = site.seed + 1, []
+        for host in set(MACHINES) - set(site.hosts) if site.is_named() else ():
+            site.wipe(host)  # Or the machines that hold the deleted job may come to be the most.
+    else:
+        site.order = [f"--order-seed={site.rng.randrange(1 << 30)}", f"--epoch-offset={offset}"]
+    if s["named_from"] and not site.is_named():
+        s["named_from"] += 2  # A first name adopts only the same job.
+    site.began = time.monotonic()
+    site.note("second_job", offset=offset)
+    is_tried = not s["is_elastic"] and site.rng.random() < 0.5  # An elastic torchrun would try for ever.
+    if is_tried:
+        site.launch(site.hosts, begins_anew=has_new_seed)
+        site.ends("failure")
+        site.note("foreign_state", t=site.began, until=time.monotonic())
+    shutil.rmtree(site.root / "checkpoints")
+    site.launch(site.hosts, begins_anew=has_new_seed and not is_tried)
+    if not site.goes_on() or not (after := site.last_epochs()) or not before:
+        return
+    # A new seed is free only if the disks hold the whole corpus between them.
+    is_whole = s["rounds"] == 1 and s["spare"] >= 0.1 and min((s["weights"] or {"": 1}).values()) >= 1
+    if (
+        after[0]["epoch"] == 0
+        and after[0]["workers"] == before[-1]["workers"]
+        and (is_whole or not has_new_seed)
+    ):
+        site.note(
+            "first_epoch",
+            has_new_seed=has_new_seed,
+            passes=after[0]["payload_bytes"] / site.corpus_bytes,
+            ordinary=max(it["payload_bytes"] for it in before + after[1:]) / site.corpus_bytes,
+        )
+
+
 def upgrade(site):
     """The first launch is an earlier version's. Machines that it had bring its folders to later ones."""
     site.rng.choice([preempted, blackout])(site)
@@ -401,7 +546,16 @@ ROUNDS = {
     blackout: 1,
     samples_damaged: 1,
     etcd_restarts: 1,
+    resumed: 2,
+    corpus_changes: 14,
+    second_job: 3,
 }
+
+
+def suits(play, settings):
+    if play is second_job:
+        return settings["readers"] or settings["transport"] == "peers"
+    return play is not corpus_changes or settings["changes"]
 
 
 def name_the_machines(folder):
@@ -410,22 +564,25 @@ def name_the_machines(folder):
 
 
 def run_job(root, settings, choices, deadline):
+    choices = {play: weight for play, weight in choices.items() if suits(play, settings)} or {resumed: 1}
+    plays = random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8)
     with Site(root, settings) as site:
         site.launch()
-        plays = random.Random(settings["seed"]).choices(list(choices), list(choices.values()), k=8)
+        goes_on = site.goes_on()
         for play in [upgrade] * bool(settings["upgrade_from"]) + plays:
-            if not site.goes_on():
-                return
-            if time.monotonic() > deadline and play is not upgrade:
+            if not goes_on or (time.monotonic() > deadline and play is not upgrade):
                 break
             site.note("round", name=play.__name__)
             time.sleep(site.rng.random())
             play(site)
-        if site.goes_on():
+            goes_on = site.goes_on()
+        if goes_on:
             site.note("round", name="finish")
             site.stop()
-            epochs = max(it["epoch"] for it in load(root / "record.jsonl") if it["kind"] == "step") + 3
+            epochs = max(it["epoch"] for it in site.steps()) + 3
             (root / "epochs").write_text(str(epochs))
             site.note("goal", epochs=epochs)
             site.launch()
             site.ends_well()
+        if goes_on or not site.curator:  # Or no folder may have all the changes.
+            launch_references.note_draws(site)

@@ -73,6 +73,7 @@ class Curator:
             self.paths[key], self.marks[key] = self.job.root / key, mark_of(data)
             self.paths[key].write_bytes(data)
             keys[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
+        self.job.note("offered", keys=keys)
         what = {"verb": "add", "keys": keys, "source": name, "weight": weight}
         return what, [f"{name}={folder}", "--repeat", f"{name}={weight}"]
 

@@ -56,13 +56,12 @@ def settings_for(args, rng):
         "rounds": 1,
         "weights": None,
         "changes": False,
+        "stage": None,
     }
     if args.readers is not None:
         settings |= reader_jobs.settings_for(args.readers or reader_jobs.KINDS, settings, args.members, rng)
     if args.launches:
-        settings |= {"framework": rng.choice(args.frameworks), "masters": rng.choice([1, 1, 2, 3])}
-        # The first launch that has a `--job`. Any after launch 1 adopts the job.
-        settings["named_from"] = rng.choice([None, 2, 3] + [1, 1] * (not args.upgrade_from))
+        settings |= launches.settings_for(args.frameworks, settings, rng)
     return settings
 
 
@@ -130,10 +129,8 @@ def inside(args):
 
 
 def main():
-    names, parser = (
-        [play.__name__ for play in rounds.ROUNDS | launches.ROUNDS],
-        argparse.ArgumentParser(description=__doc__),
-    )
+    names = list(dict.fromkeys(play.__name__ for play in rounds.ROUNDS | launches.ROUNDS))
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--transport", choices=["peers", "multicast", "relay"], default="peers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120)
@@ -168,8 +165,8 @@ def main():
     )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     args = parser.parse_args()
-    if args.readers is not None and (args.launches or args.upgrade_from or args.large_samples):
-        parser.error("--readers goes with none of --launches, --upgrade-from and --large-samples")
+    if args.readers is not None and (args.upgrade_from or args.large_samples):
+        parser.error("--readers goes with neither --upgrade-from nor --large-samples")
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     if args.selftest or args.inside:
         return selftest.main() if args.selftest else inside(args)

@@ -1,7 +1,10 @@
 """Shows that the checker passes a sound record, and that each rule catches a doctored one."""
 
+import itertools
+
 from checker import RULES, checker_for
 from reader_jobs import find, mark_of
+from tokens import BUFFER, is_filtered, tokens_of
 
 MEMBERS, KEYS = ["w0", "w1"], [f"train/{i}" for i in range(8)]
 
@@ -165,6 +168,95 @@ def doctored_draws():
     ]
 
 
+def launched_draws(*events, **settings):
+    """A launch of a job with two readers, each of whose epochs draws the samples in order."""
+    settings = {"readers": 2, "weights": None, "stage": None, "by_steps": True} | settings
+    job = event("job", 0, settings=settings, corpus={key: [key, 1000] for key in KEYS})
+    starts = [[it, 2 * it] for it in range(4)]
+    draws = [event("draws", 90, epoch=epoch, keys=KEYS, starts=starts) for epoch in range(5)]
+    return [job, event("launch", 1, hosts=MEMBERS), *events, *draws, event("end", 99)]
+
+
+def batches(*places, tail="pad", steps=2):
+    """A step on each of these (epoch, places), and a goal of two epochs."""
+    names, shape = [None, *range(len(places))], {"batches": 1, "batch_steps": steps, "tail": tail}
+    taken = [step(2 + i, names[i], i, it, epoch) | shape for i, (epoch, it) in enumerate(places)]
+    return [event("goal", 1, epochs=2), *taken, event("finished", 50, weights=names[-1])]
+
+
+def doctored_batches():
+    halves = [(epoch, range(first, first + 4)) for epoch in (0, 1) for first in (0, 4)]
+    short = [(0, range(6)), (1, range(6))]
+    padded = [short[0], (0, [6, 7] * 3), short[1], (1, [6, 7] * 3)]
+    drop = event("corpus", 3.5, began=3.2, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
+
+    def after_drop(*events):
+        return [
+            it | {"keys": KEYS[1:], "starts": []} if "starts" in it else it for it in launched_draws(*events)
+        ]
+
+    holed = [*halves[:2], (1, range(1, 4)), halves[3]]
+    relaunch = event("launch", 1.9, hosts=MEMBERS)
+    early_drop = drop | {"t": 1.5, "began": 1.2}
+    cost = event("first_epoch", 8, has_new_seed=False, passes=0.2, ordinary=0.2)
+    foreign = event("foreign_state", 8, until=10)
+    refusal = event("error", 9, host="w0", error="StateMismatch", text="")
+    return [
+        (None, launched_draws(*batches(*halves))),
+        ("same_batches", launched_draws(*batches((0, [0, 1, 2, 4]), (0, [3, 5, 6, 7]), *halves[2:]))),
+        ("same_batches", launched_draws(*batches((0, range(3)), (0, range(3, 7)), (0, [7]), *halves[2:]))),
+        ("same_batches", launched_draws(*batches(halves[0], *halves))),
+        ("trained_once", launched_draws(*batches(halves[0], *halves[2:], tail="drop"))),
+        ("all_epochs", launched_draws(*batches(*halves[:3]))),
+        (None, launched_draws(*batches(*short, tail="drop", steps=3))),
+        ("trained_once", launched_draws(*batches(*short, steps=3))),
+        (None, launched_draws(*batches(*padded, steps=3))),
+        (None, launched_draws(*batches((0, [*range(8), 0]), (1, range(8))), by_steps=False)),
+        ("trained_once", launched_draws(*batches((0, range(7)), (1, range(8))), by_steps=False)),
+        ("trained_once", launched_draws(*batches((0, [*range(8), 0, 1]), (1, range(8))), by_steps=False)),
+        (None, after_drop(drop, *batches(*holed))),
+        ("corpus_is_kept", after_drop(drop, *batches(*halves))),
+        (None, after_drop(early_drop, *batches(*holed))),
+        ("corpus_is_kept", after_drop(early_drop, relaunch, *batches(*holed))),
+        ("corpus_is_kept", launched_draws(drop)),
+        ("partition", after_drop()),
+        (None, [*launched(), cost, foreign, refusal]),
+        ("second_job", [*launched(), cost | {"passes": 0.4}]),
+        ("second_job", [*launched(), cost | {"has_new_seed": True, "passes": 0.03}]),
+        ("second_job", [*launched(), foreign]),
+        ("known_errors", [*launched(), refusal]),
+        ("trained_once", [*launched(), event("second_job", 30, offset=0), step(31, "c", "d", [0], epoch=0)]),
+    ]
+
+
+def doctored_streams():
+    def streamed(change=lambda tokens: tokens, skipped=0, again=None):
+        """Three epochs, each longer than a buffer. `change` gets the tokens of the first one's last step."""
+        events, places = [], [None] * BUFFER + [it for it in range(8) if not is_filtered(it)]
+        for i, (epoch, place) in enumerate(itertools.product(range(3), places)):
+            tokens, is_changed = [] if place is None else [*tokens_of(place)], i == len(places) - 1
+            tokens = change(tokens) if is_changed else tokens
+            what = {"tokens": tokens, "epoch": epoch, "epochs": [epoch] * 2, "skipped": skipped * is_changed}
+            events.append(event("step", 2 + i, before=i or None, after=i + 1, layout=MEMBERS, **what))
+        events += [events[3] | {"t": 60} | again] if again else []
+        return launched_draws(*events, stage="pack")
+
+    return [
+        (None, streamed()),
+        ("streamed_once", streamed(lambda tokens: tokens[1:])),
+        ("streamed_once", streamed(lambda tokens: tokens + tokens[:1])),
+        ("streamed_once", streamed(lambda tokens: [*tokens, tokens_of(3)[0]])),
+        ("streamed_once", streamed(lambda _: [])),
+        (None, streamed(lambda _: [], skipped=1)),
+        ("right_bytes", streamed(lambda _: [*tokens_of(99)])),
+        (None, streamed(again={"after": 4})),
+        ("same_batches", streamed(again={"after": "other"})),
+        (None, streamed(again={"after": "other", "layout": MEMBERS[:1]})),
+        (None, [*streamed(), event("fell_behind", 50, epochs=[1, 3])]),
+        ("known_errors", [*streamed(), event("fell_behind", 50, epochs=[3, 3])]),
+    ]
+
+
 def main():
     halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
     removal = event("members", 36, began=35, verb="remove", names=["w1"], code=0, text="")
@@ -256,6 +348,8 @@ def main():
         ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),
         ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),
         *doctored_draws(),
+        *doctored_batches(),
+        *doctored_streams(),
     ]
     failures = len(set(RULES) - {rule for rule, _ in doctored})
     sample = bytes(range(40))

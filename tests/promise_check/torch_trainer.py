@@ -8,6 +8,7 @@ import datetime
 import faulthandler
 import hashlib
 import importlib
+import itertools
 import json
 import os
 import random
@@ -18,8 +19,10 @@ import traceback
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import torch
 import torch.distributed as dist
+from tokens import BUFFER, MOST_TOKENS, is_filtered, tokens_of
 from torch.utils.data import DataLoader
 
 import reshuffle.torch
@@ -30,8 +33,9 @@ IS_EARLIER = "--earlier" in sys.argv
 SAVED = ROOT / "checkpoints"
 with (ROOT / "record.jsonl").open() as first_lines:
     JOB = json.loads(first_lines.readline())
-# The last weight counts samples that came with the wrong bytes.
-PLACES = {(key, digest): place for place, (key, (digest, _)) in enumerate(JOB["corpus"].items())}
+SETTINGS, PLACES = JOB["settings"], {}
+# The last weight counts samples that came with the wrong bytes. Before it there is room for additions.
+WRONG = len(JOB["corpus"]) + 200
 
 
 def note(kind, **fields):
@@ -39,8 +43,27 @@ def note(kind, **fields):
         record.write(json.dumps({"kind": kind, "t": time.monotonic(), **fields}).encode() + b"\n")
 
 
+def place_of(key, sample):
+    if key not in PLACES:
+        lines = [it for it in (ROOT / "record.jsonl").read_text().splitlines() if '"kind": "offered"' in it]
+        keys = JOB["corpus"] | {key: it for line in lines for key, it in json.loads(line)["keys"].items()}
+        PLACES.update({key: (place, digest) for place, (key, (digest, _)) in enumerate(keys.items())})
+    place, digest = PLACES.get(key, (WRONG, None))
+    return place if digest == hashlib.sha256(sample).hexdigest()[:12] else WRONG
+
+
 def decode(key, sample):
-    return {"places": PLACES.get((key, hashlib.sha256(sample).hexdigest()[:12]), len(PLACES))}
+    return {"places": place_of(key, sample)}
+
+
+def tokenize(key, sample):
+    return np.array(tokens_of(place_of(key, sample)))
+
+
+def from_all(own):
+    everyone = [None] * dist.get_world_size()
+    dist.all_gather_object(everyone, own)
+    return everyone
 
 
 def from_rank_0(make):
@@ -56,21 +79,20 @@ def is_told_to_stop():
 class Counts(torch.nn.Module):
     def __init__(self):
         super().__init__()
-        self.weights = torch.nn.Parameter(torch.zeros(len(PLACES) + 1))
-        self.validated, self.since_step = [], 0
+        self.weights = torch.nn.Parameter(torch.zeros(WRONG + 1))
+        self.validated, self.since_step, self.batches = [], 0, 0
 
     def forward(self, places):
         if torch.is_grad_enabled():
             self.since_step += len(places)
+            self.batches += 1
         else:
             self.validated += places.tolist()
-        time.sleep(0.5 * len(places) * dist.get_world_size() / len(PLACES))
+        time.sleep(0.5 * len(places) * dist.get_world_size() / len(JOB["corpus"]))
         return {"loss": self.weights[places].sum()}
 
     def end_validation(self):
-        parts = [None] * dist.get_world_size()
-        dist.all_gather_object(parts, self.validated)
-        self.validated = []
+        parts, self.validated = from_all(self.validated), []
         if dist.get_rank() == 0:
             note("validated", places=[place for part in parts for place in part])
 
@@ -90,9 +112,9 @@ class Counts(torch.nn.Module):
 class Counter(torch.optim.Optimizer):
     """Frameworks scale and clip a gradient as a whole, so it is scaled back to the samples that went in."""
 
-    def __init__(self, model, dataset):
+    def __init__(self, model, dataset, plan):
         super().__init__(model.parameters(), {"lr": 1.0})
-        self.model, self.dataset, self.epoch = model, dataset, None
+        self.model, self.dataset, self.plan, self.epoch = model, dataset, plan, None
 
     def step(self, closure=None):
         faulthandler.dump_traceback_later(60)  # The log then shows where a rank hangs.
@@ -101,10 +123,17 @@ class Counter(torch.optim.Optimizer):
         dist.all_reduce(samples := torch.tensor(self.model.since_step))
         counts, self.model.since_step = (gradient * samples / gradient.sum()).round(), 0
         self.model.weights.data += counts
+        batches, self.model.batches = self.model.batches, 0
         if dist.get_rank() == 0:
             epoch, ranks = self.dataset.part.epoch, dist.get_world_size()
             places = torch.repeat_interleave(counts.long()).tolist()
-            note("step", before=before, after=self.model.name(), places=places, epoch=epoch, ranks=ranks)
+            shape = {
+                "ranks": ranks,
+                "batches": batches,
+                "batch_steps": self.plan.steps,
+                "tail": self.plan.tail,
+            }
+            note("step", before=before, after=self.model.name(), places=places, epoch=epoch, **shape)
             if self.epoch not in (None, epoch):
                 note("trained", epoch=self.epoch)
             self.epoch = epoch
@@ -287,12 +316,93 @@ def with_transformers(model, optimizer, loader, held_out, plan):
     )
 
 
+def make_stream(dataset, plan, skips, is_slow):
+    def without_some(pairs):
+        return ((item, mark) for item, mark in pairs if not is_filtered(item[0] // MOST_TOKENS))
+
+    stage = reshuffle.pack(length=8, batch_size=3 - is_slow)
+    if SETTINGS["stage"] == "bucket":
+        stage = reshuffle.bucket(budget=8 * (3 - is_slow), buffer=BUFFER)
+    laggards = "skip" if skips else "raise"
+    return reshuffle.torch.Stream(dataset, without_some, stage, num_workers=plan.loaders, laggards=laggards)
+
+
+def with_stream(model, plan):
+    """A hash of all batches so far stands for the weights. Once a rank falls behind, it is let to skip."""
+    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=tokenize, elastic=True)
+    rank = reshuffle.connect().name(), int(os.environ["LOCAL_RANK"])
+    layout, held_out = from_all(rank), validation_loader(plan)
+    is_slow = SETTINGS["has_a_laggard"] and rank == min(layout)
+    saved = load(model) or {"name": None, "skips": False, "stream": None}
+    while True:
+        stream, name, epoch = make_stream(dataset, plan, saved["skips"], is_slow), saved["name"], None
+        if saved["stream"]:
+            stream.load_state_dict(saved["stream"])
+        stream.commit(0)
+        pairs, skipped = stream.marked(), stream.skipped
+        for number in itertools.count(1):
+            faulthandler.dump_traceback_later(60)
+            try:
+                batch, mark = next(pairs)
+                own = np.concatenate(batch).tolist()
+            except reshuffle.FellBehind:
+                own = None
+            everyone = sorted(from_all((rank, own, stream.epoch, stream.skipped - skipped)))
+            _, batches, epochs, skips = zip(*everyone, strict=True)
+            if None in batches:
+                break
+            before, name = name, hashlib.sha256(repr((name, batches)).encode()).hexdigest()[:16]
+            stream.commit(mark)
+            skipped, tokens = stream.skipped, [token for it in batches for token in it]
+            time.sleep(0.1 * len(tokens) / len(JOB["corpus"]))
+            if dist.get_rank() == 0:
+                what = {"tokens": tokens, "epochs": epochs, "epoch": min(epochs), "skipped": sum(skips)}
+                note("step", before=before, after=name, layout=[sorted(layout), saved["skips"]], **what)
+            if epoch is not None and min(epochs) > epoch:
+                if dist.get_rank() == 0:
+                    note("trained", epoch=epoch)
+                model.validate(held_out)
+            epoch = min(epochs)
+            stops = is_told_to_stop() or epoch >= plan.epochs
+            if stops or number % (5 * plan.save_every) == 0:
+                stream.gather()
+                save(model, saved | {"name": name, "stream": stream.state_dict()})
+            if stops:
+                stream.close()
+                return name
+        if dist.get_rank() == 0:
+            note("fell_behind", epochs=epochs)
+        stream.gather()
+        saved = {"name": name, "skips": True, "stream": stream.state_dict()}
+        stream.close()
+
+
+def validation_loader(plan):
+    if not SETTINGS["validation"]:
+        return None
+    return DataLoader(reshuffle.torch.ValidationDataset(transform=decode), plan.batch)
+
+
+def with_loader(model, plan):
+    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=decode, elastic=True)
+    if SETTINGS.get("by_steps"):
+        sampler = dataset.batch_sampler(global_batch=plan.steps * SETTINGS["readers"])
+        loader = DataLoader(dataset, batch_sampler=sampler, num_workers=plan.loaders)
+    else:
+        loader = DataLoader(dataset, plan.batch, num_workers=plan.loaders)
+    train = globals()[f"with_{SETTINGS['framework']}"]
+    train(model, Counter(model, dataset, plan), loader, validation_loader(plan), plan)
+    return model.name()
+
+
 def make_plan():
     """Each start of the ranks has its own."""
     goal = ROOT / "epochs"
     return SimpleNamespace(
         epochs=int(goal.read_text()) if goal.exists() else 100_000,
         batch=random.choice([3, 8, 16]),
+        steps=random.choice([3, 4, 7]),
+        tail=random.choice(["drop", "pad"]) if SETTINGS.get("by_steps") or SETTINGS["stage"] else "pad",
         loaders=random.choice([0, 0, 2]),
         accumulation=1 if IS_EARLIER else random.choice([1, 1, 2, 3]),
         save_every=random.choice([1, 2, 5]),
@@ -302,24 +412,17 @@ def make_plan():
 
 
 def main():
-    framework = JOB["settings"]["framework"]
-    if framework not in ("ddp", "epoch_loader"):
+    framework = SETTINGS["framework"]
+    if framework in ("accelerate", "lightning", "transformers"):
         importlib.import_module(f"reshuffle.{framework}")  # Slow, so before the group's timeout begins.
     dist.init_process_group("gloo", timeout=datetime.timedelta(seconds=30))
     SAVED.mkdir(exist_ok=True)
     plan, model = from_rank_0(make_plan), Counts()
     if dist.get_rank() == 0:
         note("plan", **vars(plan), ranks=dist.get_world_size())
-    dataset = reshuffle.torch.Dataset(tail="pad", transform=decode, elastic=True)
-    loader = DataLoader(dataset, plan.batch, num_workers=plan.loaders)
-    held_out = None
-    if JOB["settings"]["validation"]:
-        held_out = DataLoader(reshuffle.torch.ValidationDataset(transform=decode), plan.batch)
-    globals()[f"with_{framework}"](model, Counter(model, dataset), loader, held_out, plan)
+    weights = (with_stream if SETTINGS["stage"] else with_loader)(model, plan)
     if dist.get_rank() == 0:
-        note(
-            "finished", weights=model.name(), may_be_early=framework == "transformers" and plan.saves_when_hit
-        )
+        note("finished", weights=weights, may_be_early=framework == "transformers" and plan.saves_when_hit)
     dist.barrier()
     os._exit(0)  # Gloo's threads may abort a normal exit.
 
