@@ -193,6 +193,23 @@ class Draws:
                 if keys := [key for _, key, _ in read["seen"] if key in drop["keys"]]:
                     yield "corpus_is_kept", read["t"], f"{read['worker']} resumed on the dropped {keys}"
 
+    def check_later_requests(self):
+        """A slice that is asked for after a drop lacks its samples, also in the epoch in hand."""
+        asked_at, latest, keys = {}, {}, collections.defaultdict(set)
+        for it in sorted(self.of["ask"] + self.of["got"], key=lambda it: it["t"]):
+            who = it["worker"], it["rank"], it.get("is_replaced")
+            if it["kind"] == "ask":
+                asked_at[who] = it["t"]
+            elif who in asked_at:
+                latest[it["lease"]] = max(asked_at[who], latest.get(it["lease"], 0))
+        for read in self.of["read"]:
+            keys[read["lease"]].update(key for _, key, _ in read["seen"])
+        for drop in [it for it in self.of["corpus"] if it["verb"] == "drop" and it["code"] == 0]:
+            for lease, t in latest.items():
+                if t > drop["t"] and (kept := sorted(keys[lease] & set(drop["keys"]))):
+                    text = f"{self.leases[lease]['worker']} asked {t - drop['t']:.2f} s after their drop"
+                    yield "corpus_is_kept", t, f"{text}, and got {kept}"
+
     def check_erasure(self):
         for it in self.of["remains"]:
             yield "erased", it["t"], f"{it['file']} still has {it['what']}"

@@ -102,13 +102,14 @@ class LaunchDraws:
                     break
 
     def check_drops(self):
-        """A dropped sample may come until its `from_epoch` or the next launch, and then from a buffer."""
+        """A dropped sample may come until the ranks restart, or until its `from_epoch` and then from a buffer."""
         for drop in [it for it in self.drops if it["code"] == 0]:
             places, in_buffer = {self.places[key] for key in drop["keys"]}, 0
             for step in [it for it in self.of["step"] if it["t"] > drop["t"]]:
                 t, is_past = step["t"], self.has_reached(step["t"], step["epoch"], drop)
+                started_at = max(it["t"] for it in self.of["launch"] + self.of["plan"] if it["t"] <= t)
                 in_buffer = in_buffer - 1 if is_past else BUFFER + 1 if self.settings["stage"] else 0
-                is_excused = self.launch_at(t) < drop["t"] and (not is_past or in_buffer >= 0)
+                is_excused = started_at < drop["t"] and (not is_past or in_buffer >= 0)
                 if not is_excused and (keys := [self.keys[it] for it in places & set(places_of(step))]):
                     yield "corpus_is_kept", t, f"epoch {step['epoch']} was trained on the dropped {keys}"
 

@@ -156,6 +156,8 @@ def doctored_draws():
         (None, with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, holed))),
         ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 1, holed), *stepped(30, 0, steps))),
+        (None, with_readers(*first, drop, *stepped(20, 0, holed))),
+        ("corpus_is_kept", with_readers(*first, drop, *stepped(20, 0, steps))),
         (None, with_readers(*first, drop, *resume, *stepped(20, 0, holed))),
         ("corpus_is_kept", with_readers(*first, drop, *resume, *stepped(20, 0, steps))),
         (None, with_readers(*first, drop | {"code": 1}, *stepped(20, 1, steps))),
