@@ -155,7 +155,7 @@ class Draws:
 
     def check_weights(self):
         """From epoch 0 on, no sample of a source gets two reads ahead of another, and each source keeps to
-        its weight, but for holes and for rounding to whole steps.
+        its weight, but for a step and for dropped samples.
         """
         whole = {name[0]: name for name in self.seen if not first_step(name) and self.is_all_read(name)}
         totals, kept = collections.Counter(), self.first_keys - self.dropped()
@@ -164,21 +164,20 @@ class Draws:
             for source in {source_of(key) for key in kept}:
                 counts = [totals[key] for key in kept if source_of(key) == source]
                 passes = self.weights[source] * (epoch + 1)
-                slack = (2 * self.readers - 1 + len(self.dropped())) / len(counts)
+                slack = (self.readers + len(self.dropped())) / len(counts)
                 if max(counts) - min(counts) > 1 or abs(sum(counts) / len(counts) - passes) > slack:
                     text = f"by epoch {epoch}, reads of {source} are {dict(collections.Counter(counts))}"
                     yield "by_weight", self.seen[whole[epoch]], text
 
     def check_proportions(self):
-        """Any stretch of steps is close to each source's share of the epoch, but for holes."""
-        most = 3 + self.readers * (self.settings["rounds"] > 1)
+        """Any stretch of steps is within two samples of each source's share of the epoch, but for holes."""
         for name in [it for it in self.seen if not first_step(it) and self.is_all_read(it)]:
             cells = collections.Counter((step, source_of(key)) for step, key in self.cells[name].elements())
             steps = 1 + max([step for step, _ in cells], default=0)
             for source in self.weights:
                 counts = [0, *itertools.accumulate(cells[step, source] for step in range(steps))]
                 leads = [count - counts[-1] * step / steps for step, count in enumerate(counts)]
-                if (error := max(leads) - min(leads)) > most + max(0, steps * self.readers - cells.total()):
+                if (error := max(leads) - min(leads)) > 2 + max(0, steps * self.readers - cells.total()):
                     text = f"a stretch of {name} is {error:.1f} samples off the share of {source}"
                     yield "by_weight", self.seen[name], text
 

@@ -41,10 +41,10 @@ def settings_for(frameworks, base, rng):
         settings["by_steps"] = (
             framework in ("epoch_loader", "accelerate", "lightning") and rng.random() < 0.85
         )
-        # A `batch_size` needs a number that the machines divide.
-        settings["readers"] = (
-            rng.choice([15, 16, 24]) if settings["by_steps"] else 24 if framework in STAGES else 60
-        )
+        settings["readers"] = rng.choice([15, 16, 24]) if settings["by_steps"] else 24
+        if not settings["by_steps"] and framework not in STAGES:
+            # A `batch_size` resumes on other machines only if its batches are whole steps.
+            settings |= {"readers": 120, "samples": 1195, "size": 6000}
     return settings
 
 

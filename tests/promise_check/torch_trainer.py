@@ -397,10 +397,10 @@ def with_loader(model, plan):
 
 def make_plan():
     """Each start of the ranks has its own."""
-    goal = ROOT / "epochs"
+    goal, readers = ROOT / "epochs", SETTINGS["readers"]
     return SimpleNamespace(
         epochs=int(goal.read_text()) if goal.exists() else 100_000,
-        batch=random.choice([3, 8, 16]),
+        batch=readers // dist.get_world_size() if readers else random.choice([3, 8, 16]),
         steps=random.choice([3, 4, 7]),
         tail=random.choice(["drop", "pad"]) if SETTINGS.get("by_steps") or SETTINGS["stage"] else "pad",
         loaders=random.choice([0, 0, 2]),
