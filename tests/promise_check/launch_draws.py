@@ -102,7 +102,7 @@ class LaunchDraws:
                     break
 
     def check_drops(self):
-        """A dropped sample may come until the ranks restart, or until its `from_epoch` and then from a buffer."""
+        """A dropped sample may come until the ranks restart or reach its `from_epoch`, or from a buffer."""
         for drop in [it for it in self.drops if it["code"] == 0]:
             places, in_buffer = {self.places[key] for key in drop["keys"]}, 0
             for step in [it for it in self.of["step"] if it["t"] > drop["t"]]:
