@@ -62,6 +62,7 @@ ERRORS = {
     "old_read": {"SliceExpired"},
     "validation": {"Timeout", "Unreachable", "Removed", "MembershipMismatch"},
 }
+ENDS_RANKS = {"SIGKILL", "SIGTERM", "kill ranks", "power cut", "cut off", "frozen"}
 
 
 def portion(event):
@@ -569,16 +570,19 @@ class LaunchChecker(Record):
                 yield "validation_parts", it["t"], f"the split is {split}, and the ranks read {it['places']}"
 
     def check_errors(self):
-        """A program that is right is told only that it has lost its worker or its place."""
+        """A program that is right is told only that it has lost its worker or its place. Or PyTorch says that
+        the process group's store is gone, which we use too, once ranks have been ended or cut off.
+        """
         for error in self.of["error"]:
+            faults = [it for it in self.of["fault"] if self.round_at(error["t"])["t"] <= it["t"] < error["t"]]
             was_away = any(
-                error["host"] in it["hosts"] and it["what"] in ("cut off", "frozen")
-                for it in self.of["fault"]
-                if self.round_at(error["t"])["t"] <= it["t"] < error["t"]
+                error["host"] in it["hosts"] and it["what"] in ("cut off", "frozen") for it in faults
             )
             is_foreign = any(it["t"] < error["t"] < it["until"] for it in self.of["foreign_state"])
             known = ["Unreachable", "Removed", "MembershipMismatch"]
-            if error["error"] not in known + ["SliceExpired"] * was_away + ["StateMismatch"] * is_foreign:
+            known += ["SliceExpired"] * was_away + ["StateMismatch"] * is_foreign
+            known += ["DistNetworkError"] * any(it["what"] in ENDS_RANKS for it in faults)
+            if error["error"] not in known:
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
 
     def check_second_jobs(self):

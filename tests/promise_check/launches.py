@@ -68,7 +68,6 @@ class Site:
         self.root, self.settings, self.rng = root, settings, random.Random(settings["seed"])
         self.runs, self.hosts, self.launches, self.etcd = {}, [], 0, None
         self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
-        self.keepers = set()  # Machines whose disks have every change of the corpus.
 
     def __enter__(self):
         corpus = write_corpus(self.root / "corpus", self.settings, self.rng)
@@ -110,7 +109,7 @@ class Site:
         return found[0] if found else f"{self.head}:7400"
 
     def selection(self):
-        """Files of dropped samples get deleted, and the guide then says to keep a manifest."""
+        """The guide asks for a manifest if the corpus may change."""
         s, corpus = self.settings, self.root / "corpus"
         flags = [f"--source={name}={corpus / name}" for name in s["weights"] or ()] or ["--corpus", corpus]
         return (
@@ -148,8 +147,7 @@ class Site:
         is one that can outlive its head.
         """
         machines = [host for host in MACHINES if host != without]
-        while not hosts or (self.keepers and not self.keepers & set(hosts)):
-            hosts = self.rng.sample(machines, self.rng.choice([3, 4]))
+        hosts = hosts or self.rng.sample(machines, self.rng.choice([3, 4]))
         earlier, self.hosts, self.begins_anew = self.hosts, hosts, begins_anew
         # Only here does the guide ask for the operator's word: the silent machine may go on with a majority.
         evicts = self.settings["is_elastic"] or self.settings["masters"] > 1
@@ -220,9 +218,6 @@ class Site:
                 self.kill(host)
 
     def wipe(self, host):
-        if self.keepers == {host}:  # As the guide says, machines that are all new know of no change.
-            return
-        self.keepers.discard(host)
         self.note("fault", what="blank disk", hosts=[host])
         shutil.rmtree(self.disks[host].path / "dir", ignore_errors=True)
 
@@ -242,10 +237,7 @@ class Site:
         """Waits for two more epochs."""
         self.note("expect", rule="launch_goes_on", bound=BOUND_S)
         wanted = self.epochs() + 2
-        if not until(lambda: time.sleep(0.1) or self.epochs() >= wanted or self.has_ended(), BOUND_S):
-            return False
-        if self.curator and self.epochs() >= wanted:
-            self.keepers = {host for host in self.hosts if host in self.runs}
+        until(lambda: time.sleep(0.1) or self.epochs() >= wanted or self.has_ended(), BOUND_S)
         return self.epochs() >= wanted
 
     def has_ended(self):
@@ -467,12 +459,23 @@ def resumed(site):
     site.launch(site.rng.sample(MACHINES, len(site.hosts)), ranks=site.ranks)
 
 
+def requeued(site):
+    """On machines that are all new."""
+    site.note("fault", what="SIGTERM", hosts=list(site.runs))
+    send([run.pid for run in site.runs.values()], signal.SIGTERM)
+    site.ends("failure")
+    for host in MACHINES:
+        site.wipe(host)
+    site.launch()
+
+
 def corpus_changes(site):
     """Samples are added and dropped just before another round's fault."""
     for _ in range(site.rng.randint(1, 3)):
         site.curator.change()
         time.sleep(site.rng.choice([0, 0, 1]) * site.rng.random())
-    site.rng.choice([node_dies, blip, rank_dies, preempted, resumed, stopped, blackout, machine_lost])(site)
+    plays = [node_dies, blip, rank_dies, preempted, resumed, requeued, stopped, blackout, machine_lost]
+    site.rng.choice(plays)(site)
     if not site.goes_on():
         return
     if not site.curator.repeat_unconfirmed():
@@ -547,6 +550,7 @@ ROUNDS = {
     samples_damaged: 1,
     etcd_restarts: 1,
     resumed: 2,
+    requeued: 1,
     corpus_changes: 14,
     second_job: 3,
 }

@@ -202,6 +202,8 @@ def doctored_batches():
     early_drop = drop | {"t": 1.5, "began": 1.2}
     cost = event("first_epoch", 8, has_new_seed=False, passes=0.2, ordinary=0.2)
     foreign = event("foreign_state", 8, until=10)
+    killed = event("fault", 8, what="SIGKILL", hosts=MEMBERS)
+    lost_store = event("error", 9, host="w0", error="DistNetworkError", text="")
     refusal = event("error", 9, host="w0", error="StateMismatch", text="")
     return [
         (None, launched_draws(*batches(*halves))),
@@ -227,6 +229,8 @@ def doctored_batches():
         ("second_job", [*launched(), cost | {"has_new_seed": True, "passes": 0.03}]),
         ("second_job", [*launched(), foreign]),
         ("known_errors", [*launched(), refusal]),
+        (None, [*launched(), killed, lost_store]),
+        ("known_errors", [*launched(), killed | {"what": "kill worker"}, lost_store]),
         ("trained_once", [*launched(), event("second_job", 30, offset=0), step(31, "c", "d", [0], epoch=0)]),
     ]
 
