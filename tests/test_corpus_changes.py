@@ -3,7 +3,9 @@
 import json
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,8 @@ import reshuffle
 from cluster import Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
 from recipes import TRANSPORTS, command, launch, over, read, refusal
+from test_bad_files import tar_of
+from test_corpus_lists import write
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -269,6 +273,37 @@ def test_the_samples_of_an_addition_that_was_overruled_never_pass_for_a_later_on
         (tmp_path / "lost/workers/w3").rename(run / "workers/w3")
         job.restart("w3")
         assert read(job, 1) == sorted((first | later).items())
+
+
+@pytest.mark.parametrize("entries", [1, 40])
+def test_a_source_may_not_be_named_so_that_one_key_names_two_samples(up, folder, entries):
+    shard = tar_of({f"{number}.txt": b"text" for number in range(entries)})
+    write(folder, {"old/0.tar": shard, "old/train/0": b"old", "new/0": b"new"})
+    job = up(1, "--readers", "1", corpus=folder / "old")
+    assert "another name" in refusal("corpus", job.run, "add", f"train={folder}/new")
+    change(job, "add", f"tr={folder}/new")
+    assert dict(read(job, 0)).items() >= {"train/0": b"old", "tr/0": b"new"}.items()
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_job_that_waits_for_missing_files_goes_on_once_they_are_dropped(up, tmp_path, folder, transport):
+    corpus = write_corpus(folder, 240)
+    job = up(6, "--readers", "6", *over(transport), corpus=folder)
+    job.epoch(0)
+    missing = list(corpus)[::12]
+    for key in missing:
+        (folder / key).unlink()
+        del corpus[key]
+    (tmp_path / "keys").write_text("\n".join(missing))
+    for name in job.workers:
+        job.kill(name)
+        (Path(job.nodes[name]["dir"]) / "reshuffle.data").write_bytes(b"")
+        job.restart(name)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(read, job, 1)
+        wait_until(lambda: "went missing" in job.command("status"), "the job waits for the files")
+        change(job, "drop", "--keys", tmp_path / "keys")
+        assert waiting.result() == read(job, 2) == read(job, 3) == sorted(corpus.items())
 
 
 def test_a_bad_change_is_refused_and_changes_nothing(up, tmp_path, corpus):

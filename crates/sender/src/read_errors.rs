@@ -39,6 +39,8 @@ pub struct ReadErrors {
     unreadable: Option<UnreadableSample>,
     /// The master's word for the segments in hand.
     pub skips_unreadable: bool,
+    /// What the goal goes without. Nobody need put those files back. Sorted.
+    dropped: Vec<SampleId>,
 }
 
 struct TransientError {
@@ -141,8 +143,18 @@ impl ReadErrors {
         }
     }
 
+    pub fn set_dropped(&mut self, samples: impl Iterator<Item = SampleId>) {
+        self.dropped = samples.collect();
+        self.dropped.sort_unstable();
+    }
+
     /// Has the pool read the unreadable sample again, if that is due.
     pub fn submit(&mut self, now: Time, pool: &mut dyn TaskPool) {
+        // If another of the item's samples is at fault, its next read shows that.
+        self.unreadable.take_if(|it| {
+            matches!(it.recheck, Recheck::Due { .. })
+                && it.item.samples.iter().any(|sample| self.dropped.binary_search(sample).is_ok())
+        });
         let Some(UnreadableSample { recheck, .. }) = &mut self.unreadable else { return };
         match mem::replace(recheck, Recheck::Running) {
             Recheck::Due { at, batch } if now >= at => pool.submit(Task::Encode(batch)),

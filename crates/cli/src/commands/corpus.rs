@@ -104,6 +104,11 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     fn add(&self, job: &Job, source: &NamedSource) -> Result<(Epoch, String)> {
         let name = source.name();
+        let first = job.manifests.first();
+        ensure!(
+            !first.parts().is_empty() || !first.has_keys_under(name)?,
+            "the job's corpus has keys that begin with {name}/, as those of this source would; give it another name"
+        );
         let mut corpus = self.selection.of_one(source.clone())?;
         let sources = job.grid.sources_of(&job.spec.sizes);
         let is_here = |number: usize| job.location_of(number).is_some_and(|it| it == corpus.location);

@@ -169,6 +169,21 @@ impl Manifest {
         evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
     }
 
+    /// Whether any key lies in a top folder with this name.
+    pub fn has_keys_under(&self, name: &str) -> Result<bool, CorpusError> {
+        let start = [name.as_bytes(), b"/"].concat();
+        match self.origin() {
+            Origin::Synthetic(_) => Ok(false),
+            Origin::Files(files) if !files.tallies.is_empty() => {
+                Ok(files.tallies.iter().any(|(file, tally)| tally.count > 0 && file.path.starts_with(&start)))
+            }
+            _ => (0..self.sizes().all_samples())
+                .map(|sample| Ok(self.label(sample)?.key.starts_with(&start)))
+                .find(|found| !matches!(found, Ok(false)))
+                .unwrap_or(Ok(false)),
+        }
+    }
+
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
         if let Some((source, own_id)) = locate(self.parts().iter().map(|it| it.manifest.sizes()), sample) {
             let Part { name, manifest } = &self.parts()[source];
