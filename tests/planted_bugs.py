@@ -92,8 +92,8 @@ BUGS = {
     "take the validation part out of the spare": [
         (
             "plan/src/disk_plan/limits.rs",
-            "max(incoming_bytes).saturating_add(validation_bytes)",
-            "max(incoming_bytes).saturating_add(0 * validation_bytes)",
+            "incoming_bytes, validation_bytes)",
+            "incoming_bytes, 0 * validation_bytes)",
         ),
     ],
     "forget the validation part of the released epoch when the members change": [

@@ -40,6 +40,12 @@ pub enum Budget {
         spare_bytes: u64,
         least_bytes: u64,
     },
+    /// `bytes` or the incoming round, whichever is more, plus the validation part; and never less than `least_bytes`.
+    /// What trainers pin must keep to it, and so cannot set it.
+    Rounds {
+        bytes: u64,
+        least_bytes: u64,
+    },
 }
 
 impl Budget {
@@ -66,7 +72,7 @@ impl Budget {
         };
         match spec.rounds() {
             1 => Self::SlicePlus(bytes(spare)),
-            _ => Self::SlicePlusAtLeast { spare_bytes: 0, least_bytes: bytes(slices_in_hand(spec) + spare) },
+            _ => Self::Rounds { bytes: bytes(slices_in_hand(spec) + spare), least_bytes: 0 },
         }
     }
 
@@ -92,11 +98,23 @@ impl Budget {
             Self::SlicePlusAtLeast { spare_bytes, least_bytes: before } => {
                 Self::SlicePlusAtLeast { spare_bytes, least_bytes: least_bytes.max(before) }
             }
+            Self::Rounds { bytes, least_bytes: before } => {
+                Self::Rounds { bytes, least_bytes: least_bytes.max(before) }
+            }
         }
     }
 
+    /// With a slice of this size, and no validation part.
     pub(super) fn bytes(self, slice_bytes: u64) -> u64 {
+        self.bytes_with(0, slice_bytes, 0)
+    }
+
+    pub(super) fn bytes_with(self, outgoing_bytes: u64, incoming_bytes: u64, validation_bytes: u64) -> u64 {
+        let slice_bytes = outgoing_bytes.max(incoming_bytes).saturating_add(validation_bytes);
         match self {
+            Self::Rounds { bytes, least_bytes } => {
+                bytes.max(incoming_bytes).saturating_add(validation_bytes).max(least_bytes)
+            }
             Self::Fixed(bytes) => bytes,
             Self::SlicePlus(spare_bytes) => slice_bytes.saturating_add(spare_bytes),
             Self::SlicePlusAtLeast { spare_bytes, least_bytes } => {

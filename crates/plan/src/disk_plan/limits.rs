@@ -26,9 +26,7 @@ impl Limits {
 
     /// The budget in bytes, if the coming slice and the validation part weigh so much.
     pub fn budget_bytes_with(&self, incoming_bytes: u64, validation_bytes: u64) -> u64 {
-        // With rounds, what trainers pin must keep to the budget, and so cannot set it.
-        let outgoing_bytes = if self.has_rounds { 0 } else { self.outgoing_bytes };
-        self.budget.bytes(outgoing_bytes.max(incoming_bytes).saturating_add(validation_bytes))
+        self.budget.bytes_with(self.outgoing_bytes, incoming_bytes, validation_bytes)
     }
 
     pub fn capacity_bytes(&self) -> u64 {
@@ -43,9 +41,9 @@ impl Limits {
     pub fn learn_pinned_size(&mut self, size: u64, totals: &Totals) {
         if !self.has_rounds {
             self.outgoing_bytes = self.outgoing_bytes.max(totals.pinned_bytes());
-        } else if !matches!(self.budget, Budget::Fixed(_)) {
+        } else if let Budget::Rounds { bytes, .. } = &mut self.budget {
             // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
-            self.budget = self.budget.at_least(size.saturating_add(totals.validation_bytes()));
+            *bytes = size.max(*bytes);
         }
     }
 }

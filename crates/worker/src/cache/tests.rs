@@ -356,7 +356,7 @@ fn the_whole_budget_is_reserved_before_any_sample_has_come() {
 
 #[test]
 fn with_rounds_what_trainers_read_last_makes_way_for_a_budget_that_has_fallen() {
-    for budget in [Budget::SlicePlusAtLeast { spare_bytes: 0, least_bytes: 400 }, Budget::Fixed(400)] {
+    for budget in [Budget::Rounds { bytes: 400, least_bytes: 0 }, Budget::Fixed(400)] {
         let mut rig = Rig::new(disk_with(0..10, 100), 20, 100);
         let share = Share { has_rounds: true, ..layout([(10, 0), (11, 0)]) };
         rig.follow_within(share, budget, &Vec::from_iter((0..10).rev()));

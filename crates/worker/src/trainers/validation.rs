@@ -94,12 +94,15 @@ impl ValidationSessions {
 
     /// A launch on fewer machines makes the part larger, and its trainers may validate before they ask for an epoch.
     /// They will not read the slice of the earlier launch, so that gives way if the disk cannot hold both.
+    /// With rounds, so does what trainers will read last: while they wait here, they discard nothing.
     fn make_room(&self, state: &EpochState, cache: &mut SampleCache) {
         let (job, plan) = (&state.job, cache.plan());
         let is_short = !self.waiters.is_empty() && !plan.validation_fits() && plan.pinned_bytes() > 0;
         if is_short && job.release.as_ref().is_some_and(|release| job.roster.launch.overrules(release)) {
             tracing::debug!("an earlier launch's slice makes way for the validation part");
             cache.unpin_all();
+        } else if let Some(slice) = state.arriving_slice().filter(|_| is_short) {
+            cache.unpin_until_all_fits(slice.samples.iter().rev().copied());
         }
     }
 
