@@ -54,3 +54,6 @@ The judge was wrong about one thing. It counted a repeated sample once towards t
 
 In seed 300500000048 and one in 70 like it, a worker with rounds kept its long file after a launch had lowered its budget. To unpin what did not fit mended nothing by itself, since each plan
 took what was pinned for the outgoing slice, and raised the budget to that. With rounds the pins now have no say in the budget, and those that will be read last make way.
+
+With a validation split, about one job in 200 hung, for three reasons. The part was not on top of a budget of rounds. Trainers that wait for it discard nothing, and their pins did not make way.
+And its fetches stood in line behind those of the coming round, which waited for room (seeds 301390000108 and 300250000191).

@@ -326,7 +326,7 @@ fn a_disk_with_rounds_is_cut_back_before_the_stream_goes_on_after_a_launch() {
 
 #[test]
 fn trainers_with_rounds_can_validate_on_a_disk_that_has_lost_its_part() {
-    for seed in [300_250_000_051, 301_390_000_108, 302_390_000_116] {
+    for seed in [300_250_000_051, 300_250_000_191, 301_390_000_108, 302_390_000_116] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

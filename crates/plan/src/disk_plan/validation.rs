@@ -3,9 +3,14 @@
 //! It is fetched like any sample that no stream offers. Only a disk that cannot hold it beside the slice that
 //! trainers read ever gives it up.
 
-use super::plan::DiskPlan;
+use super::{entry::Place, plan::DiskPlan};
+use crate::RecordId;
 
 impl DiskPlan {
+    pub fn is_in_validation_part(&self, record: impl Into<RecordId>) -> bool {
+        self.accounts.is(record.into(), |entry| entry.place == Place::Validation)
+    }
+
     pub fn validation_bytes(&self) -> u64 {
         self.totals().validation_bytes()
     }

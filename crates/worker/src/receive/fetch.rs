@@ -67,7 +67,11 @@ impl Reading<'_> {
         if samples.first().is_some_and(|&first| is_wanted(first)) {
             let missing = self.slice.iter().zip(0..).filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
             let positions: FxHashMap<_, _> = missing.collect();
-            samples.sort_by_cached_key(|it| (!plan.is_pinned(*it), *positions.get(it).unwrap_or(&u32::MAX)));
+            // With rounds, the coming samples may wait for room that trainers free only once they have validated.
+            let goes_first = |sample| plan.has_rounds() && plan.is_in_validation_part(sample);
+            samples.sort_by_cached_key(|it| {
+                (!plan.is_pinned(*it), !goes_first(*it), *positions.get(it).unwrap_or(&u32::MAX))
+            });
         }
         samples
     }
