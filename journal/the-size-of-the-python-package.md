@@ -10,7 +10,7 @@ The rule for a redesign was that every existing test stays as strict.
 | change | what went | lines, by itself |
 |---|---|---|
 | A loader's process only keeps a summary of its pass, and the trainer's process judges it | the estimate of how many batches the trainer had taken, a second judge of repeats for short epochs, eight shared counters, and a look into a sampler's generator for its length | -197 |
-| One `Tally` turns a count into a mark, for loaders, stages and streams | two more tallies, a subclass for stages, and a module for commits | -68 |
+| One `Tally` turns a count into a mark, for loaders, stages and streams | two more tallies, a subclass for stages, and a module for commits; the stream's ledger is shorter | -68 |
 | One `View` says what a rank's indices stand for, and one call asks for a slice | nine places that paired a slice with its start, two caches, and the stream's own way to ask | -8 |
 | A package for each framework and for the checks; one lazy list for keys, sizes and steps | all four circles of imports. Only `_checks/stack.py` looks at frames | -35 |
 
@@ -20,9 +20,9 @@ The rule for a redesign was that every existing test stays as strict.
 | datasets, their states, validation | 1,510 | 1,538 |
 | position, marks and `EpochLoader` | 1,439 | 1,410 |
 | checks that only raise | 1,581 | 1,384 |
-| client, rows, Ray, build | 1,297 | CLIENT |
+| client, rows, Ray, build | 1,297 | 1,271 |
 | ranks, replicas and the group's store | 534 | 540 |
-| **together** | **8,061** | **BASE** |
+| **together** | **8,061** | **7,832** |
 | `Stream` and stages; steps and changes of the corpus | 1,824; 429 | 1,781; 393 |
 
 The first rows still hold some lines for readers and drops. **The aim is missed by about 2,000 lines.**

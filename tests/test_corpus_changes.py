@@ -3,13 +3,18 @@
 import json
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from pathlib import Path
 
 import pytest
 
 import reshuffle
 from cluster import Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
-from recipes import TRANSPORTS, launch, over, read, refusal
+from recipes import TRANSPORTS, command, launch, over, read, refusal
+from test_bad_files import tar_of
+from test_corpus_lists import write
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -165,6 +170,40 @@ def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
     assert list(map(list, resumed)) == [[key for key in batch if key not in gone] for batch in batches[5:]]
 
 
+@pytest.mark.parametrize("members", [["w0"], ["w1"]])
+def test_a_checkpoint_is_refused_once_samples_have_been_added_to_its_epoch(up, folder, members):
+    from torch.utils.data import DataLoader
+
+    from reshuffle.torch import Dataset, EpochLoader, Stream
+
+    write_corpus(folder / "a", 96), write_corpus(folder / "b", 16)
+    job = up(2, "--source", f"a={folder}/a", "--readers", 4)
+    job.command("members", "remove", "w1")
+
+    def open_both(worker):
+        datasets = [Dataset(job.socket(worker), tail="uneven", elastic=True) for _ in range(2)]
+        loader = DataLoader(datasets[0], batch_sampler=datasets[0].batch_sampler(8), collate_fn=list)
+        return EpochLoader(loader), Stream(datasets[1])
+
+    loader, stream = open_both("w0")
+    loader.set_epoch(1)
+    next(iter(loader))
+    loader.commit(1)
+    assert len(list(islice(stream, 100))) == 100
+    stream.commit(100, ahead=True)
+    stream.close()
+    job.epoch(0, ["w0"])
+    assert "changes epochs 1 to 1" in command("corpus", job.run, "add", f"b={folder}/b").stderr
+    if members == ["w1"]:
+        job.command("members", "add", "w1")
+        job.command("members", "remove", "w0")
+        job.await_added("w1")
+    for saved, resumed in zip([loader, stream], open_both(members[0]), strict=True):
+        resumed.load_state_dict(saved.state_dict())
+        with pytest.raises(reshuffle.StateMismatch, match="had 24 steps and now has 28"):
+            next(iter(resumed))
+
+
 def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, corpus):
     from torch.utils.data import DataLoader
 
@@ -234,6 +273,37 @@ def test_the_samples_of_an_addition_that_was_overruled_never_pass_for_a_later_on
         (tmp_path / "lost/workers/w3").rename(run / "workers/w3")
         job.restart("w3")
         assert read(job, 1) == sorted((first | later).items())
+
+
+@pytest.mark.parametrize("entries", [1, 40])
+def test_a_source_may_not_be_named_so_that_one_key_names_two_samples(up, folder, entries):
+    shard = tar_of({f"{number}.txt": b"text" for number in range(entries)})
+    write(folder, {"old/0.tar": shard, "old/train/0": b"old", "new/0": b"new"})
+    job = up(1, "--readers", "1", corpus=folder / "old")
+    assert "another name" in refusal("corpus", job.run, "add", f"train={folder}/new")
+    change(job, "add", f"tr={folder}/new")
+    assert dict(read(job, 0)).items() >= {"train/0": b"old", "tr/0": b"new"}.items()
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_job_that_waits_for_missing_files_goes_on_once_they_are_dropped(up, tmp_path, folder, transport):
+    corpus = write_corpus(folder, 240)
+    job = up(6, "--readers", "6", *over(transport), corpus=folder)
+    job.epoch(0)
+    missing = list(corpus)[::12]
+    for key in missing:
+        (folder / key).unlink()
+        del corpus[key]
+    (tmp_path / "keys").write_text("\n".join(missing))
+    for name in job.workers:
+        job.kill(name)
+        (Path(job.nodes[name]["dir"]) / "reshuffle.data").write_bytes(b"")
+        job.restart(name)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(read, job, 1)
+        wait_until(lambda: "went missing" in job.command("status"), "the job waits for the files")
+        change(job, "drop", "--keys", tmp_path / "keys")
+        assert waiting.result() == read(job, 2) == read(job, 3) == sorted(corpus.items())
 
 
 def test_a_bad_change_is_refused_and_changes_nothing(up, tmp_path, corpus):

@@ -9,6 +9,12 @@ def source_of(key):
     return key.split("/")[0]
 
 
+def times_an_epoch(weight):
+    """At least and at most. An epoch of a fraction may begin and end within passes."""
+    slack = weight != int(weight)
+    return max(0, math.floor(weight) - slack), math.ceil(weight) + slack
+
+
 def first_step(name):
     return int(name[1] or 0)
 
@@ -83,10 +89,7 @@ class Draws:
         return must - may_be_gone - gone, may - gone
 
     def times_an_epoch(self, key):
-        """At least and at most. An epoch of a fraction may begin and end within passes."""
-        weight = self.weights[source_of(key)]
-        slack = weight != int(weight)
-        return max(0, math.floor(weight) - slack), math.ceil(weight) + slack
+        return times_an_epoch(self.weights[source_of(key)])
 
     def check_divisions(self):
         for got in self.leases.values():
@@ -152,7 +155,7 @@ class Draws:
 
     def check_weights(self):
         """From epoch 0 on, no sample of a source gets two reads ahead of another, and each source keeps to
-        its weight, but for holes and for rounding to whole steps.
+        its weight, but for a step and for dropped samples.
         """
         whole = {name[0]: name for name in self.seen if not first_step(name) and self.is_all_read(name)}
         totals, kept = collections.Counter(), self.first_keys - self.dropped()
@@ -161,21 +164,20 @@ class Draws:
             for source in {source_of(key) for key in kept}:
                 counts = [totals[key] for key in kept if source_of(key) == source]
                 passes = self.weights[source] * (epoch + 1)
-                slack = (2 * self.readers - 1 + len(self.dropped())) / len(counts)
+                slack = (self.readers + len(self.dropped())) / len(counts)
                 if max(counts) - min(counts) > 1 or abs(sum(counts) / len(counts) - passes) > slack:
                     text = f"by epoch {epoch}, reads of {source} are {dict(collections.Counter(counts))}"
                     yield "by_weight", self.seen[whole[epoch]], text
 
     def check_proportions(self):
-        """Any stretch of steps is close to each source's share of the epoch, but for holes."""
-        most = 3 + self.readers * (self.settings["rounds"] > 1)
+        """Any stretch of steps is within two samples of each source's share of the epoch, but for holes."""
         for name in [it for it in self.seen if not first_step(it) and self.is_all_read(it)]:
             cells = collections.Counter((step, source_of(key)) for step, key in self.cells[name].elements())
             steps = 1 + max([step for step, _ in cells], default=0)
             for source in self.weights:
                 counts = [0, *itertools.accumulate(cells[step, source] for step in range(steps))]
                 leads = [count - counts[-1] * step / steps for step, count in enumerate(counts)]
-                if (error := max(leads) - min(leads)) > most + max(0, steps * self.readers - cells.total()):
+                if (error := max(leads) - min(leads)) > 2 + max(0, steps * self.readers - cells.total()):
                     text = f"a stretch of {name} is {error:.1f} samples off the share of {source}"
                     yield "by_weight", self.seen[name], text
 
@@ -189,6 +191,23 @@ class Draws:
             for read in [it for it in self.of["read"] if it["t"] > resumed]:
                 if keys := [key for _, key, _ in read["seen"] if key in drop["keys"]]:
                     yield "corpus_is_kept", read["t"], f"{read['worker']} resumed on the dropped {keys}"
+
+    def check_later_requests(self):
+        """A slice that is asked for after a drop lacks its samples, also in the epoch in hand."""
+        asked_at, latest, keys = {}, {}, collections.defaultdict(set)
+        for it in sorted(self.of["ask"] + self.of["got"], key=lambda it: it["t"]):
+            who = it["worker"], it["rank"], it.get("is_replaced")
+            if it["kind"] == "ask":
+                asked_at[who] = it["t"]
+            elif who in asked_at:
+                latest[it["lease"]] = max(asked_at[who], latest.get(it["lease"], 0))
+        for read in self.of["read"]:
+            keys[read["lease"]].update(key for _, key, _ in read["seen"])
+        for drop in [it for it in self.of["corpus"] if it["verb"] == "drop" and it["code"] == 0]:
+            for lease, t in latest.items():
+                if t > drop["t"] and (kept := sorted(keys[lease] & set(drop["keys"]))):
+                    text = f"{self.leases[lease]['worker']} asked {t - drop['t']:.2f} s after their drop"
+                    yield "corpus_is_kept", t, f"{text}, and got {kept}"
 
     def check_erasure(self):
         for it in self.of["remains"]:

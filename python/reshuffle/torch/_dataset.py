@@ -265,6 +265,7 @@ class Dataset(WorkerDataset[T]):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
+            _state.check_epoch(state, part)
             self._resume(part, state)
 
     def __getstate__(self) -> dict[str, Any]:
@@ -300,6 +301,8 @@ class Dataset(WorkerDataset[T]):
         if late:
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
+        if saved:
+            _state.check_epoch(saved, part)
         self._resume(part, state)
         self._loaded_state, self._loader_resumes, self._resumed_from = None, None, saved
         own = self._view().positions

@@ -17,6 +17,7 @@ use reshuffle_plan::{
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
     job_corpus::JobManifests,
+    logging,
     pinning::ManifestPlace,
     readers::weight_of_source,
 };
@@ -70,21 +71,44 @@ pub fn run(args: Args) -> Result<()> {
     let status = args.run.ask(&ToMaster::AskStatus)?;
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
-    let manifests = JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &spec)?;
+    let pinned = ManifestPlace::pinned_in(&status.corpus);
+    let outlasts_its_machines = pinned.is_some() || status.has_etcd;
+    let manifests =
+        JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, pinned, &spec)?;
     let job = Job { spec, grid, manifests, location: status.corpus.location };
     let (from_epoch, what) = match args.change {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
+    let first = from_epoch.saturating_sub(job.grid.epoch_offset);
+    let last_released = status.epochs.iter().map(|it| it.epoch).max().filter(|&it| it >= first);
+    let has_grown = matches!(args.change, Change::Add) && status.epoch.is_some_and(|it| it < first);
+    if let Some(last) = last_released.filter(|_| has_grown) {
+        logging::warning(&format!(
+            "the job had gone back, so this changes epochs {first} to {last}, which it has released before; \
+             checkpoints from within those no longer resume"
+        ));
+    }
+    if !outlasts_its_machines {
+        logging::warning(
+            "only the job's own disks have this change, so machines that are all new would not know of it; launch the \
+             job with --manifest or --etcd before it moves",
+        );
+    }
     if !args.json {
         eprintln!("{what}");
     }
-    Ok(writeln!(stdout(), r#"{{"from_epoch": {}}}"#, from_epoch.saturating_sub(job.grid.epoch_offset))?)
+    Ok(writeln!(stdout(), r#"{{"from_epoch": {first}}}"#)?)
 }
 
 impl Args {
     fn add(&self, job: &Job, source: &NamedSource) -> Result<(Epoch, String)> {
         let name = source.name();
+        let first = job.manifests.first();
+        ensure!(
+            !first.parts().is_empty() || !first.has_keys_under(name)?,
+            "the job's corpus has keys that begin with {name}/, as those of this source would; give it another name"
+        );
         let mut corpus = self.selection.of_one(source.clone())?;
         let sources = job.grid.sources_of(&job.spec.sizes);
         let is_here = |number: usize| job.location_of(number).is_some_and(|it| it == corpus.location);

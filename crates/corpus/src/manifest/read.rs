@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use rayon::prelude::*;
@@ -37,6 +37,7 @@ pub(super) struct Opened {
     parts: Vec<Part>,
     version: u8,
     pub summary: Summary,
+    pub allowance: OnceLock<super::spent::Allowance>,
 }
 
 impl Manifest {
@@ -88,7 +89,15 @@ impl Manifest {
                 parts.push(Part { name, manifest: Self::within(path, file.clone(), range)? });
             }
         }
-        Ok(Self(Arc::new(Opened { path: path.into(), file, start, parts, version, summary })))
+        Ok(Self(Arc::new(Opened {
+            path: path.into(),
+            file,
+            start,
+            parts,
+            version,
+            summary,
+            allowance: OnceLock::new(),
+        })))
     }
 
     /// The sources, if it is of a mixture.
@@ -158,6 +167,21 @@ impl Manifest {
     /// For forecasts: a few keys, spread over the corpus.
     pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
         evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
+    }
+
+    /// Whether any key lies in a top folder with this name.
+    pub fn has_keys_under(&self, name: &str) -> Result<bool, CorpusError> {
+        let start = [name.as_bytes(), b"/"].concat();
+        match self.origin() {
+            Origin::Synthetic(_) => Ok(false),
+            Origin::Files(files) if !files.tallies.is_empty() => {
+                Ok(files.tallies.iter().any(|(file, tally)| tally.count > 0 && file.path.starts_with(&start)))
+            }
+            _ => (0..self.sizes().all_samples())
+                .map(|sample| Ok(self.label(sample)?.key.starts_with(&start)))
+                .find(|found| !matches!(found, Ok(false)))
+                .unwrap_or(Ok(false)),
+        }
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
