@@ -802,6 +802,40 @@ def test_a_loader_that_only_holds_the_dataset_may_be_read_again(dataset):
         read(DataLoader(other, BATCH, **FORK))
 
 
+class ThroughAGlobal(IterableDataset):
+    dataset = None
+
+    def __iter__(self):
+        return iter(IterableWrapper(ThroughAGlobal.dataset, range(SAMPLES)))
+
+
+@inline_or_forked
+def test_a_second_pass_raises_though_the_loader_does_not_hold_the_dataset(dataset, processes, monkeypatch):
+    monkeypatch.setattr(ThroughAGlobal, "dataset", dataset)
+    loader = DataLoader(ThroughAGlobal(), BATCH, **processes)
+    assert_one_pass(read(loader), {})
+    with pytest.raises(reshuffle.EpochRepeated):
+        read(loader)
+
+
+@inline_or_forked
+def test_a_loader_of_other_data_may_look_at_a_sample_in_each_pass(dataset, processes):
+    class Others(list):
+        def __getitem__(self, index):
+            return dataset[0] if index == 0 else "other"
+
+    read(DataLoader(dataset, BATCH))
+    for _ in range(3):
+        assert len(read(DataLoader(Others(range(40)), BATCH, **processes))) == 40
+
+
+def test_a_look_at_three_batches_is_free_however_far_processes_read_ahead(dataset):
+    loader = DataLoader(dataset, 20, **FORK)
+    for _ in range(3):
+        read(loader, 3)
+    assert_one_pass(read(loader), {})
+
+
 def stop_a_loop_half_way(rank, socket):
     dataset = Dataset(socket, tail="drop", transform=key_only, timeout=PATIENCE_S)
     dataset.set_epoch(0)
