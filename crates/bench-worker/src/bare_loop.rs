@@ -3,6 +3,7 @@
 //! The reads are those that the plan calls for, and not those that the worker was seen to make, so that a
 //! wasteful worker cannot lower its own bar.
 
+use reshuffle_plan::SampleId;
 use std::{
     fs::File,
     io::Write,
@@ -32,7 +33,7 @@ impl<'a> BareLoop<'a> {
         let mut file = File::create_new(path)?;
         for slot in 0..job.disk_bytes() / job.sample_bytes {
             ensure!(!stop.load(Ordering::Relaxed), "interrupted");
-            file.write_all(job.corpus.bytes(slot))?;
+            file.write_all(job.corpus.bytes(SampleId(slot)))?;
         }
         file.sync_data()?;
         Ok(Self { file, job, stop })
@@ -64,7 +65,7 @@ impl<'a> BareLoop<'a> {
             for read in turn * reads / plan.stored..(turn + 1) * reads / plan.stored {
                 self.file.read_exact_at(&mut buffer, self.random_offset(read))?;
             }
-            self.file.write_all_at(self.job.corpus.bytes(turn), self.random_offset(reads + turn))?;
+            self.file.write_all_at(self.job.corpus.bytes(SampleId(turn)), self.random_offset(reads + turn))?;
             if (turn + 1).is_multiple_of(sync_every) {
                 self.file.sync_data()?;
             }

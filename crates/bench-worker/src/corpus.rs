@@ -22,13 +22,13 @@ impl LazyCorpus {
     }
 
     pub fn bytes(&self, sample: SampleId) -> &[u8] {
-        &self.random[sample as usize * STRIDE % OFFSETS..][..self.sample_bytes]
+        &self.random[sample.0 as usize * STRIDE % OFFSETS..][..self.sample_bytes]
     }
 }
 
 impl Corpus for LazyCorpus {
     fn digest(&self) -> [u8; 32] {
-        blake3::hash(self.bytes(0)).into()
+        blake3::hash(self.bytes(SampleId(0))).into()
     }
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {

@@ -36,7 +36,7 @@ fn local_concurrency() -> usize {
 pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
     let storage = match (source::connect(location, Patience::Reports), location) {
         (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
-            let Entry { key, place, .. } = manifest.entry(0)?;
+            let Entry { key, place, .. } = manifest.entry(SampleId(0))?;
             source::missing_folder(path, &key[..place.map_or(0, |place| place.path_bytes)])
         }
         (outcome, _) => outcome?,
@@ -85,7 +85,7 @@ impl FileCorpus {
     /// Reads from mirrors if nearly all samples have one. Otherwise it is better to read ahead from the store.
     fn with_any_mirrors(self) -> Self {
         let has_mirror = |sample: &SampleId| self.find(*sample).is_ok_and(|(_, it)| it.mirror().exists());
-        let probes = || evenly_spaced(self.manifest.sizes().samples());
+        let probes = || evenly_spaced(self.manifest.sizes().samples()).map(SampleId);
         let has_mirrors = self.source.remote().is_some()
             && probes().filter(has_mirror).count() * 10 >= probes().count() * 9;
         Self { has_mirrors, ..self }

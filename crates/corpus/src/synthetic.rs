@@ -67,7 +67,7 @@ impl Synthetic {
         if self.sigma == 0.0 {
             return self.mean_bytes;
         }
-        let deviations = normal_quantile((sample as f64 + 0.5) / self.samples as f64);
+        let deviations = normal_quantile((sample.0 as f64 + 0.5) / self.samples as f64);
         // libm gives the same bits on every machine, which the system's exp does not promise.
         (self.mean_bytes as f64 * libm::exp(self.sigma * (deviations - self.sigma / 2.0))).round() as u64
     }
@@ -76,7 +76,7 @@ impl Synthetic {
     pub fn sizes(&self) -> SizeProfile {
         let profile =
             if self.samples <= MOST_SAMPLES_ADDED_UP { SizeProfile::of } else { SizeProfile::of_rising };
-        profile(self.samples, |sample| self.size(sample))
+        profile(self.samples, |sample| self.size(SampleId(sample)))
     }
 
     /// Like the manifest's [`some_keys`](crate::Manifest::some_keys).
@@ -110,7 +110,7 @@ impl Synthetic {
     }
 
     fn copy(&self, number: u64, to: &mut impl Write) -> std::io::Result<()> {
-        let size = self.size(number);
+        let size = self.size(SampleId(number));
         let mut buffer = vec![0; size.min(PIECE_BYTES) as usize];
         (0..size).step_by(PIECE_BYTES as usize).try_for_each(|offset| {
             let piece = &mut buffer[..(size - offset).min(PIECE_BYTES) as usize];
@@ -197,10 +197,10 @@ mod tests {
     fn sizes_are_log_normal_with_the_mean_asked_for() {
         for sigma in [0.0, 0.5, 1.0, 2.0] {
             let corpus = Synthetic::new(200_000, 16_000, sigma, 0);
-            assert!((0..corpus.samples).map(|sample| corpus.size(sample)).is_sorted());
+            assert!((0..corpus.samples).map(|sample| corpus.size(SampleId(sample))).is_sorted());
             let mean = corpus.sizes().bytes() as f64 / 200_000.0;
             assert!((mean / 16_000.0 - 1.0).abs() < 0.01, "sigma {sigma}: mean {mean}");
-            let one_deviation = (corpus.size(168_269) as f64 / corpus.size(100_000) as f64).ln();
+            let one_deviation = (corpus.size(SampleId(168_269)) as f64 / corpus.size(SampleId(100_000)) as f64).ln();
             assert!((one_deviation - sigma).abs() < 0.01, "sigma {sigma}: {one_deviation}");
         }
     }
@@ -208,7 +208,7 @@ mod tests {
     #[test]
     fn sizes_keep_their_order_across_the_median_of_the_largest_corpus() {
         let corpus = Synthetic::new(1 << 32, 100_000_000, 1.0, 0);
-        assert!(((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(sample)).is_sorted());
+        assert!(((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(SampleId(sample))).is_sorted());
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! found by forecasting again with one thing after another put right. See
 //! journal/warnings-from-the-forecast.md.
 
-use reshuffle_plan::{
+use reshuffle_plan::{SampleId, 
     Broadcast, Budget, Bundle, JobSpec, Membership, Restart, SchemeKind, SizeProfile, cycle_epochs,
     heaviest_restart,
 };
@@ -282,7 +282,7 @@ impl Model {
         let job = Job {
             spec: JobSpec { seed: self.seed, ..JobSpec::of_sizes(self.scheme, self.spare, sizes) },
             members: Membership::numbered(self.workers as usize).expect("no more than the job has"),
-            sizes: &size,
+            sizes: &|sample| size(sample.0),
             key_bytes: self.key_bytes,
             disk: self.disk_slices.map(|slices| (slices * slice_bytes) as u64),
             rates: Rates::of_link(1),
@@ -321,7 +321,7 @@ fn bytes_of_a_plain_step(job: &Job) -> f64 {
     let (sizes, workers) = (&job.spec.sizes, job.members.count());
     let owners = cycle_epochs(&job.spec, &job.members).min(workers);
     let plain = |sample: u64| Broadcast {
-        samples: [sample][..].into(),
+        samples: [SampleId(sample)][..].into(),
         packets: [1][..].into(),
         receivers: (0..owners).map(|owner| (sample as u32 * owners + owner) % workers).collect(),
     };

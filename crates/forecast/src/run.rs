@@ -240,7 +240,7 @@ impl<'a> Run<'a> {
         let (mut peer_bytes, mut load) =
             (0.0, Load { link: traffic.link, port: traffic.port, peers: 0.0, disk });
         if self.stream(epoch) == Stream::Exchange {
-            let header_bytes = TrafficMeter::new(job).peer_header_bytes(sizes.samples() / 2);
+            let header_bytes = TrafficMeter::new(job).peer_header_bytes(SampleId(sizes.samples() / 2));
             let payload_bytes = self.of_all(outcomes, |outcome| outcome.stored_bytes as f64);
             peer_bytes = payload_bytes + header_bytes * self.of_all(outcomes, |it| it.copied_samples as f64);
             load.peers = disk * peer_bytes / payload_bytes.max(1.0);

@@ -1,7 +1,7 @@
 //! All that a job should hear before it starts. It takes about a second to work out, or some more for a
 //! large spare on small disks.
 
-use reshuffle_plan::{Budget, DiskLimit, Excess, JobSpec, Membership, SchemeKind, excess};
+use reshuffle_plan::{SampleId, Budget, DiskLimit, Excess, JobSpec, Membership, SchemeKind, excess};
 
 use crate::{
     caveat::{Caveat, caveat, fitting_spare},
@@ -115,7 +115,7 @@ fn jump_passes(job: &Job) -> f64 {
     };
     let mut meter = TrafficMeter::new(job);
     let headers = sizes.runs(0..sizes.samples()).map(|(run, _)| {
-        let traffic = meter.plain(run.start.midpoint(run.end), copies);
+        let traffic = meter.plain(SampleId(run.start.midpoint(run.end)), copies);
         (traffic.link - traffic.payload) * (run.end - run.start) as f64
     });
     1.0 + (headers.sum::<f64>() + orders(job, 0).link) / sizes.bytes() as f64

@@ -27,7 +27,7 @@ fn owners(spec: &JobSpec, numbers: &[usize]) -> Vec<usize> {
     let (mut scheme, mut owners) = (scheme(spec, &members), vec![0; spec.sizes.samples() as usize]);
     for segment in 0..SEGMENTS {
         scheme.holders(0, segment, &mut |sample, holders| {
-            owners[sample as usize] = number[holders[0] as usize]
+            owners[sample.0 as usize] = number[holders[0] as usize]
         });
     }
     owners

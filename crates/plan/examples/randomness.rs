@@ -30,11 +30,11 @@ struct PathOrders {
 
 impl PathOrders {
     fn new(samples: u32) -> Self {
-        let (key, by_size) = (RandomKey::new(0, "paths"), Vec::from_iter(0..SampleId::from(samples)));
+        let (key, by_size) = (RandomKey::new(0, "paths"), Vec::from_iter((0..samples).map(SampleId::from)));
         let mut unrelated = by_size.clone();
         key.shuffle(&mut unrelated);
         let blurred_rank =
-            |sample: SampleId| sample + u64::from(key.named("class").draw_below(sample, samples));
+            |sample: SampleId| sample.0 + u64::from(key.named("class").draw_below(sample.0, samples));
         let mut by_class = unrelated.clone();
         by_class.sort_by_key(|&sample| blurred_rank(sample) / u64::from((2 * samples).div_ceil(CLASSES)));
         Self { unrelated, by_class, by_size }
@@ -52,7 +52,7 @@ impl Partition {
         let mut part_of = vec![0; parts.iter().map(Vec::len).sum()];
         for (index, part) in parts.iter().enumerate() {
             for &sample in part {
-                part_of[sample as usize] = index;
+                part_of[sample.0 as usize] = index;
             }
         }
         Self { parts, part_of }
@@ -84,19 +84,19 @@ impl Partition {
         let (mut arrived, mut pairs) = (vec![0u64; later.parts.len()], 0);
         for part in &self.parts {
             for &sample in part {
-                let arrived = &mut arrived[later.part_of[sample as usize]];
+                let arrived = &mut arrived[later.part_of[sample.0 as usize]];
                 pairs += *arrived;
                 *arrived += 1;
             }
             for &sample in part {
-                arrived[later.part_of[sample as usize]] = 0;
+                arrived[later.part_of[sample.0 as usize]] = 0;
             }
         }
         pairs as f64 / (self.pairs() * later.chance_together())
     }
 
     fn neighbours(&self, order: &[SampleId], distance: usize) -> f64 {
-        let parts = || order.iter().map(|&sample| self.part_of[sample as usize]);
+        let parts = || order.iter().map(|&sample| self.part_of[sample.0 as usize]);
         let together = parts().zip(parts().skip(distance)).filter(|(a, b)| a == b).count();
         together as f64 / ((self.samples() - distance as f64) * self.chance_together())
     }

@@ -6,11 +6,31 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// What is trained on: a sample's rank when the corpus is sorted by size, with ties broken by a hash of the key.
 /// Nearby ids have like sizes, which lets a scheme match sizes without a table of the corpus.
-/// A validation split is ranked by itself, after the training samples.
-pub type SampleId = u64;
+/// A validation split is ranked by itself, after the training samples. A range of ids is one of their numbers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SampleId(pub u64);
+
+impl From<NarrowId> for SampleId {
+    fn from(sample: NarrowId) -> Self {
+        Self(sample.into())
+    }
+}
+
+impl fmt::Debug for SampleId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for SampleId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
 
 /// Every [`SampleId`] is below this, which leaves a [`RecordId`] room to name an XOR.
-pub const SAMPLE_ID_LIMIT: SampleId = 1 << (u64::BITS - TAG_BITS);
+pub const SAMPLE_ID_LIMIT: u64 = 1 << (u64::BITS - TAG_BITS);
 
 /// A [`SampleId`] in a job without readers. Its scheme keeps tables of them, so it has fewer than 2^32 samples.
 pub(crate) type NarrowId = u32;
@@ -54,13 +74,13 @@ impl RecordId {
 
     /// Ids go by size, so the record is about as long as this sample.
     pub fn greatest_sample(self) -> SampleId {
-        self.0 >> TAG_BITS
+        SampleId(self.0 >> TAG_BITS)
     }
 }
 
 /// SplitMix64's output function. Ids on disks depend on it.
 fn mix(sample: SampleId) -> u64 {
-    let word = sample.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let word = sample.0.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ word >> 31
@@ -69,7 +89,20 @@ fn mix(sample: SampleId) -> u64 {
 impl From<SampleId> for RecordId {
     /// A number beyond the limit, as only a faulty peer would send, becomes an id that no corpus has.
     fn from(sample: SampleId) -> Self {
-        Self(sample.min(SAMPLE_ID_LIMIT - 1) << TAG_BITS)
+        Self(sample.0.min(SAMPLE_ID_LIMIT - 1) << TAG_BITS)
+    }
+}
+
+impl From<u64> for RecordId {
+    /// The sample with this number.
+    fn from(number: u64) -> Self {
+        SampleId(number).into()
+    }
+}
+
+impl PartialEq<u64> for RecordId {
+    fn eq(&self, number: &u64) -> bool {
+        *self == SampleId(*number)
     }
 }
 
@@ -111,12 +144,13 @@ mod tests {
 
     #[test]
     fn an_xor_is_named_by_its_samples_in_any_order() {
+        let of = |numbers: &[u64]| RecordId::of(numbers.iter().copied().map(SampleId));
         let last = 16_000_000_000;
-        let xor = RecordId::of([3, last, 0]).unwrap();
-        assert_eq!(RecordId::of([last, 0, 3]), Some(xor));
-        assert_ne!(RecordId::of([last, 3]), Some(xor));
-        assert_eq!((xor.sample(), xor.greatest_sample()), (None, last));
+        let xor = of(&[3, last, 0]).unwrap();
+        assert_eq!(of(&[last, 0, 3]), Some(xor));
+        assert_ne!(of(&[last, 3]), Some(xor));
+        assert_eq!((xor.sample(), xor.greatest_sample()), (None, SampleId(last)));
         assert!(RecordId::from(last) < xor && xor < RecordId::from(last + 1));
-        assert_eq!((RecordId::of([last]).unwrap().sample(), RecordId::of([])), (Some(last), None));
+        assert_eq!((of(&[last]).unwrap().sample(), of(&[])), (Some(SampleId(last)), None));
     }
 }

@@ -45,7 +45,7 @@ impl Label {
 
     pub fn fingerprint(&self) -> Fingerprint {
         let (mut hasher, mut fingerprint) = (blake3::Hasher::new(), Fingerprint::default());
-        hasher.update(&self.sample.to_le_bytes()).update(&self.size.to_le_bytes());
+        hasher.update(&self.sample.0.to_le_bytes()).update(&self.size.to_le_bytes());
         hasher.update(&self.hash).update(&self.key).finalize_xof().fill(&mut fingerprint);
         fingerprint
     }

@@ -80,7 +80,7 @@ impl Scheme for Lookahead {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample as NarrowId)).collect()
+        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample.0 as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {
@@ -98,7 +98,7 @@ impl Scheme for Lookahead {
         let held = self
             .holdings(epoch, worker)
             .into_iter()
-            .map(|holding| holding.record.greatest_sample() as NarrowId);
+            .map(|holding| holding.record.greatest_sample().0 as NarrowId);
         held.filter(|&sample| {
             self.window_opens(epoch, sample) && self.shuffle.owner(before, sample) != worker
         })

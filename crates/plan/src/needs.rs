@@ -13,7 +13,7 @@ use crate::{
 pub(crate) const RESEND_EPOCHS: u32 = 4;
 
 pub(crate) fn resend_segment(sample: RecordId) -> u32 {
-    (sample.greatest_sample() / u64::from(RESEND_EPOCHS) % u64::from(SEGMENTS)) as u32
+    (sample.greatest_sample().0 / u64::from(RESEND_EPOCHS) % u64::from(SEGMENTS)) as u32
 }
 
 /// How one worker departs from the layout. Without faults its lists are empty.
@@ -150,7 +150,7 @@ impl StorageMap {
             Stream::Everything => {
                 let edge = |segment| self.sizes.samples() * u64::from(segment) / u64::from(SEGMENTS);
                 for sample in edge(segment)..edge(segment + 1) {
-                    emit(self.plain(sample, 0..self.needs.len() as WorkerIx));
+                    emit(self.plain(SampleId(sample), 0..self.needs.len() as WorkerIx));
                 }
             }
             Stream::Rest => {}
@@ -186,7 +186,7 @@ impl StorageMap {
             asked.extend(
                 within
                     .filter_map(|it| it.sample())
-                    .filter(|&it| it < self.sizes.samples())
+                    .filter(|&it| it < SampleId(self.sizes.samples()))
                     .map(|sample| (sample, worker)),
             );
         }
@@ -234,7 +234,7 @@ impl StorageMap {
         let wanted = receivers.iter().fold(0, |all, receiver| all | receiver.wants);
         let plain = bits(wanted).map(|bit| 1 << bit).collect();
         let cost = |packets: &SmallVec<[Mask; 4]>| -> u64 {
-            let longest = |&packet| bits(packet).map(|bit| group.samples[bit]).max().unwrap_or(0);
+            let longest = |&packet| bits(packet).map(|bit| group.samples[bit]).max().unwrap_or(SampleId(0));
             packets.iter().map(|packet| self.sizes.estimate(longest(packet))).sum()
         };
         let coded = complete_packets(group, &receivers);
@@ -299,7 +299,7 @@ mod tests {
     fn ring() -> Group {
         let receiver = |worker| Receiver { worker, holds: 1 << (worker % 3), wants: 7 ^ 1 << (worker % 3) };
         Group {
-            samples: smallvec![10, 11, 12],
+            samples: [10, 11, 12].map(SampleId)[..].into(),
             packets: smallvec![0b011, 0b110],
             receivers: (0..6).map(receiver).collect(),
         }
@@ -328,7 +328,7 @@ mod tests {
         let mut map = map(Needs::NOTHING);
         assert_eq!(map.adapt(&ring()), None);
         map.set(3, Needs { wanted: Wanted::Only(vec![12.into()]), ..Needs::NOTHING });
-        let plain = Broadcast { samples: smallvec![12], packets: smallvec![1], receivers: smallvec![3] };
+        let plain = Broadcast { samples: smallvec![SampleId(12)], packets: smallvec![1], receivers: smallvec![3] };
         assert_eq!(map.adapt(&ring()), Some(plain));
     }
 

@@ -29,7 +29,7 @@ struct OwnedSamples {
 
 impl OwnedSamples {
     fn push(&mut self, sample: SampleId, others: &[WorkerIx]) {
-        self.samples.push((sample as NarrowId, self.next_start()));
+        self.samples.push((sample.0 as NarrowId, self.next_start()));
         self.copies.push(others.len() as u16);
         self.copies.extend(others.iter().map(|&worker| worker as u16));
     }

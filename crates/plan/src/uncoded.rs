@@ -22,7 +22,7 @@ impl Scheme for Uncoded {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample as NarrowId)).collect()
+        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample.0 as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

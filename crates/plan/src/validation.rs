@@ -17,7 +17,7 @@ pub fn validation_part(sizes: &SizeProfile, members: &Membership, worker: &str) 
     let mut seats = Vec::from_iter(Seats::new(0, members, [Stratum::uncut(0..samples, 1)]).of(worker));
     seats.sort_unstable();
     let shuffle = Permutation::new(RandomKey::new(0, "validation"), samples);
-    seats.into_iter().map(|seat| ids.start + SampleId::from(shuffle.forward(seat))).collect()
+    seats.into_iter().map(|seat| SampleId(ids.start + u64::from(shuffle.forward(seat)))).collect()
 }
 
 #[cfg(test)]
@@ -40,7 +40,7 @@ mod tests {
             assert!(parts.iter().all(|part| (least..=least + 1).contains(&part.len())));
             let mut all = parts.concat();
             all.sort_unstable();
-            assert_eq!(all, Vec::from_iter(7..7 + samples));
+            assert_eq!(all, Vec::from_iter((7..7 + samples).map(SampleId)));
         }
     }
 
@@ -58,6 +58,6 @@ mod tests {
 
     #[test]
     fn the_division_never_changes() {
-        assert_eq!(parts(8, 3), [vec![14, 11, 9], vec![8, 7], vec![10, 13, 12]]);
+        assert_eq!(format!("{:?}", parts(8, 3)), "[[14, 11, 9], [8, 7], [10, 13, 12]]");
     }
 }

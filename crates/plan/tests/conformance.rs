@@ -51,8 +51,8 @@ impl Job {
                 assert!(holders.iter().all(|&holder| disks[holder as usize].insert(sample)));
             });
         }
-        assert!(owners.keys().copied().eq(0..samples));
-        let all = Vec::from_iter(0..samples);
+        assert!(owners.keys().copied().eq((0..samples).map(SampleId)));
+        let all = Vec::from_iter((0..samples).map(SampleId));
         assert!(self.scheme.owners(epoch, &all).iter().eq(owners.values()), "epoch {epoch}");
         // Alone, a sample takes another path.
         for (&sample, &owner) in owners.iter().step_by(samples.div_ceil(50) as usize) {
@@ -276,14 +276,14 @@ fn schemes_of_the_independent_shuffle_deliver_the_same_slices() {
 
 #[test]
 fn slices_do_not_depend_on_how_well_samples_compress() {
-    let size = |sample: SampleId| 500 + sample.pow(2) / 300;
+    let size = |sample: u64| 500 + sample.pow(2) / 300;
     let uncompressed = SizeProfile::of(3000, size);
     let stored_size = |sample| size(sample) / (1 + sample * 7919 % 5);
     let compressed = uncompressed.clone().compressed(stored_size);
     assert!(compressed.is_valid());
     assert_eq!(compressed.bytes(), (0..3000).map(stored_size).sum::<u64>());
     for (sample, (least, most)) in (0..3000).map(|sample| (sample, compressed.bounds(sample))) {
-        assert!((least..=most).contains(&stored_size(sample)) && most <= compressed.largest());
+        assert!((least..=most).contains(&stored_size(SampleId(sample).0)) && most <= compressed.largest());
     }
     for kind in SchemeKind::ALL {
         let mut jobs = [&uncompressed, &compressed].map(|sizes| Job::new(kind, 6, sizes.clone(), 2.0));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{
+use reshuffle_plan::{SampleId, 
     JobSpec, Membership, RandomKey, SchemeKind, SizeProfile,
     grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
@@ -51,7 +51,7 @@ fn every_epoch_has_each_sample_once_and_knows_its_reader() {
                     let mut read = epoch(&grid, number);
                     assert!(read.iter().all(|it| grid.reader_of(it.sample, it.tick) == Some(it.reader)));
                     read.sort_by_key(|it| it.sample);
-                    assert!(read.iter().map(|it| it.sample).eq(0..samples), "{spec:?}");
+                    assert!(read.iter().map(|it| it.sample.0).eq(0..samples), "{spec:?}");
                     assert_eq!(u64::from(grid.order(number).steps()), samples.div_ceil(readers.into()));
                 }
             }
@@ -100,11 +100,11 @@ fn a_mixture_draws_without_replacement_and_in_proportion_in_every_stretch() {
         for number in 0..12 {
             let read = epoch(&grid, number);
             assert_eq!(BTreeSet::from_iter(read.iter().map(|it| (it.sample, it.tick))).len(), read.len());
-            read.iter().for_each(|it| uses[it.sample as usize] += 1.0);
+            read.iter().for_each(|it| uses[it.sample.0 as usize] += 1.0);
             let due = |sample| [0.3, 1.0, 2.5][source(sample)] * (number + 1) as f64;
             assert!((0..).zip(&uses).all(|(sample, uses)| f64::abs(uses - due(sample)) < 1.0));
             for (wanted, share) in [18.0 / 73.0, 30.0 / 73.0, 25.0 / 73.0].into_iter().enumerate() {
-                let excess = |it: &Drawn| f64::from(u8::from(source(it.sample) == wanted)) - share;
+                let excess = |it: &Drawn| f64::from(u8::from(source(it.sample.0) == wanted)) - share;
                 assert!(read.chunks(10).all(|step| step.iter().map(excess).sum::<f64>().abs() < 1.5));
                 let of_one_reader = Vec::from_iter(read.iter().filter(|it| it.reader == 3).map(excess));
                 assert!(of_one_reader.windows(50).all(|stretch| stretch.iter().sum::<f64>().abs() < 2.5));
@@ -244,7 +244,7 @@ fn sixteen_billion_samples_are_cut_into_lots_and_more_are_refused() {
     assert!(spec.is_valid() && grid.lots().len() == 239);
     let some = Vec::from_iter(grid.order(100).slice(&[7999], 1_999_000));
     assert!(some.iter().all(|it| grid.reader_of(it.sample, it.tick) == Some(7999)));
-    assert!(some.iter().any(|it| it.sample > 15_900_000_000));
+    assert!(some.iter().any(|it| it.sample > SampleId(15_900_000_000)));
     let check = |spec: JobSpec| spec.grid.unwrap().check(&spec.sizes);
     assert_eq!(check(even_job(8000, 2_000_001, 2.0)), Err(GridError::TooManySamples(16_000_008_000)));
     assert_eq!(check(even_job(1, 1 << 30, 2.0)), Err(GridError::TooFewReaders { least: 8 }));
@@ -270,7 +270,7 @@ fn slices_never_change() {
         hasher.update(&spec.order_id().0);
         for number in [0, 1, 1_000_000_000_000] {
             for drawn in grid.order(number).slice(dealing.readers(2), 0).take(5000) {
-                hasher.update(&drawn.sample.to_le_bytes()).update(&drawn.step.to_le_bytes());
+                hasher.update(&drawn.sample.0.to_le_bytes()).update(&drawn.step.to_le_bytes());
             }
         }
         hasher.finalize().to_hex()[..8].to_owned()

@@ -51,7 +51,7 @@ proptest! {
             let slices = slices(&spec, checkpoint.as_ref(), &members);
             let mut all = [&trained[..], &slices.values().flatten().copied().collect::<Vec<_>>()].concat();
             all.sort_unstable();
-            prop_assert!(all.into_iter().eq(0..samples.into()));
+            prop_assert!(all.into_iter().eq((0..samples).map(SampleId::from)));
 
             let (rest, workers) = (samples as usize - trained.len(), slices.len());
             prop_assert!(slices.values().all(|slice| (rest / workers..=rest.div_ceil(workers)).contains(&slice.len())));

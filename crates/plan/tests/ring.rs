@@ -127,7 +127,7 @@ fn one_worker_leaving_moves_under_two_percent() {
         let (mut planner, mut owners) = (scheme(spec, &members), vec![String::new(); SAMPLES as usize]);
         for segment in 0..SEGMENTS {
             planner.holders(9, segment, &mut |sample, holders| {
-                owners[sample as usize].clone_from(&members.names()[holders[0] as usize]);
+                owners[sample.0 as usize].clone_from(&members.names()[holders[0] as usize]);
             });
         }
         owners

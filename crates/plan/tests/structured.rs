@@ -19,7 +19,7 @@ fn packets(scheme: &mut dyn Scheme, epoch: Epoch) -> usize {
 }
 
 fn disk(scheme: &mut dyn Scheme, epoch: Epoch, worker: u32) -> BTreeSet<u64> {
-    scheme.holdings(epoch, worker).iter().map(|holding| holding.record.sample().unwrap()).collect()
+    scheme.holdings(epoch, worker).iter().map(|holding| holding.record.sample().unwrap().0).collect()
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Pins what a seed means. If one of these fails, resumed jobs would get other slices than they had,
 //! and nodes of different versions would disagree: undo the change, or make it a new kind of job.
 
-use reshuffle_plan::{
+use reshuffle_plan::{SampleId, 
     Epoch, JobSpec, Membership, Permutation, RandomKey, Rest, SchemeKind, SizeProfile, scheme, slice,
 };
 
@@ -11,7 +11,11 @@ fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {
 
 fn slices(spec: &JobSpec, members: &Membership, epoch: Epoch) -> Vec<Vec<u64>> {
     let mut scheme = scheme(spec, members);
-    (0..members.count()).map(|worker| slice(&mut *scheme, spec, members, epoch, worker)).collect()
+    (0..members.count()).map(|worker| numbers(slice(&mut *scheme, spec, members, epoch, worker))).collect()
+}
+
+fn numbers(samples: Vec<SampleId>) -> Vec<u64> {
+    samples.into_iter().map(|sample| sample.0).collect()
 }
 
 /// Of all slices of these epochs.
@@ -116,7 +120,7 @@ fn slices_of_a_large_ring_job_after_restarts() {
     let (spec, members) =
         (spec(SchemeKind::Ring, 2.0, equal(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
-        slice(&mut *scheme(&spec, &members), &spec, &members, 3_000, 7)[..6],
+        numbers(slice(&mut *scheme(&spec, &members), &spec, &members, 3_000, 7))[..6],
         [462286, 1840533, 1620811, 1477604, 688058, 1532717]
     );
 }
@@ -126,7 +130,7 @@ fn slices_of_a_ring_job_with_many_blocks() {
     let (spec, members) =
         (spec(SchemeKind::Ring, 2.0, uneven(2_000_000)), Membership::numbered(1_000).unwrap());
     assert_eq!(
-        slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7)[..6],
+        numbers(slice(&mut *scheme(&spec, &members), &spec, &members, 100, 7))[..6],
         [1935919, 627594, 203374, 1672019, 1059753, 1114734]
     );
 }
@@ -136,7 +140,7 @@ fn slices_of_a_ring_job_with_many_blocks() {
 fn the_rest_of_an_epoch() {
     let rest = |spec: &JobSpec, checkpoint: &str, members: &Membership| {
         let mut rest = Rest::new(spec, 3, &checkpoint.parse().unwrap(), members);
-        Vec::from_iter((0..members.count()).map(|worker| rest.slice(worker)))
+        Vec::from_iter((0..members.count()).map(|worker| numbers(rest.slice(worker))))
     };
     let tiny = spec(SchemeKind::Ring, 2.0, equal(17));
     let [first, fewer, more] = [&["ada", "bo", "cy"][..], &["ada", "cy"], &["ada", "cy", "di"]]

@@ -103,7 +103,7 @@ impl JobManifests {
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
-        let beyond = sample.checked_sub(self.first.sizes().all_samples());
+        let beyond = sample.0.checked_sub(self.first.sizes().all_samples());
         match beyond.and_then(|number| locate(self.added.iter().map(|it| it.manifest.sizes()), number)) {
             None => self.first.label(sample),
             Some((source, own_id)) => {

@@ -146,7 +146,7 @@ impl Rig {
 
     fn new(hello_takes: Duration) -> Self {
         let bytes: Vec<u8> = (0..SAMPLE_BYTES).map(|at| (at % 251) as u8).collect();
-        let label = Label::of(0, "", &bytes);
+        let label = Label::of(SampleId(0), "", &bytes);
         let (reads, is_down, damaged) = Default::default();
         let corpus = Arc::new(CountingCorpus { label, bytes, reads, is_down, damaged });
         let (identity, tasks) = (Identity { name: "s0".into(), incarnation: Incarnation(1) }, Rc::default());
@@ -249,7 +249,7 @@ impl Rig {
 #[test]
 fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None, is_urgent: false };
+    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
@@ -259,7 +259,7 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
 #[test]
 fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).collect(), span: None, is_urgent: false };
+    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false };
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
@@ -322,7 +322,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
-    let wanted = FetchList { samples: vec![0], span: None, is_urgent: false };
+    let wanted = FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false };
     assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
@@ -341,7 +341,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 }
 
 fn fetch(ticket: u64) -> FromRelay {
-    FromRelay::Fetch { from: 7, ticket, wanted: FetchList { samples: vec![0], span: None, is_urgent: false } }
+    FromRelay::Fetch { from: 7, ticket, wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false } }
 }
 
 impl Rig {
@@ -452,17 +452,17 @@ fn a_sender_withholds_every_large_sample_that_it_found_changed_until_that_one_is
         rig.wait(8);
         [0, 1, 2].map(|sample| {
             ticket += 1;
-            let wanted = FetchList { samples: vec![sample], span: None, is_urgent: false };
+            let wanted = FetchList { samples: vec![SampleId(sample)], span: None, is_urgent: false };
             let stripes = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
             rig.forwarded_bytes += window_bytes_of(&stripes).sum::<u64>();
             rig.wait(1);
             stripes.len()
         })
     };
-    assert_eq!(stripes_with(&mut rig, &[0, 1, 2]), [1, 1, 1]);
-    assert_eq!(stripes_with(&mut rig, &[0, 1, 2]), [0, 0, 0]);
-    assert_eq!(stripes_with(&mut rig, &[0, 1]), [0, 0, 2]);
-    assert_eq!(stripes_with(&mut rig, &[1]), [2, 1, 2]);
+    assert_eq!(stripes_with(&mut rig, &[SampleId(0), SampleId(1), SampleId(2)]), [1, 1, 1]);
+    assert_eq!(stripes_with(&mut rig, &[SampleId(0), SampleId(1), SampleId(2)]), [0, 0, 0]);
+    assert_eq!(stripes_with(&mut rig, &[SampleId(0), SampleId(1)]), [0, 0, 2]);
+    assert_eq!(stripes_with(&mut rig, &[SampleId(1)]), [2, 1, 2]);
     assert!(rig.wait(2).1.is_some_and(|it| it.contains("sample 1")));
     assert_eq!(stripes_with(&mut rig, &[]), [2, 2, 2]);
     assert_eq!(rig.wait(2).1, None);
@@ -476,7 +476,7 @@ fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
 fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let mut rig = Rig::new(hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
-    let wanted = FetchList { samples: (0..SAMPLES).cycle().take(50).collect(), span: None, is_urgent: false };
+    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).cycle().take(50).collect(), span: None, is_urgent: false };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
 }
@@ -486,7 +486,7 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, samples) in [(1, 0..1), (2, 1..SAMPLES), (3, 0..SAMPLES)] {
-        let wanted = FetchList { samples: samples.collect(), span: None, is_urgent: false };
+        let wanted = FetchList { samples: samples.map(SampleId).collect(), span: None, is_urgent: false };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.order(pursue(GoalId(1), 5)), []);
@@ -503,7 +503,7 @@ fn an_urgent_fetch_overtakes_those_that_wait() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, is_urgent) in [(1, false), (2, false), (3, true)] {
-        let wanted = FetchList { samples: vec![ticket], span: None, is_urgent };
+        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     let mut replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
@@ -607,7 +607,7 @@ fn an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_strea
     rig.tell(RELAY, &fetch(1));
     rig.obey_all(pursue_early().into_iter().chain([send(0..SEGMENTS)]));
     for ticket in [2, 3] {
-        let wanted = FetchList { samples: vec![ticket], span: None, is_urgent: true };
+        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent: true };
         rig.tell(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.let_cross(&mut 0).0[..3], [Purpose::Fetch, Purpose::Fetch, Purpose::Stream]);

@@ -73,12 +73,12 @@ impl MemoryCorpus {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
             blake3::Hasher::new()
-                .update(&(sample as u32 % variants).to_le_bytes())
+                .update(&(sample.0 as u32 % variants).to_le_bytes())
                 .finalize_xof()
                 .fill(&mut bytes);
             bytes
         };
-        let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
+        let contents: Vec<_> = (0..).map(SampleId).zip(sizes).map(content).collect();
         let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
         let sources = vec![training_samples.into()];
         Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
@@ -99,11 +99,11 @@ impl MemoryCorpus {
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {
-        &self.labels[sample as usize]
+        &self.labels[sample.0 as usize]
     }
 
     pub fn content(&self, sample: SampleId) -> &[u8] {
-        &self.contents[sample as usize]
+        &self.contents[sample.0 as usize]
     }
 
     pub fn bytes_of<'a>(&self, samples: impl IntoIterator<Item = &'a SampleId>) -> u64 {
@@ -134,7 +134,7 @@ impl Corpus for MemoryCorpus {
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         self.attempt()?;
         let unknown = || ReadError::new(Recovery::Impossible, format!("sample {sample} has no label"));
-        self.labels.get(sample as usize).cloned().ok_or_else(unknown)
+        self.labels.get(sample.0 as usize).cloned().ok_or_else(unknown)
     }
 
     fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {

@@ -140,7 +140,7 @@ impl World {
             },
             None => {
                 let samples = corpus.sources().iter().sum();
-                CorpusChange::Drop((0..=random.below(4)).map(|_| random.within(0..samples)).collect())
+                CorpusChange::Drop((0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect())
             }
         };
         self.request(master, ToMaster::ChangeCorpus(change.into()));

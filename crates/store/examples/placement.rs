@@ -53,7 +53,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         let mut coming: Vec<_> = arriving.collect();
         coming.sort_by_key(|&(segment, _)| segment);
         coming.extend(missing.map(|holding| (SEGMENTS, holding.record)));
-        let slice_bytes = share.slice().map(|sample| sizes[sample as usize]).sum();
+        let slice_bytes = share.slice().map(|sample| sizes[sample.0 as usize]).sum();
 
         let budget = Budget::new(None, &spec, WORKERS);
         let mut plan = DiskPlan::new(share, &spec.sizes, budget, store.samples(), [], outgoing_bytes);
@@ -64,7 +64,7 @@ fn run(kind: SchemeKind, slice_samples: u32, sigma: f64, with_cohorts: bool) -> 
         let mut ends = BTreeSet::new();
         for (segment, record) in coming {
             let sample = record.greatest_sample();
-            let bytes = vec![0; sizes[sample as usize] as usize];
+            let bytes = vec![0; sizes[sample.0 as usize] as usize];
             let is_wanted = plan.wants(sample);
             if plan.cohort_has_left_by(segment) || !plan.has_room(bytes.len() as u64) {
                 store.sync().unwrap();

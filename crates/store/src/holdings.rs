@@ -138,7 +138,7 @@ impl Holdings {
             Vec::from_iter(samples.iter().filter_map(|&it| self.row_numbers.find(hash_of(it), |_| true)));
         let rows = likely.into_iter().map(|&number| &self.rows[number as usize]);
         std::hint::black_box(
-            rows.fold(0, |all, row| all ^ row.sample.greatest_sample() ^ u64::from(row.size)),
+            rows.fold(0, |all, row| all ^ row.sample.greatest_sample().0 ^ u64::from(row.size)),
         );
     }
 

@@ -6,7 +6,7 @@ use std::fs;
 
 use bytes::Bytes;
 use common::{JOB, OTHER_JOB, ids, put, sample};
-use reshuffle_plan::{Cohort, Departure};
+use reshuffle_plan::{SampleId, Cohort, Departure};
 use reshuffle_store::{
     BlockingStore, Disk, File, FolderDisk, Header, Label, MemoryDisk, OpenError, Origin, Recovery, Rejected,
     Round, Store, Verdict, Verified, tasks::Source,
@@ -91,9 +91,9 @@ on_both_disks!(
 
 fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
     let samples = [
-        (Label::of(0, "", b""), &b""[..]),
-        (Label::of(1, [0; 4096], b"twin"), b"twin"),
-        (Label::of(16_000_000_000, b"\xff/../\n", b"twin"), b"twin"),
+        (Label::of(SampleId(0), "", b""), &b""[..]),
+        (Label::of(SampleId(1), [0; 4096], b"twin"), b"twin"),
+        (Label::of(SampleId(16_000_000_000), b"\xff/../\n", b"twin"), b"twin"),
     ];
     let mut store = rig.open();
     assert_eq!(store.recovery(), Recovery { origin: Origin::Empty, kept: 0, dropped: 0 });
@@ -110,7 +110,7 @@ fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
     for (label, bytes) in samples {
         let location = store.locate(label.sample).unwrap();
         assert_eq!((location.key, location.hash), (label.key, label.hash));
-        assert_eq!(rig.read_as_trainer(&mut store, label.sample), bytes);
+        assert_eq!(rig.read_as_trainer(&mut store, label.sample.0), bytes);
     }
 }
 

@@ -4,29 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use reshuffle_plan::{Cohort, Departure, JobId, SampleId};
+use reshuffle_plan::{SampleId, Cohort, Departure, JobId};
 use reshuffle_store::{
     BlockingStore, DiskError, File, IndexGrowth, Label, MemoryDisk, Origin, tasks::Synced,
 };
 
 const JOB: JobId = JobId([7; 16]);
-const SAMPLES: SampleId = 24;
+const SAMPLES: u64 = 24;
 const PARTS: usize = 3;
 
 /// Many samples are identical or empty, so that a stale record often points at bytes that still pass.
-fn sample(id: SampleId) -> (Label, Vec<u8>) {
+fn sample(id: u64) -> (Label, Vec<u8>) {
     let size = [0, 1, 40, 40, 40, 97, 300, 1000][id as usize % 8];
     let bytes: Vec<u8> = (0..size).map(|i| ((i * 7 + id / 16) % 251) as u8).collect();
-    (Label::of(id, vec![id as u8; id as usize * 5], &bytes), bytes)
+    (Label::of(SampleId(id), vec![id as u8; id as usize * 5], &bytes), bytes)
 }
 
 #[derive(Clone, Debug)]
 enum Step {
-    Put(SampleId, Cohort),
-    Begin(SampleId),
+    Put(u64, Cohort),
+    Begin(u64),
     /// Picks one of the open drafts.
     WritePart(usize, usize),
-    Remove(SampleId),
+    Remove(u64),
     Sync,
     /// Other steps come between a sync and the news of how it ended.
     BeginSync,
@@ -76,12 +76,12 @@ fn step() -> impl Strategy<Value = Step> {
 struct World {
     disk: MemoryDisk,
     store: BlockingStore,
-    held: BTreeSet<SampleId>,
-    durable: BTreeSet<SampleId>,
+    held: BTreeSet<u64>,
+    durable: BTreeSet<u64>,
     /// The bytes that each draft has been given.
-    drafts: BTreeMap<SampleId, BTreeSet<usize>>,
+    drafts: BTreeMap<u64, BTreeSet<usize>>,
     /// A sync that has run, with the samples that it covers and whether it may have failed.
-    syncing: Option<(Synced, BTreeSet<SampleId>, bool)>,
+    syncing: Option<(Synced, BTreeSet<u64>, bool)>,
     /// The most bytes that were wanted at once, or allowed, since the last shrink.
     length_allowed: u64,
     faulty: bool,
@@ -151,7 +151,7 @@ impl World {
     fn check(&mut self) {
         assert!(self.disk.take_peak_len(File::Data) <= self.length_allowed);
         let held: Vec<_> = self.held.iter().map(|&id| (id, sample(id).0.size)).collect();
-        assert_eq!(Vec::from_iter(self.store.samples().map(|(id, size)| (id.sample().unwrap(), size))), held);
+        assert_eq!(Vec::from_iter(self.store.samples().map(|(id, size)| (id.sample().unwrap().0, size))), held);
         let used: u64 = self.held.iter().chain(self.drafts.keys()).map(|&id| sample(id).0.size).sum();
         assert_eq!(self.store.used_bytes(), used);
         assert!((0..SAMPLES).all(|id| self.store.is_durable(id) == self.durable.contains(&id)));
@@ -166,19 +166,19 @@ impl World {
     }
 
     /// A failure must cost exactly these samples, and the drafts.
-    fn failed(&mut self, error: &DiskError, mut lost: BTreeSet<SampleId>) {
+    fn failed(&mut self, error: &DiskError, mut lost: BTreeSet<u64>) {
         assert!(self.faulty, "failed on a healthy disk: {error}");
         lost.extend(self.drafts.keys());
         assert_eq!(error.lost, Vec::from_iter(lost));
-        error.lost.iter().for_each(|&id| self.forget(id.sample().unwrap()));
+        error.lost.iter().for_each(|&id| self.forget(id.sample().unwrap().0));
     }
 
-    fn used_with(&self, id: SampleId) -> u64 {
+    fn used_with(&self, id: u64) -> u64 {
         let others = self.held.iter().chain(self.drafts.keys()).filter(|&&other| other != id);
         others.chain([&id]).map(|&id| sample(id).0.size).sum()
     }
 
-    fn forget(&mut self, id: SampleId) {
+    fn forget(&mut self, id: u64) {
         self.held.remove(&id);
         self.durable.remove(&id);
         self.drafts.remove(&id);
@@ -192,7 +192,7 @@ impl World {
         assert!(self.store.grow_to(bytes).is_ok() || self.faulty);
     }
 
-    fn write_part(&mut self, id: SampleId, part: usize) {
+    fn write_part(&mut self, id: u64, part: usize) {
         let (label, bytes) = sample(id);
         let range = bytes.len() * part / PARTS..bytes.len() * (part + 1) / PARTS;
         self.store
@@ -256,7 +256,7 @@ impl World {
         self.heal();
         self.store = BlockingStore::open(Box::new(self.disk.clone()), JOB, "w0", 2).unwrap();
         assert_eq!((self.store.header().identity, self.store.recovery().origin), (1, Origin::Own));
-        self.held = self.store.samples().map(|(id, _)| id.sample().unwrap()).collect();
+        self.held = self.store.samples().map(|(id, _)| id.sample().unwrap().0).collect();
         assert!(self.held.is_superset(&self.durable), "lost {:?}", &self.durable - &self.held);
         self.durable = self.held.clone();
         self.drafts.clear();

@@ -85,7 +85,7 @@ fn a_repack_goes_around_samples_that_may_not_move_and_past_those_that_are_remove
     let mut store = open(&disk);
     let (staying, mut moving): (Vec<_>, Vec<_>) = ids(&store).into_iter().partition(|id| id % 10 == 0);
     let places = |store: &BlockingStore| Vec::from_iter(staying.iter().map(|&id| store.extents_of(id)));
-    let (before, mut pass) = (places(&store), store.begin_repack(|it| it.greatest_sample() % 10 != 0));
+    let (before, mut pass) = (places(&store), store.begin_repack(|it| it.greatest_sample().0 % 10 != 0));
     while let Some(step) = store.next_repack_step(&mut pass) {
         store.remove(moving.remove(moving.len() / 2));
         let shrunk = step.run(store.disk());

@@ -19,7 +19,7 @@
 use std::ops::Range;
 
 pub use reshuffle_plan::MAX_PAYLOAD_BYTES;
-use reshuffle_plan::{Bundle, Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
+use reshuffle_plan::{SampleId, Bundle, Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
 use smallvec::SmallVec;
 
 use crate::{
@@ -96,7 +96,7 @@ impl Header {
         let (form, mut before) = (self.form(), &[][..]);
         out.push(form + (self.labels.len() - 1) as u8);
         for label in &self.labels {
-            put_varint(label.sample, out);
+            put_varint(label.sample.0, out);
             if form != PLAIN {
                 put_varint(label.size, out);
             }
@@ -155,7 +155,7 @@ impl Header {
             let hash = if is_joint { [0; 32] } else { take_hash(bytes)? };
             let key = key::read(bytes, labels.last().map_or(&[], |before| &before.key))?;
             labels.push(Label {
-                sample,
+                sample: SampleId(sample),
                 size: size.unwrap_or((bytes.len() + further_bytes) as u64),
                 hash,
                 key,
@@ -456,7 +456,7 @@ mod tests {
     fn check_chain(sizes: &[u64], held: usize) {
         let label = |(sample, &size)| Label { sample, size, hash: [0; 32], key: vec![] };
         let packets = chain(sizes.len()).collect();
-        let mut header = Header::new((0..).zip(sizes).map(label).collect(), packets, 0);
+        let mut header = Header::new((0..).map(SampleId).zip(sizes).map(label).collect(), packets, 0);
         let (mut buffer, mut scratch, mut received) = (vec![0xaa; 500], vec![], vec![vec![]; sizes.len()]);
         for stripe in 0..header.stripes() {
             header.stripe = stripe;
@@ -465,8 +465,8 @@ mod tests {
             assert!(bytes.len() <= MAX_BLOCK_BYTES);
             let mut block = Block::parse(&mut bytes).unwrap();
             let read = |label: &Label, at, into: &mut [u8]| {
-                assert_eq!(label.sample as usize, held);
-                content(label.sample, at, into)
+                assert_eq!(label.sample.0 as usize, held);
+                content(label.sample.0, at, into)
             };
             block.decode(1 << held, !(1 << held), &mut scratch, read).unwrap();
             for (sample, received) in received.iter_mut().enumerate() {
@@ -499,8 +499,8 @@ mod tests {
             (MAX_GROUP_SAMPLES, small, &[Mask::MAX], 0, 1 + 64),
         ];
         for (samples, size, packets, stripe, other_bytes) in cases {
-            let label = |sample| Label { sample, size, hash: [sample as u8; 32], key: vec![] };
-            let header = Header::new((0..samples as u64).map(label).collect(), packets.into(), stripe);
+            let label = |sample: SampleId| Label { sample, size, hash: [sample.0 as u8; 32], key: vec![] };
+            let header = Header::new((0..samples as u64).map(SampleId).map(label).collect(), packets.into(), stripe);
             let mut bytes =
                 encode(&header, &mut vec![], &mut vec![], |_, _, _| Ok::<_, ()>(())).unwrap().to_vec();
             assert_eq!(bytes.len(), 34 * samples + other_bytes + header.payload_bytes());
@@ -511,7 +511,7 @@ mod tests {
     #[test]
     fn tiny_samples_share_one_hash_that_no_wrong_byte_passes() {
         let samples: [&[u8]; 3] = [b"one", b"two", b"three"];
-        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
+        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(SampleId(id), "", bytes)));
         for (packets, holds) in [(&[0b011, 0b110][..], 0b001), (&[0b011, 0b110], 0b011), (&[1, 2, 4], 0)] {
             let header = Header::new(labels.clone(), packets.into(), 0);
             let copy = |sample: usize, _, into: &mut [u8]| {
@@ -541,7 +541,7 @@ mod tests {
     #[test]
     fn each_ring_of_a_block_is_decoded_and_checked_by_itself() {
         let samples: [&[u8]; 9] = [b"a", b"bb", b"ccc", b"d", b"ee", b"fff", b"gg", b"hh", b"ii"];
-        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(id, "", bytes)));
+        let labels = Vec::from_iter((0..).zip(samples).map(|(id, bytes)| Label::of(SampleId(id), "", bytes)));
         let header = Header::new(labels, rings(9).collect(), 0);
         let copy = |sample: usize, _, into: &mut [u8]| {
             Ok::<_, ()>(samples[sample]).map(|it| into.copy_from_slice(it))
@@ -553,7 +553,7 @@ mod tests {
         // The receiver holds a sample of the first ring and one of the last, and wants all others.
         let passed = |mut bytes: Vec<u8>| {
             let (mut block, holds) = (Block::parse(&mut bytes).unwrap(), 0b010_000_001);
-            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample as usize, at, into);
+            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample.0 as usize, at, into);
             block.decode(holds, 0b111_111_111 ^ holds, &mut vec![], read).unwrap();
             let passes =
                 |&at: &usize| block.decoded(at).is_some_and(|it| block.header.labels[at].matches(it));
@@ -575,7 +575,7 @@ mod tests {
             wants: Mask,
         ) {
             let samples = Vec::from_iter((0..12u8).map(|id| vec![id; usize::from(id % 5)]));
-            let labels = (0..).zip(&samples).map(|(id, bytes)| Label::of(id, "", bytes)).collect();
+            let labels = (0..).zip(&samples).map(|(id, bytes)| Label::of(SampleId(id), "", bytes)).collect();
             let copy = |sample: usize, _, into: &mut [u8]| {
                 samples.get(sample).filter(|it| it.len() == into.len()).map(|it| into.copy_from_slice(it)).ok_or(())
             };
@@ -587,7 +587,7 @@ mod tests {
             }
             let Ok(mut block) = Block::parse(&mut bytes) else { return Ok(()) };
             let all = Mask::MAX >> (MAX_GROUP_SAMPLES - block.header.labels.len());
-            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample as usize, at, into);
+            let read = |label: &Label, at, into: &mut [u8]| copy(label.sample.0 as usize, at, into);
             _ = block.decode(holds & all, wants & all, &mut vec![], read);
             for at in bits(all) {
                 let passed = block.decoded(at).filter(|it| block.header.labels[at].matches(it));

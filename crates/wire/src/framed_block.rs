@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::{Mask, bits};
+use reshuffle_plan::{SampleId, Mask, bits};
 use smallvec::SmallVec;
 
 use crate::{
@@ -155,7 +155,7 @@ mod tests {
             shard_limit in 0..40u8,
             buffer_bytes in 100..50_000usize,
         ) {
-            let labels = (0..).zip(&sizes).map(|(sample, &size)| Label { size, ..Label::of(sample, "", &[]) });
+            let labels = (0..).zip(&sizes).map(|(sample, &size)| Label { size, ..Label::of(SampleId(sample), "", &[]) });
             let packets = packets.iter().map(|packet| 1 + packet % ((1 << sizes.len()) - 1));
             let header = Header::new(labels.collect(), packets.collect(), 0);
             let sharding = |bytes| Sharding::for_datagrams(bytes, shard_limit).unwrap_or(Sharding::of(bytes));

@@ -56,7 +56,7 @@ impl VoucherKey {
     fn voucher_of(&self, Claim { sample, fingerprint, .. }: &Claim) -> Voucher {
         let mut vouched = [0; size_of::<SampleId>() + size_of::<Fingerprint>()];
         let (id, rest) = vouched.split_at_mut(size_of::<SampleId>());
-        id.copy_from_slice(&sample.to_le_bytes());
+        id.copy_from_slice(&sample.0.to_le_bytes());
         rest.copy_from_slice(fingerprint);
         Voucher(*blake3::keyed_hash(&self.0, &vouched).as_bytes().first_chunk().expect("a hash is longer"))
     }
@@ -88,14 +88,14 @@ mod tests {
     fn only_a_label_with_its_own_voucher_passes_without_a_lookup() {
         let key = VoucherKey::new(&[1; 32], &[2; 32]);
         let label = |sample| Label::of(sample, "key", b"bytes");
-        let (voucher, forged) = (key.vouch_for(&label(0)), Label::of(0, "key", b"other"));
+        let (voucher, forged) = (key.vouch_for(&label(SampleId(0))), Label::of(SampleId(0), "key", b"other"));
         let claims = [
-            Claim::new(&label(0), voucher),
+            Claim::new(&label(SampleId(0)), voucher),
             Claim::new(&forged, voucher),
-            Claim { sample: 1, ..Claim::new(&label(0), voucher) },
+            Claim { sample: SampleId(1), ..Claim::new(&label(SampleId(0)), voucher) },
             Claim::new(&forged, VoucherKey::new(&[0; 32], &[2; 32]).vouch_for(&forged)),
             Claim::new(&forged, VoucherKey::new(&[1; 32], &[0; 32]).vouch_for(&forged)),
-            Claim::new(&label(0), Voucher::default()),
+            Claim::new(&label(SampleId(0)), Voucher::default()),
         ];
         let mut lookups = 0;
         let verdict = key.judge(&claims, |sample| {

@@ -1,5 +1,6 @@
 //! What indexing learns of one file, by reading it or from an earlier manifest.
 
+use reshuffle_plan::SampleId;
 use std::{ops::Range, sync::atomic::AtomicBool};
 
 use rayon::prelude::*;
@@ -147,7 +148,7 @@ pub fn scan(manifest: &Manifest) -> impl Iterator<Item = Result<Vec<(File, Exten
     };
     batches_of_ids(manifest.sizes().all_samples()).map(move |ids| {
         let entries = manifest.entries(ids.clone())?.into_par_iter().enumerate();
-        entries.map(|(index, entry)| split(ids.start + index as u64, entry)).collect()
+        entries.map(|(index, entry)| split(SampleId(ids.start + index as u64), entry)).collect()
     })
 }
 

@@ -3,7 +3,7 @@
 use std::{io, path::Path};
 
 use rayon::prelude::*;
-use reshuffle_plan::{SizeProfile, SizeProfileBuilder};
+use reshuffle_plan::{SampleId, SizeProfile, SizeProfileBuilder};
 
 use super::{
     indexed_file::batches_of_ids,
@@ -50,7 +50,7 @@ pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Resul
 fn sort(synthetic: &Synthetic, path: &Path) -> io::Result<(Sorted<u64>, SizeProfile)> {
     let ranked = |number| {
         let tie_break = key::tie_break(&Synthetic::key(number));
-        (Rank { is_validation: false, size: synthetic.size(number), tie_break }, number)
+        (Rank { is_validation: false, size: synthetic.size(SampleId(number)), tie_break }, number)
     };
     let (mut sorter, mut sizes) = (Sorter::beside(path)?, SizeProfileBuilder::default());
     batches_of_ids(synthetic.samples)

@@ -229,7 +229,7 @@ pub struct Place {
 impl Entry {
     /// Of the file with this number.
     pub fn generated(synthetic: &Synthetic, number: u64) -> Self {
-        let (size, hash, key) = (synthetic.size(number), synthetic.hash(number), Synthetic::key(number));
+        let (size, hash, key) = (synthetic.size(SampleId(number)), synthetic.hash(number), Synthetic::key(number));
         Self { size, uncompressed_size: None, hash, key, place: None }
     }
 
@@ -250,9 +250,9 @@ impl Entry {
 }
 
 pub fn slot_offset(sample: SampleId, slot_bytes: usize) -> u64 {
-    HEADER_BYTES as u64 + sample * slot_bytes as u64
+    HEADER_BYTES as u64 + sample.0 * slot_bytes as u64
 }
 
 pub fn slot_seed(salt: u64, sample: SampleId) -> u64 {
-    salt.wrapping_add(sample)
+    salt.wrapping_add(sample.0)
 }

@@ -36,13 +36,13 @@ pub struct Part {
 /// Which of the sources that have these profiles has the sample, and its id there.
 pub fn locate<'a>(
     profiles: impl Iterator<Item = &'a SizeProfile> + Clone,
-    mut sample: SampleId,
+    SampleId(mut sample): SampleId,
 ) -> Option<(usize, SampleId)> {
     let training = profiles.clone().map(|sizes| 0..sizes.samples()).enumerate();
     for (source, ids) in training.chain(profiles.map(SizeProfile::validation_ids).enumerate()) {
         match sample.checked_sub(ids.end - ids.start) {
             Some(later) => sample = later,
-            None => return Some((source, ids.start + sample)),
+            None => return Some((source, SampleId(ids.start + sample))),
         }
     }
     None

@@ -150,14 +150,14 @@ impl Manifest {
     /// For forecasts: where [`label`](Self::label) would fail, this gives the profile's estimate.
     pub fn size(&self, sample: SampleId) -> u64 {
         match self.origin() {
-            Origin::Synthetic(synthetic) if sample < synthetic.samples => synthetic.size(sample),
+            Origin::Synthetic(synthetic) if sample < SampleId(synthetic.samples) => synthetic.size(sample),
             _ => self.label(sample).map_or_else(|_| self.sizes().estimate(sample), |label| label.size),
         }
     }
 
     /// For forecasts: a few keys, spread over the corpus.
     pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
-        evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
+        evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(SampleId(sample))?.key)).collect()
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
@@ -173,25 +173,25 @@ impl Manifest {
     }
 
     pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
-        if sample >= self.sizes().all_samples() {
+        if sample >= SampleId(self.sizes().all_samples()) {
             return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
         }
         match self.origin().computed() {
-            Some(synthetic) => Ok(Entry::generated(synthetic, sample)),
-            None => self.entry_in(&self.slots(sample..sample + 1)?, sample),
+            Some(synthetic) => Ok(Entry::generated(synthetic, sample.0)),
+            None => self.entry_in(&self.slots(sample.0..sample.0 + 1)?, sample),
         }
     }
 
     /// Takes one read for all of them. They must have slots.
-    pub(crate) fn entries(&self, ids: Range<SampleId>) -> Result<Vec<Entry>, CorpusError> {
+    pub(crate) fn entries(&self, ids: Range<u64>) -> Result<Vec<Entry>, CorpusError> {
         let slots = self.slots(ids.clone())?;
         let slots = slots.par_chunks(self.0.summary.slot_bytes).enumerate();
-        slots.map(|(index, slot)| self.entry_in(slot, ids.start + index as u64)).collect()
+        slots.map(|(index, slot)| self.entry_in(slot, SampleId(ids.start + index as u64))).collect()
     }
 
-    fn slots(&self, Range { start, end }: Range<SampleId>) -> Result<Vec<u8>, CorpusError> {
+    fn slots(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>, CorpusError> {
         let slot_bytes = self.0.summary.slot_bytes;
-        self.read(start, slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
+        self.read(SampleId(start), slot_offset(SampleId(start), slot_bytes), (end - start) as usize * slot_bytes)
     }
 
     fn entry_in(&self, slot: &[u8], sample: SampleId) -> Result<Entry, CorpusError> {
@@ -260,7 +260,7 @@ fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summ
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
-            && slot_offset(slots, summary.slot_bytes) <= start.saturating_sub(within.start)
+            && slot_offset(SampleId(slots), summary.slot_bytes) <= start.saturating_sub(within.start)
     })
 }
 

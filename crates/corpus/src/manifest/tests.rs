@@ -16,7 +16,7 @@ use crate::{
 fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) -> Manifest {
     let origin = Origin::Files(Files::default());
     Draft { origin, sizes: SizeProfile::of(samples.into(), |_| 6), slot_bytes: 64 }
-        .write(path, [Ok(Vec::from_iter(0..samples.into()))], |&id| entry(id))
+        .write(path, [Ok(Vec::from_iter(0..samples.into()))], |&id| entry(SampleId(id)))
         .unwrap()
 }
 
@@ -34,10 +34,10 @@ fn entry(key: &[u8], path_bytes: usize, offset: u64) -> Entry {
 /// Its last entry spills.
 fn five_samples(path: &Path) -> (Vec<u8>, Vec<Label>) {
     let manifest = forge(path, 5, &|id| {
-        let key = vec![b'a' + id as u8; if id == 4 { 60 } else { 3 }];
+        let key = vec![b'a' + id.0 as u8; if id == SampleId(4) { 60 } else { 3 }];
         entry(&key, key.len(), 0)
     });
-    (fs::read(path).unwrap(), (0..5).map(|id| manifest.label(id).unwrap()).collect())
+    (fs::read(path).unwrap(), (0..5).map(|id| manifest.label(SampleId(id)).unwrap()).collect())
 }
 
 fn assert_right_or_refused(path: &Path, bytes: &[u8], labels: &[Label]) {
@@ -72,7 +72,7 @@ fn a_manifest_cut_short_while_open_is_an_error() {
     let path = dir.path().join("manifest");
     let manifest = forge(&path, 1, &|_| entry(b"a", 1, 0));
     fs::write(&path, b"").unwrap();
-    assert!(matches!(manifest.label(0), Err(CorpusError::BadManifest { .. })));
+    assert!(matches!(manifest.label(SampleId(0)), Err(CorpusError::BadManifest { .. })));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_forged_manifest_reads_nothing_outside_the_corpus() {
         let manifest = forge(&dir.path().join("manifest"), 1, &|_| entry(key.as_bytes(), path_bytes, offset));
         let corpus =
             crate::open(&Location::Folder(root.clone()), manifest, &dir.path().join("staged")).unwrap();
-        let label = Label { sample: 0, size: 6, hash: [7; 32], key: key.into() };
+        let label = Label { sample: SampleId(0), size: 6, hash: [7; 32], key: key.into() };
         corpus.read_at(&label, 0, &mut [0; 6])
     };
     read("fine", 4, 0).unwrap();
@@ -119,14 +119,14 @@ proptest! {
             bytes[position % end] = byte;
         }
         for id in 0..5 {
-            reseal::<Slot>(&mut bytes[slot_offset(id, 64) as usize..][..64], slot_seed(salt, id));
+            reseal::<Slot>(&mut bytes[slot_offset(SampleId(id), 64) as usize..][..64], slot_seed(salt, SampleId(id)));
         }
         reseal::<Summary>(&mut bytes[summary..end], 0);
         fs::write(&path, bytes).unwrap();
         if let Ok(manifest) = Manifest::open(&path) {
             for id in 0..7 {
-                manifest.size(id);
-                prop_assert!(manifest.label(id).ok().is_none_or(|label| crate::key::is_contained(&label.key)));
+                manifest.size(SampleId(id));
+                prop_assert!(manifest.label(SampleId(id)).ok().is_none_or(|label| crate::key::is_contained(&label.key)));
             }
         }
     }

@@ -67,7 +67,7 @@ impl Draft {
             file: create_anew(path, 0o664)?,
             slot_bytes,
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
-            end: slot_offset(samples, slot_bytes).into(),
+            end: slot_offset(SampleId(samples), slot_bytes).into(),
         };
         table.file.write_all_at(&[&MAGIC[..], &[VERSION]].concat(), 0)?;
         let (mut covered, mut written, mut pending) = (Vec::new(), 0, Vec::new());
@@ -78,7 +78,7 @@ impl Draft {
             let blocks = pending[..count as usize].par_chunks(BLOCK_SAMPLES as usize).enumerate();
             let hashes = blocks.map(|(index, block)| {
                 table.write_block(
-                    written + index as u64 * BLOCK_SAMPLES,
+                    SampleId(written + index as u64 * BLOCK_SAMPLES),
                     block.par_iter().map(&entry).collect(),
                 )
             });
@@ -122,7 +122,7 @@ impl Table {
     fn write_block(&self, first: SampleId, entries: Vec<Entry>) -> io::Result<[u8; 32]> {
         let mut labels = Vec::new();
         let mut slots = vec![0; entries.len() * self.slot_bytes];
-        for ((entry, slot), sample) in entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip(first..)
+        for ((entry, slot), sample) in entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip((first.0..).map(SampleId))
         {
             labels.extend(entry.size.to_le_bytes());
             labels.extend(entry.hash);

@@ -1,5 +1,6 @@
 //! What only a file system can throw at us, and the manifest's own file.
 
+use reshuffle_plan::SampleId;
 use std::{
     ffi::OsStr,
     fs,
@@ -203,15 +204,15 @@ fn bad_places_are_refused_and_nothing_is_overwritten() {
 fn a_damaged_manifest_is_made_again() {
     in_folder(|corpus| {
         corpus.put("file", "x");
-        let label = corpus.index().unwrap().label(0).unwrap();
+        let label = corpus.index().unwrap().label(SampleId(0)).unwrap();
         let mut bytes = fs::read(corpus.manifest_path()).unwrap();
         fs::write(corpus.manifest_path(), &bytes[..bytes.len() - 1]).unwrap();
-        assert_eq!(corpus.index().unwrap().label(0).unwrap(), label);
+        assert_eq!(corpus.index().unwrap().label(SampleId(0)).unwrap(), label);
 
         bytes[40] ^= 1;
         fs::write(corpus.manifest_path(), &bytes).unwrap();
-        assert_refused(corpus.index().unwrap().label(0), &["damaged", "reshuffle index"]);
-        assert_eq!(corpus.refresh().0.unwrap().label(0).unwrap(), label);
+        assert_refused(corpus.index().unwrap().label(SampleId(0)), &["damaged", "reshuffle index"]);
+        assert_eq!(corpus.refresh().0.unwrap().label(SampleId(0)).unwrap(), label);
     });
 }
 

@@ -1,5 +1,6 @@
 //! What only an object store can throw at us.
 
+use reshuffle_plan::SampleId;
 use std::{fs, sync::mpsc, thread, time::Duration};
 
 use reshuffle_corpus::{IndexProgress, IndexStage, index};
@@ -101,7 +102,7 @@ fn a_request_that_hangs_is_made_again() {
 
 fn read_ahead(corpus: &dyn Corpus, samples: &[u64]) -> Reads {
     let (done, reads) = mpsc::channel();
-    corpus.remote().unwrap().read_ahead(samples, Box::new(move |reads| done.send(reads).unwrap()));
+    corpus.remote().unwrap().read_ahead(&Vec::from_iter(samples.iter().copied().map(SampleId)), Box::new(move |reads| done.send(reads).unwrap()));
     reads.recv_timeout(Duration::from_secs(120)).expect("the reads never ended")
 }
 
@@ -140,7 +141,7 @@ fn being_throttled_is_no_error_while_other_requests_are_served() {
         thread::scope(|scope| {
             let throttled = scope.spawn(|| read(&*opened, &hot));
             while !throttled.is_finished() {
-                read_ahead(&*opened, &[1 - hot.sample]);
+                read_ahead(&*opened, &[1 - hot.sample.0]);
                 // Too few to tell what is usual, since a second try would share the refusals.
                 thread::sleep(Duration::from_millis(500));
             }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Selection};
-use reshuffle_plan::Label;
+use reshuffle_plan::{SampleId, Label};
 use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_test_s3::{Fault, S3Server};
 
@@ -122,7 +122,7 @@ impl Fixture {
 }
 
 pub fn labels(manifest: &Manifest) -> Vec<Label> {
-    (0..manifest.sizes().samples()).map(|sample| manifest.label(sample).unwrap()).collect()
+    (0..manifest.sizes().samples()).map(|sample| manifest.label(SampleId(sample)).unwrap()).collect()
 }
 
 pub fn read(corpus: &dyn Corpus, label: &Label) -> Result<Vec<u8>, ReadError> {
@@ -138,7 +138,7 @@ pub fn read_all(location: &Location, manifest: &Manifest) -> Samples {
     let labels = labels(manifest);
     assert_eq!(corpus.digest(), manifest.digest());
     assert_eq!(labels.iter().map(|label| label.size).sum::<u64>(), manifest.sizes().bytes());
-    assert!(corpus.label(labels.len() as u64).is_err());
+    assert!(corpus.label(SampleId(labels.len() as u64)).is_err());
 
     let check = |label: &Label| {
         assert_eq!(&corpus.label(label.sample).unwrap(), label);

@@ -1,3 +1,4 @@
+use reshuffle_plan::SampleId;
 use reshuffle_corpus::{IndexOptions, Location, Synthetic, index, open};
 
 use crate::support::*;
@@ -46,7 +47,7 @@ fn sixteen_billion_samples_need_no_index_and_one_more_is_refused() {
             assert!(corpus.manifest_path().metadata().unwrap().len() < 10_000);
             let samples = open(&corpus.location, manifest.clone(), &corpus.staging_path()).unwrap();
             for id in [0, 1 << 32, 15_999_999_999] {
-                let label = samples.label(id).unwrap();
+                let label = samples.label(SampleId(id)).unwrap();
                 assert_eq!(label.key, id.to_string().as_bytes());
                 assert_eq!(blake3::hash(&read(&*samples, &label).unwrap()), label.hash);
             }

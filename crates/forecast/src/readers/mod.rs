@@ -5,7 +5,7 @@ mod room;
 mod stream;
 
 use rayon::prelude::*;
-use reshuffle_plan::{
+use reshuffle_plan::{SampleId, 
     Budget, Epoch,
     grid::{Dealing, Grid, Stretch},
 };
@@ -51,7 +51,7 @@ impl Bands<'_> {
         let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
         if let Transport::Peers = job.transport {
             let (bytes, samples) = self.weigh(&stretches, |it| kept(it) * (1.0 - 1.0 / workers));
-            let header_bytes = TrafficMeter::new(job).peer_header_bytes(job.spec.sizes.samples() / 2);
+            let header_bytes = TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
             peer_bytes = bytes + samples * header_bytes;
             traffic = traffic + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
@@ -105,7 +105,7 @@ impl Bands<'_> {
         for (number, (source, ids)) in settings.sources_of(sizes).into_iter().enumerate() {
             let (_, sent) = self.weigh(stretches, |it| if source_of(it) == number { share(it) } else { 0.0 });
             for (run, mean_bytes) in sizes.runs(ids) {
-                let one = meter.plain(run.start.midpoint(run.end), receivers);
+                let one = meter.plain(SampleId(run.start.midpoint(run.end)), receivers);
                 let mean = Traffic { link: one.link - one.payload + mean_bytes, payload: mean_bytes, ..one };
                 traffic = traffic + mean.times((run.end - run.start) as f64 * sent / source.samples as f64);
             }

@@ -30,20 +30,20 @@ impl DiskPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Arrival, Budget, Holding, Pace, Share, SizeProfile};
+    use crate::{SampleId, Arrival, Budget, Holding, Pace, Share, SizeProfile};
 
     const SIZE: u64 = 100;
 
     /// Each segment brings one sample to a full disk. The layout keeps all but the last of the old slice of
     /// 900, so discarding the others frees nothing.
     fn full_disk(workers: u64, discarded: u64) -> DiskPlan {
-        let holding = |sample: u64| Holding::of(sample, Some(u32::from(sample / 900 != 1)));
+        let holding = |sample: u64| Holding::of(SampleId(sample), Some(u32::from(sample / 900 != 1)));
         let holdings = (0..2700).filter(|&sample| sample != 899).map(holding).collect();
-        let arrivals = (0..900).map(|segment| Arrival::plain(segment, 900 + u64::from(segment))).collect();
+        let arrivals = (0..900).map(|segment| Arrival::plain(segment, SampleId(900 + u64::from(segment)))).collect();
         let share = Share { holdings, arrivals, ..Share::NONE };
         let (sizes, budget) = (SizeProfile::of(900 * workers, |_| SIZE), Budget::Fixed(1800 * SIZE));
         let held = (0..900).chain(1800..2700).map(|sample| (sample.into(), SIZE));
-        let mut plan = DiskPlan::new(share, &sizes, budget, held, 0..900, 900 * SIZE);
+        let mut plan = DiskPlan::new(share, &sizes, budget, held, (0..900).map(SampleId), 900 * SIZE);
         for sample in 0..discarded {
             plan.unpin(sample);
         }

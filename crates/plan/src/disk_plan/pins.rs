@@ -161,15 +161,15 @@ mod tests {
     const SIZE: u64 = 100;
 
     /// A full disk. Each segment brings one sample, for which one of the old slice must make way.
-    fn after_reading(samples: Range<SampleId>) -> DiskPlan {
+    fn after_reading(samples: Range<u64>) -> DiskPlan {
         let holdings = (SEGMENTS..2 * SEGMENTS).map(|sample| Holding::of(sample, Some(0))).collect();
         let arrivals =
             (0..SEGMENTS).map(|segment| Arrival::plain(segment, (SEGMENTS + segment).into())).collect();
         let (share, bytes) = (Share { holdings, arrivals, ..Share::NONE }, u64::from(SEGMENTS) * SIZE);
-        let slice = 0..SampleId::from(SEGMENTS);
+        let slice = 0..(SampleId::from(SEGMENTS)).0;
         let (sizes, held) =
             (SizeProfile::of(2 * slice.end, |_| SIZE), slice.clone().map(|it| (it.into(), SIZE)));
-        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, slice, bytes);
+        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, slice.map(SampleId), bytes);
         for sample in samples {
             plan.discard(sample, Discard::First);
         }

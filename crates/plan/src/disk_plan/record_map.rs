@@ -6,7 +6,7 @@ use std::{
     ops::{Index, IndexMut, Range},
 };
 
-use crate::RecordId;
+use crate::{SampleId, RecordId};
 
 /// Finds a value with no search, for as long as its map lives.
 #[derive(Clone, Copy)]
@@ -26,10 +26,10 @@ impl<T> RecordMap<T> {
     pub fn new(mut samples: Vec<RecordId>, value: impl Fn(RecordId) -> T) -> Self {
         samples.sort();
         samples.dedup();
-        let last = samples.last().map_or(0, |last| last.greatest_sample());
+        let last = samples.last().map_or(0, |last| last.greatest_sample().0);
         let shift = (last as usize / samples.len().max(1)).max(1).ilog2();
         let mut starts = vec![0; (last >> shift) as usize + 2];
-        samples.iter().for_each(|record| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
+        samples.iter().for_each(|record| starts[(record.greatest_sample().0 >> shift) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
         samples.shrink_to_fit();
         let rows = samples.into_iter().map(|record| (record, value(record))).collect();
@@ -94,7 +94,7 @@ impl<T> RecordMap<T> {
 
     fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
         let &[start, end] =
-            self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
+            self.starts.get((record.greatest_sample().0 >> self.shift) as usize..)?.first_chunk()?;
         Some(start as usize..end as usize)
     }
 }
@@ -134,14 +134,14 @@ mod tests {
     #[test]
     fn it_agrees_with_a_tree() {
         let probes = || {
-            (0..300).chain([1 << 31, (1 << 34) - 1, 1 << 34]).map(RecordId::from).chain(RecordId::of([3, 7]))
+            (0..300).chain([1 << 31, (1 << 34) - 1, 1 << 34]).map(RecordId::from).chain(RecordId::of([3, 7].map(SampleId)))
         };
         let squares = (0..16).map(|root| root * root).collect();
         for first in [vec![], vec![0], vec![1 << 34], vec![7, 3, 7, 1 << 31], (5..200).collect(), squares] {
             let first = Vec::from_iter(first.into_iter().map(RecordId::from));
             let mut tree: BTreeMap<_, _> =
-                first.iter().map(|&sample| (sample, !sample.greatest_sample())).collect();
-            let mut map = RecordMap::new(first, |sample| !sample.greatest_sample());
+                first.iter().map(|&sample| (sample, !sample.greatest_sample().0)).collect();
+            let mut map = RecordMap::new(first, |sample| !sample.greatest_sample().0);
             for sample in probes().step_by(7) {
                 let row = map.row_or_insert(sample, || 1);
                 assert_eq!(&map[row], tree.entry(sample).or_insert(1));

@@ -64,5 +64,5 @@ impl DiskPlan {
 /// From 1 to [`RESEND_EPOCHS`], which means that it has its turn now.
 fn epochs_to_next_turn(epoch: Epoch, sample: RecordId) -> u32 {
     let period = u64::from(RESEND_EPOCHS);
-    (period - (epoch % period + sample.greatest_sample()) % period) as u32
+    (period - (epoch % period + sample.greatest_sample().0) % period) as u32
 }

@@ -71,8 +71,8 @@ impl Share {
 
     /// The same, and all other samples too.
     pub(crate) fn with_whole_corpus(self, samples: u64) -> Self {
-        let mut all = Vec::from_iter((0..samples).map(|sample| Holding::of(sample, None)));
-        self.holdings.iter().for_each(|&holding| all[holding.record.greatest_sample() as usize] = holding);
+        let mut all = Vec::from_iter((0..samples).map(|sample| Holding::of(SampleId(sample), None)));
+        self.holdings.iter().for_each(|&holding| all[holding.record.greatest_sample().0 as usize] = holding);
         Self { holdings: all, ..self }
     }
 

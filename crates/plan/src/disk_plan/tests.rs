@@ -6,24 +6,24 @@ use crate::{Arrival, Holding, Needs, Pace, SEGMENTS, SampleId, SizeProfile, Want
 const SIZE: u64 = 100;
 
 /// Trainers read 0 and 1. Sample 1 decodes 10 and 11, and sample 2 decodes 12 and 13.
-fn plan(budget_samples: u64, held: &[SampleId]) -> DiskPlan {
+fn plan(budget_samples: u64, held: &[u64]) -> DiskPlan {
     let holdings =
-        [(10_u64, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding::of(sample, Some(due)));
+        [(10, 0), (11, 1), (12, 0), (13, 2)].map(|(sample, due)| Holding::of(SampleId(sample), Some(due)));
     let arrivals = vec![
         Arrival { segment: 700, wants: smallvec![12.into(), 13.into()], uses: smallvec![2.into()] },
         Arrival { segment: 300, wants: smallvec![10.into(), 11.into()], uses: smallvec![1.into()] },
     ];
     let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
-    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample.into(), SIZE)), [0, 1], 2 * SIZE)
+    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample.into(), SIZE)), [0, 1].map(SampleId), 2 * SIZE)
 }
 
-fn receive(plan: &mut DiskPlan, sample: SampleId) -> Option<Vec<SampleId>> {
+fn receive(plan: &mut DiskPlan, sample: u64) -> Option<Vec<u64>> {
     plan.stop_awaiting(sample);
     let evicted = plan.make_room(sample, SIZE)?;
     plan.stored(sample, SIZE);
     assert!(plan.used_bytes() <= plan.limit());
-    evicted.into_iter().map(|record| record.sample()).collect()
+    evicted.into_iter().map(|record| Some(record.sample()?.0)).collect()
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn what_the_stream_missed_is_fetched_only_if_it_is_in_the_slice() {
     assert_eq!(plan.to_fetch(), []);
     plan.end_stream();
     plan.removed(1);
-    assert_eq!(plan.to_fetch(), [1, 10, 12]);
+    assert_eq!(plan.to_fetch(), [1, 10, 12].map(SampleId));
 }
 
 #[test]
@@ -112,12 +112,12 @@ fn a_budget_below_what_trainers_read_still_sheds_all_else() {
 #[test]
 fn only_what_a_plan_would_free_is_taken_for_useless() {
     let sizes = SizeProfile::of(8, |_| 100);
-    let (holdings, owed, kept) = (vec![Holding::of(0u64, Some(0))], vec![1], vec![2]);
+    let (holdings, owed, kept) = (vec![Holding::of(SampleId(0), Some(0))], vec![SampleId(1)], vec![SampleId(2)]);
     let share =
-        Share { stream: crate::Stream::Exchange, holdings, owed, kept, validation: vec![3], ..Share::NONE };
+        Share { stream: crate::Stream::Exchange, holdings, owed, kept, validation: vec![SampleId(3)], ..Share::NONE };
     let mut held = Vec::from_iter((0..8).map(|sample| (sample.into(), 100)));
-    let mut plan = DiskPlan::new(share.clone(), &sizes, Budget::Fixed(800), held.clone(), [4], 100);
-    assert_eq!(share.take_useless(&mut held, [4].into_iter(), &sizes), plan.take_spent());
+    let mut plan = DiskPlan::new(share.clone(), &sizes, Budget::Fixed(800), held.clone(), [SampleId(4)], 100);
+    assert_eq!(share.take_useless(&mut held, [SampleId(4)].into_iter(), &sizes), plan.take_spent());
     assert!(plan.has_room_to_spare(400), "what is kept for later makes way");
 }
 

@@ -46,7 +46,7 @@ pub struct Lot {
 pub struct Content {
     /// Its place among the job's sources.
     pub source: usize,
-    pub ids: Range<SampleId>,
+    pub ids: Range<u64>,
     pub weight: Weight,
     /// The epoch in which its first pass begins.
     pub first_epoch: Epoch,
@@ -63,7 +63,7 @@ impl Content {
     }
 
     /// The ids at these places, if they are in the order of size.
-    pub(super) fn ids_at(&self, places: Range<u64>, readers: u32) -> Range<SampleId> {
+    pub(super) fn ids_at(&self, places: Range<u64>, readers: u32) -> Range<u64> {
         let id = |place: u64| self.ids.start + place.saturating_sub(self.holes(readers).into());
         id(places.start)..id(places.end)
     }
@@ -106,7 +106,7 @@ impl Lot {
 
     /// Makes holes of those that are its own.
     pub(super) fn drop_samples(&mut self, samples: impl Iterator<Item = SampleId>) {
-        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(sample)));
+        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(&sample.0)));
         self.dropped.sort_unstable();
     }
 
@@ -144,7 +144,7 @@ impl Lot {
         let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
         let from_the_end = self.of_places.size() - rank;
         let sample = self.content.ids.end.checked_sub(from_the_end.into());
-        sample.filter(|id| self.content.ids.contains(id) && !self.has_dropped(*id))
+        sample.filter(|id| self.content.ids.contains(id)).map(SampleId).filter(|&id| !self.has_dropped(id))
     }
 
     /// Where one of its samples is in a pass.
@@ -155,7 +155,7 @@ impl Lot {
     }
 
     fn place_of(&self, tick: Tick, sample: SampleId) -> Place {
-        let rank = self.of_places.size() - (self.content.ids.end - sample) as u32;
+        let rank = self.of_places.size() - (self.content.ids.end - sample.0) as u32;
         Place(self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank)))
     }
 

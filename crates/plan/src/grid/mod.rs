@@ -179,6 +179,6 @@ impl Grid {
 
     /// Which of the [`lots`](Self::lots) has this training sample.
     pub fn lot_of(&self, sample: SampleId) -> usize {
-        self.lots.partition_point(|lot| lot.content().ids.end <= sample)
+        self.lots.partition_point(|lot| lot.content().ids.end <= sample.0)
     }
 }

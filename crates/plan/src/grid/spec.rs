@@ -124,10 +124,10 @@ impl GridSpec {
         require(is_sound, GridError::Sources)?;
         let dropped = self.dropped().count();
         let may_drop = dropped <= Self::MAX_DROPPED && (dropped as u64) < sizes.samples();
-        require(may_drop && self.dropped().all(|id| id < sizes.samples()), GridError::TooManyDropped)?;
+        require(may_drop && self.dropped().all(|id| id < SampleId(sizes.samples())), GridError::TooManyDropped)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;
-        let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {
+        let is_always_read = |(source, ids): &(Source, Range<u64>)| {
             let has_a_row =
                 |Range { start, end }| source.weight.times(end - start) >= readers.min(end - start);
             source.added_at.is_none() && cut_into_lots(ids.clone()).any(has_a_row)
@@ -147,7 +147,7 @@ impl GridSpec {
 
     /// No epoch has more steps. One has fewer, by up to three for each lot, if a weight's share of its rows is not whole.
     pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
-        let steps = |weight: Weight, lot: Range<SampleId>| {
+        let steps = |weight: Weight, lot: Range<u64>| {
             let (samples, readers, one) = (lot.end - lot.start, self.readers.into(), Weight::ONE.0.into());
             let millionths = samples.div_ceil(readers) * u64::from(weight.0);
             let makes_up_for_holes = !samples.is_multiple_of(readers) && !millionths.is_multiple_of(one);
@@ -158,7 +158,7 @@ impl GridSpec {
     }
 
     /// Each source with its ids. There is at least one.
-    pub fn sources_of(&self, sizes: &SizeProfile) -> Vec<(Source, Range<SampleId>)> {
+    pub fn sources_of(&self, sizes: &SizeProfile) -> Vec<(Source, Range<u64>)> {
         let whole =
             Source { name: String::new(), samples: sizes.samples(), weight: Weight::ONE, added_at: None };
         let (sources, mut end) =
@@ -243,7 +243,7 @@ impl GridKey {
 }
 
 /// The ids of a source's lots. Only the number of its samples has a say.
-pub(super) fn cut_into_lots(ids: Range<SampleId>) -> impl Iterator<Item = Range<SampleId>> {
+pub(super) fn cut_into_lots(ids: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let samples = ids.end - ids.start;
     let lots = samples.div_ceil(MAX_LOT_SAMPLES);
     let edge = move |lot| ids.start + samples * lot / lots;

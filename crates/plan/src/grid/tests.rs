@@ -8,7 +8,7 @@ use crate::{Mask, bits};
 const READERS: u32 = 19;
 
 fn payload(sample: Option<SampleId>) -> u64 {
-    sample.map_or(0, |id| RandomKey::new(0, "payload").draw(id))
+    sample.map_or(0, |id| RandomKey::new(0, "payload").draw(id.0))
 }
 
 /// Any XOR of what is known.
@@ -88,7 +88,7 @@ fn every_shape_decodes_from_a_fill_at_any_tick_within_its_disk() {
                     read.extend(sample);
                 }
                 read.sort_unstable();
-                assert!(read.into_iter().eq(ids.clone()), "{}", shape.name());
+                assert!(read.into_iter().eq(ids.clone().map(SampleId)), "{}", shape.name());
                 let stored = disks.slices.len() + disks.records_beside_the_slices(shape, tick);
                 assert!(stored as u32 <= shape.disk().full * READERS, "{}", shape.name());
             }

@@ -1,7 +1,5 @@
 //! A sender's view of a leg, one segment at a time. Its packets depend on no worker's disk.
 
-use std::ops::Range;
-
 use smallvec::SmallVec;
 
 use super::{LegPlan, clocks::Clock, timetable::Blocks};
@@ -115,14 +113,14 @@ impl SegmentPlanner<'_> {
     }
 
     /// The segment's part of the corpus, by bytes. Any run of segments has some of all sizes.
-    fn ids(&self) -> Range<SampleId> {
+    fn ids(&self) -> impl Iterator<Item = SampleId> {
         let weight_before = |end: u64| u128::from(end * HEADER_BYTES + self.sizes.estimate_range(0..end));
         let edge = |rank: u32| {
             let target = weight_before(self.sizes.samples()) * u128::from(rank) / u128::from(SEGMENTS);
             crate::search::first_id_where(0..self.sizes.samples(), |end| weight_before(end) >= target)
         };
         let rank = (SEGMENTS - 1 - self.segment).reverse_bits() >> (u32::BITS - SEGMENTS.ilog2());
-        edge(rank)..edge(rank + 1)
+        (edge(rank)..edge(rank + 1)).map(SampleId)
     }
 }
 

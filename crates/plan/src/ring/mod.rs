@@ -105,7 +105,7 @@ impl Scheme for RingScheme {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        let mut seats = Vec::from_iter(samples.iter().map(|&sample| sample as NarrowId));
+        let mut seats = Vec::from_iter(samples.iter().map(|&sample| sample.0 as NarrowId));
         replay::samples_to_seats(&self.lanes, epoch, &mut seats);
         seats.into_iter().map(|seat| self.seats.worker(seat)).collect()
     }

@@ -78,7 +78,7 @@ impl Scheme for Structured {
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
         let layout = self.layout(epoch);
-        samples.iter().map(|&sample| layout.owner(sample as NarrowId)).collect()
+        samples.iter().map(|&sample| layout.owner(sample.0 as NarrowId)).collect()
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use postcard::take_from_bytes;
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Synthetic};
-use reshuffle_plan::{JobId, Label, Mask, SizeProfile};
+use reshuffle_plan::{SampleId, JobId, Label, Mask, SizeProfile};
 use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
 use reshuffle_wire::{
     block::Block,
@@ -154,8 +154,8 @@ pub fn feed_manifest(pieces: &Pieces) {
     fs::write(&file, bytes).expect("there is room for scratch files");
     let Ok(manifest) = Manifest::open(file.path()) else { return };
     for sample in (0..8).chain([manifest.sizes().samples() - 1]) {
-        manifest.size(sample);
-        if let Ok(label) = manifest.label(sample) {
+        manifest.size(SampleId(sample));
+        if let Ok(label) = manifest.label(SampleId(sample)) {
             let key = String::from_utf8_lossy(&label.key).into_owned();
             assert!(
                 Path::new(&key).is_relative() && key.split('/').all(|part| part != ".."),

@@ -258,7 +258,7 @@ mod tests {
     const JOB: JobId = JobId([0; 16]);
 
     fn content(sample: SampleId) -> [u8; 100] {
-        [sample as u8 + 1; 100]
+        [sample.0 as u8 + 1; 100]
     }
 
     fn put(store: &mut BlockingStore, sample: SampleId) -> Vec<(u64, u64)> {
@@ -271,7 +271,7 @@ mod tests {
         let disk = MemoryDisk::new();
         let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
         let mut watch = DiskWatch::new(disk.clone(), "w0".into(), JOB);
-        let extents = [0, 1].map(|sample| put(&mut store, sample));
+        let extents = [0, 1].map(|sample| put(&mut store, SampleId(sample)));
         watch.damage(|| disk.flip_byte(File::Data, extents[0][0].0));
         (watch, store, extents)
     }
@@ -279,21 +279,21 @@ mod tests {
     #[test]
     fn a_flipped_byte_excuses_no_missing_sync() {
         let (watch, mut store, _) = flipped_while_writing();
-        assert!(watch.check_durable(0..1, "has").is_err());
-        assert!(watch.check_durable(1..2, "has").is_err());
+        assert!(watch.check_durable((0..1).map(SampleId), "has").is_err());
+        assert!(watch.check_durable((1..2).map(SampleId), "has").is_err());
         store.sync().unwrap();
-        assert_eq!(watch.check_durable(0..2, "has"), Ok(()));
-        assert!(watch.check_durable(2..3, "has").is_err());
+        assert_eq!(watch.check_durable((0..2).map(SampleId), "has"), Ok(()));
+        assert!(watch.check_durable((2..3).map(SampleId), "has").is_err());
     }
 
     #[test]
     fn a_flipped_byte_excuses_no_other_byte() {
         let (watch, _, extents) = flipped_while_writing();
-        assert_eq!(watch.check_bytes(0, &extents[0], &content(0)), Ok(()));
+        assert_eq!(watch.check_bytes(SampleId(0), &extents[0], &content(SampleId(0))), Ok(()));
         for sample in [0, 1] {
             let extents = &extents[sample as usize];
             watch.disk.flip_byte(File::Data, extents[0].0 + 1);
-            assert!(watch.check_bytes(sample, extents, &content(sample)).is_err());
+            assert!(watch.check_bytes(SampleId(sample), extents, &content(SampleId(sample))).is_err());
         }
     }
 }

@@ -200,7 +200,7 @@ impl Slices {
                     || uses
                         .iter()
                         .map(|it| it.0)
-                        .eq((0..self.spec.sizes.samples()).filter(|it| !dropped.contains(it)))),
+                        .eq((0..self.spec.sizes.samples()).map(SampleId).filter(|it| !dropped.contains(it)))),
             "promise 1: epoch {} does not draw just what the corpus has",
             portion.epoch
         );
@@ -216,7 +216,7 @@ impl Slices {
         all.sort_unstable();
         let least = all.len() / slices.len();
         ensure!(
-            all.into_iter().eq(0..self.spec.sizes.samples())
+            all.into_iter().eq((0..self.spec.sizes.samples()).map(SampleId))
                 && slices.iter().all(|slice| (least..=least + 1).contains(&slice.len())),
             "promise 1: the slices of epoch {epoch} do not share out the corpus evenly: {slices:?}"
         );

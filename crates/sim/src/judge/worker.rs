@@ -132,7 +132,7 @@ impl WorkerWatch {
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
             has_room_for_its_records: scenario.fault_mix != FaultMix::Random
-                && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
+                && scenario.corpus.label_of(SampleId(0)).size == scenario.spec.sizes.largest(),
             has_rounds: scenario.spec.rounds() > 1,
             is_one_pass: scenario.is_one_pass(),
             disk,

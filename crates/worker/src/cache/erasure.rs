@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use reshuffle_plan::{JobSpec, RecordId, grid::Addition};
+use reshuffle_plan::{SampleId, JobSpec, RecordId, grid::Addition};
 
 use super::SampleCache;
 
@@ -56,7 +56,7 @@ impl SampleCache {
                 spec.sizes.samples() - grid.added().map(|(source, _)| source.samples).sum::<u64>();
             let held = self.store().samples().map(|(record, _)| record);
             self.contents
-                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample() >= first_added)));
+                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample() >= SampleId(first_added))));
         }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));

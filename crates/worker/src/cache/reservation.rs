@@ -13,6 +13,7 @@
 //! Side information also gives way to an index that outgrows its [allowance](super::allowance), and leaves headroom
 //! in a file whose samples are much cut up.
 
+use reshuffle_plan::SampleId;
 use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
@@ -118,7 +119,7 @@ impl Reservation {
             return None;
         }
         tracing::info!("putting samples that are in many pieces together again");
-        let repack = contents.store.begin_repack(|it| it.greatest_sample() < contents.sizes.samples());
+        let repack = contents.store.begin_repack(|it| it.greatest_sample() < SampleId(contents.sizes.samples()));
         self.repacking = Repacking::UnderWay(repack);
         Some(contents.store.begin_grow(0, length_to_repack_in(contents), self.margin_bytes))
     }

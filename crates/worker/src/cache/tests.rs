@@ -13,13 +13,13 @@ const JOB: JobId = JobId([0; 16]);
 const TRUST: Duration = ms(5000);
 const MIB: usize = 1 << 20;
 
-pub fn sample(id: SampleId, size: usize) -> (Label, Vec<u8>) {
+pub fn sample(id: u64, size: usize) -> (Label, Vec<u8>) {
     let bytes = vec![(id as u8).wrapping_add(1); size];
-    (Label::of(id, "key", &bytes), bytes)
+    (Label::of(SampleId(id), "key", &bytes), bytes)
 }
 
 /// A disk that an earlier process has left these samples on.
-pub fn disk_with(samples: impl IntoIterator<Item = SampleId>, size: usize) -> MemoryDisk {
+pub fn disk_with(samples: impl IntoIterator<Item = u64>, size: usize) -> MemoryDisk {
     let disk = MemoryDisk::new();
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
     for (label, bytes) in samples.into_iter().map(|id| sample(id, size)) {
@@ -30,12 +30,12 @@ pub fn disk_with(samples: impl IntoIterator<Item = SampleId>, size: usize) -> Me
 }
 
 /// Each sample with the epoch that it is due in.
-pub fn layout(due: impl IntoIterator<Item = (SampleId, u32)>) -> Share {
-    let holdings = due.into_iter().map(|(sample, due)| Holding::of(sample, Some(due))).collect();
+pub fn layout(due: impl IntoIterator<Item = (u64, u32)>) -> Share {
+    let holdings = due.into_iter().map(|(sample, due)| Holding::of(SampleId(sample), Some(due))).collect();
     Share { holdings, ..Share::NONE }
 }
 
-pub fn slice_of(samples: SampleId) -> Share {
+pub fn slice_of(samples: u64) -> Share {
     layout((0..samples).map(|sample| (sample, 0)))
 }
 
@@ -62,7 +62,7 @@ impl DiskPool for Vec<Task> {
 }
 
 impl Rig {
-    pub fn new(disk: MemoryDisk, samples: SampleId, size: usize) -> Self {
+    pub fn new(disk: MemoryDisk, samples: u64, size: usize) -> Self {
         Self::with_sizes(disk, SizeProfile::of(samples, |_| size as u64))
     }
 
@@ -73,7 +73,7 @@ impl Rig {
     }
 
     /// On an empty disk with room for everything.
-    pub fn wanting(share: Share, samples: SampleId, size: usize) -> Self {
+    pub fn wanting(share: Share, samples: u64, size: usize) -> Self {
         let mut rig = Self::new(MemoryDisk::new(), samples, size);
         rig.follow(share, u64::MAX, &[]);
         rig.settle();
@@ -81,11 +81,12 @@ impl Rig {
     }
 
     /// As after a release.
-    fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[SampleId]) {
+    fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[u64]) {
         self.follow_within(share, Budget::Fixed(budget_bytes), readable);
     }
 
-    fn follow_within(&mut self, share: Share, budget: Budget, readable: &[SampleId]) {
+    fn follow_within(&mut self, share: Share, budget: Budget, readable: &[u64]) {
+        let readable = &Vec::from_iter(readable.iter().copied().map(SampleId));
         let outgoing_bytes = (readable.len() * self.size) as u64;
         self.cache.distrust_hashes(self.now);
         self.cache.switch_plan(
@@ -133,7 +134,7 @@ impl Rig {
     }
 
     /// One packet, the XOR of these samples.
-    pub fn accept(&mut self, ids: &[SampleId], stripe: u32) {
+    pub fn accept(&mut self, ids: &[u64], stripe: u32) {
         self.accept_labelled(ids.iter().map(|&id| sample(id, self.size)).collect(), stripe);
     }
 
@@ -148,28 +149,32 @@ impl Rig {
         self.cache.accept(block.unwrap().to_vec()).unwrap();
     }
 
-    pub fn deliver(&mut self, id: SampleId, stripe: u32) {
+    pub fn deliver(&mut self, id: u64, stripe: u32) {
         self.accept(&[id], stripe);
         self.settle();
     }
 
-    fn held(&self) -> Vec<SampleId> {
-        self.cache.plan().held().into_iter().filter_map(|record| record.sample()).collect()
+    fn held(&self) -> Vec<u64> {
+        self.cache.plan().held().into_iter().filter_map(|record| Some(record.sample()?.0)).collect()
+    }
+
+    fn to_fetch(&self) -> Vec<u64> {
+        self.cache.plan().to_fetch().into_iter().map(|sample| sample.0).collect()
     }
 
     /// What a restart would find intact.
-    fn durable(&self) -> Vec<SampleId> {
+    fn durable(&self) -> Vec<u64> {
         let copy = MemoryDisk::new();
         copy.restore(&self.disk.snapshot());
         BlockingStore::open(Box::new(copy), JOB, "w0", 1)
             .unwrap()
             .samples()
             .map(|(sample, _)| sample)
-            .filter_map(|record| record.sample())
+            .filter_map(|record| Some(record.sample()?.0))
             .collect()
     }
 
-    fn flip_a_byte_of(&self, sample: SampleId) {
+    fn flip_a_byte_of(&self, sample: u64) {
         self.disk.flip_byte(File::Data, self.cache.store().extents_of(sample).unwrap()[0].0);
     }
 }
@@ -183,10 +188,10 @@ fn is_check(task: &Task) -> bool {
 }
 
 /// Samples `count..2 * count` are the slice, and each is decoded with the one that is `count` less.
-fn step_with_side_information(count: SampleId) -> Share {
-    let arrival = |id: SampleId| Arrival {
+fn step_with_side_information(count: u64) -> Share {
+    let arrival = |id: u64| Arrival {
         uses: [(id - count).into()].into_iter().collect(),
-        ..Arrival::plain((id - count) as u32, id)
+        ..Arrival::plain((id - count) as u32, SampleId(id))
     };
     Share {
         arrivals: (count..2 * count).map(arrival).collect(),
@@ -211,7 +216,7 @@ fn what_a_failed_write_or_sync_carried_is_fetched_again() {
         let mut rig = Rig::wanting(slice_of(1), 1, 100);
         fail(&rig.disk, true);
         rig.deliver(0, 0);
-        assert_eq!((rig.cache.is_ready(), rig.cache.plan().to_fetch()), (false, vec![0]));
+        assert_eq!((rig.cache.is_ready(), rig.to_fetch()), (false, vec![0]));
         assert!(rig.cache.problem(rig.now).is_some());
         fail(&rig.disk, false);
         rig.deliver(0, 0);
@@ -232,7 +237,7 @@ fn a_sample_that_came_before_the_last_release_is_read_back_and_mended_before_the
     assert!(!rig.cache.is_ready());
     rig.settle();
     assert_eq!(
-        (rig.cache.is_ready(), rig.cache.damaged_samples(), rig.cache.plan().to_fetch()),
+        (rig.cache.is_ready(), rig.cache.damaged_samples(), rig.to_fetch()),
         (false, 1, vec![2])
     );
     rig.deliver(2, 0);
@@ -292,7 +297,7 @@ fn a_bad_sector_does_not_count_towards_a_later_outage() {
     rig.settle();
     for (sample, seconds) in [(0, 6), (1, 2)] {
         rig.disk.fail_reads(true);
-        rig.cache.check_urgently(sample);
+        rig.cache.check_urgently(SampleId(sample));
         rig.wait(seconds);
         rig.disk.fail_reads(false);
         rig.wait(8);
@@ -305,7 +310,7 @@ fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
     let mut rig = Rig::new(disk_with(0..2, 100), 2, 100);
     rig.follow(layout([(0, 1), (1, 0)]), u64::MAX, &[]);
     rig.settle();
-    rig.cache.check_urgently(0);
+    rig.cache.check_urgently(SampleId(0));
     for _ in 0..12 {
         rig.cache.distrust_hashes(rig.now);
         rig.cache.checks.schedule(rig.now, &rig.cache.contents);
@@ -326,7 +331,7 @@ fn side_information_that_spoils_a_decode_is_checked() {
     rig.flip_a_byte_of(0);
     rig.accept(&[0, 1], 0);
     rig.settle();
-    assert_eq!((rig.cache.damaged_samples(), rig.cache.plan().to_fetch()), (1, vec![0, 1]));
+    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (1, vec![0, 1]));
 }
 
 #[test]
@@ -381,7 +386,7 @@ fn on_a_disk_too_small_for_the_coming_slice_that_makes_way_for_what_trainers_rea
     rig.disk.set_capacity(Some(3 << 19));
     rig.follow(slice_of(2), u64::MAX, &[]);
     rig.deliver(0, 0);
-    rig.cache.pin(2);
+    rig.cache.pin(SampleId(2));
     rig.deliver(2, 0);
     assert_eq!(rig.held(), [2]);
 }
@@ -393,8 +398,8 @@ fn only_a_worker_whose_trainers_wait_for_room_is_starved() {
     rig.follow(slice_of(2), u64::MAX, &[]);
     rig.wait(1);
     assert!(rig.cache.problem(rig.now).is_some() && !rig.cache.is_starved(rig.now));
-    rig.cache.pin(2);
-    rig.cache.pin(3);
+    rig.cache.pin(SampleId(2));
+    rig.cache.pin(SampleId(3));
     rig.wait(1);
     assert!(rig.cache.is_starved(rig.now));
     rig.disk.set_capacity(None);
@@ -427,7 +432,7 @@ fn a_leftover_of_an_abandoned_step_does_not_end_the_wait_for_a_jumps_samples() {
 
 #[test]
 fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
-    const SAMPLES: SampleId = 1000;
+    const SAMPLES: u64 = 1000;
     let disk = MemoryDisk::new();
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
     for (label, bytes) in [sample(SAMPLES, MIB), sample(0, 500)] {
@@ -449,7 +454,7 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
 #[test]
 fn side_information_that_has_come_in_part_is_still_lacking() {
     let mut rig = Rig::wanting(step_with_side_information(1), 2, 5 * MIB);
-    rig.cache.pin(0);
+    rig.cache.pin(SampleId(0));
     rig.deliver(0, 0);
     assert_eq!((rig.held(), rig.cache.needs().lacks), (vec![0], vec![0.into()]));
     rig.deliver(0, 1);
@@ -465,7 +470,7 @@ struct Neighbours {
 
 impl Neighbours {
     const SIZE: usize = 100_000;
-    const SLICE: SampleId = 40;
+    const SLICE: u64 = 40;
     const BUDGET_BYTES: u64 = 3 * Self::SLICE * Self::SIZE as u64;
 
     fn new(count: usize, capacity_bytes: u64) -> Self {
@@ -539,7 +544,7 @@ fn the_room_of_a_slice_is_given_back_once_trainers_have_let_it_go() {
     rig.follow(slice_of(1), u64::MAX, &[0, 1, 2, 3]);
     rig.wait(1);
     assert_eq!(rig.durable(), [0, 1, 2, 3]);
-    (0..4).for_each(|id| rig.cache.discard(id, Discard::First));
+    (0..4).for_each(|id| rig.cache.discard(SampleId(id), Discard::First));
     rig.wait(3);
     assert_eq!((rig.disk.file_len(File::Data), rig.durable()), (MIB as u64, vec![0]));
 }
@@ -551,12 +556,12 @@ fn a_sample_whose_record_a_shrink_finds_damaged_is_counted_and_fetched_again() {
     rig.disk.flip_byte(File::Index, last_key as u64);
     rig.follow(slice_of(1), 100, &[]);
     rig.run_only(|task| !is_check(task));
-    assert_eq!((rig.cache.damaged_samples(), rig.cache.plan().to_fetch()), (1, vec![0]));
+    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (1, vec![0]));
 }
 
 #[test]
 fn a_backlog_on_a_disk_with_no_room_to_spare_does_not_take_a_sync_for_each_block() {
-    const SAMPLES: SampleId = 50;
+    const SAMPLES: u64 = 50;
     let mut rig = Rig::new(disk_with(0..SAMPLES, 100), 2 * SAMPLES, 100);
     rig.follow(step_with_side_information(SAMPLES), SAMPLES * 100, &[]);
     rig.settle();
@@ -567,11 +572,11 @@ fn a_backlog_on_a_disk_with_no_room_to_spare_does_not_take_a_sync_for_each_block
 
 #[test]
 fn a_sample_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
-    const SAMPLES: SampleId = 1000;
+    const SAMPLES: u64 = 1000;
     let disk = MemoryDisk::new();
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
     store.put(&sample(SAMPLES, MIB).0, &sample(SAMPLES, MIB).1).unwrap();
-    store.put(&Label::of(0, "k".repeat(Label::MAX_KEY_BYTES), &[1; 500]), &[1; 500]).unwrap();
+    store.put(&Label::of(SampleId(0), "k".repeat(Label::MAX_KEY_BYTES), &[1; 500]), &[1; 500]).unwrap();
     store.remove(SAMPLES);
     store.sync().unwrap();
     disk.set_capacity(Some(disk.file_len(File::Data) + disk.bookkeeping_bytes()));
@@ -585,9 +590,9 @@ fn a_sample_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
     };
     offer(&mut rig);
     assert!(rig.durable().contains(&0), "what trainers read was dropped");
-    rig.cache.discard(0, Discard::First);
+    rig.cache.discard(SampleId(0), Discard::First);
     offer(&mut rig);
-    assert!(rig.cache.plan().to_fetch().iter().all(|&id| id == 0), "the index stays starved");
+    assert!(rig.to_fetch().iter().all(|&id| id == SampleId(0).0), "the index stays starved");
 }
 
 #[test]
@@ -615,7 +620,7 @@ fn a_hollow_data_file_is_cut_back_with_no_room_for_the_index_to_grow() {
 
 #[test]
 fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
-    const SAMPLES: SampleId = 40_000;
+    const SAMPLES: u64 = 40_000;
     let disk = disk_with(1..=SAMPLES, 100);
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
     store.put(&sample(0, 2_000_000).0, &sample(0, 2_000_000).1).unwrap();
@@ -636,7 +641,7 @@ fn a_sample_that_comes_in_wrong_parts_is_fetched_again_and_not_held_against_the_
     rig.accept_labelled(vec![(label, bytes.iter().map(|byte| !byte).collect())], 0);
     rig.settle();
     rig.deliver(0, 1);
-    assert_eq!((rig.cache.damaged_samples(), rig.cache.plan().to_fetch()), (0, vec![0]));
+    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (0, vec![0]));
 }
 
 #[test]

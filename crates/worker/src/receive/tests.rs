@@ -58,16 +58,16 @@ impl Receiver {
 }
 
 fn awaiting_sample_0(size: usize) -> Rig {
-    Rig::wanting(Share { stream: Stream::Fill, ..slice_of(1) }, 1, size)
+    Rig::wanting(Share { stream: Stream::Fill, ..slice_of(SampleId(1).0) }, SampleId(1).0, size)
 }
 
 #[test]
 fn a_stripe_that_comes_after_the_streams_end_is_completed() {
-    let rig = &mut Rig::wanting(slice_of(1), 1, 5 << 20);
+    let rig = &mut Rig::wanting(slice_of(SampleId(1).0), SampleId(1).0, 5 << 20);
     let mut receiver = Receiver::connected(rig);
     receiver.end_is_announced();
-    rig.deliver(0, 1);
-    let gap = FetchList { samples: vec![0], span: Some(0..5 << 19), is_urgent: false };
+    rig.deliver(SampleId(0).0, 1);
+    let gap = FetchList { samples: vec![SampleId(0)], span: Some(0..5 << 19), is_urgent: false };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
     assert!(!rig.cache.is_ready());
 }
@@ -76,7 +76,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
 fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
     let rig = &mut awaiting_sample_0(100);
     let mut receiver = Receiver::connected(rig);
-    rig.accept(&[0], 0);
+    rig.accept(&[SampleId(0).0], 0);
     receiver.end_is_announced();
     receiver.fetches(Time::ZERO, rig);
     receiver.hear(Time::ZERO, &FromRelay::Probed { number: 1 }, rig);
@@ -87,7 +87,7 @@ fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
 
 #[test]
 fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
-    for awaited in [&[][..], &[0]] {
+    for awaited in [&[][..], &[SampleId(0)]] {
         let rig = &mut awaiting_sample_0(100);
         let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
         let reading = Reading { early_start: Some(EarlyStart::Released), awaited, ..Reading::default() };
@@ -101,14 +101,14 @@ fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
 
 #[test]
 fn fetches_grow_while_the_round_trip_is_the_limit() {
-    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
+    let rig = &mut Rig::wanting(slice_of(SampleId(100).0), SampleId(100).0, 1 << 20);
     let (mut receiver, mut now, mut each_round_trip) = (Receiver::connected(rig), Time::ZERO, Vec::new());
     while each_round_trip.last() != Some(&0) {
         let fetches = receiver.fetches(now, rig);
         each_round_trip.push(fetches.iter().map(|(_, wanted)| wanted.samples.len()).sum());
         now += ms(150);
         for (number, wanted) in fetches {
-            wanted.samples.into_iter().for_each(|sample| rig.deliver(sample, 0));
+            wanted.samples.into_iter().for_each(|sample| rig.deliver(sample.0, 0));
             receiver.hear(now, &FromRelay::Fetched { number }, rig);
         }
     }
@@ -117,14 +117,14 @@ fn fetches_grow_while_the_round_trip_is_the_limit() {
 
 #[test]
 fn fetches_are_short_until_an_early_start_is_released() {
-    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
+    let rig = &mut Rig::wanting(slice_of(SampleId(100).0), SampleId(100).0, 1 << 20);
     let (mut receiver, mut now) = (Receiver::connected(rig), Time::ZERO);
     let (asked, released) = (Some(EarlyStart::Asked), Some(EarlyStart::Released));
     let each_round_trip = [None, None, None, asked, asked, released, released].map(|early_start| {
         let fetches = receiver.fetches_while(Reading { early_start, ..Reading::default() }, now, rig);
         now += ms(150);
         for &(number, ref wanted) in &fetches {
-            wanted.samples.iter().for_each(|&sample| rig.deliver(sample, 0));
+            wanted.samples.iter().for_each(|&sample| rig.deliver(sample.0, 0));
             receiver.hear(now, &FromRelay::Fetched { number }, rig);
         }
         fetches.iter().map(|(_, wanted)| wanted.samples.len()).sum::<usize>()
@@ -363,7 +363,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
             relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
         }
-        relays.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+        relays.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false }, out);
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
     };
     assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
@@ -389,7 +389,7 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
         };
         let fetch = |senders: &mut Upstream, out: &mut Outbox| {
-            senders.fetch(FetchList { samples: vec![0], span: None, is_urgent: false }, out);
+            senders.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false }, out);
             let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
             link
         };
@@ -406,7 +406,7 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
 #[test]
 fn a_block_that_has_begun_to_arrive_is_waited_for_longer_but_not_for_ever() {
     let seconds_to_hang_up = |arrived_bytes| {
-        let rig = &mut Rig::wanting(slice_of(1), 1, 100);
+        let rig = &mut Rig::wanting(slice_of(SampleId(1).0), SampleId(1).0, 100);
         let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
         receiver.transport.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
         receiver.turn(Time::ZERO, rig, out);

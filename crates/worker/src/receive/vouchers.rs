@@ -22,7 +22,7 @@ impl Vouchers {
         let Some((table, key)) = place_of(sample) else { return };
         let table = &mut self.tables[table];
         if table.len() == table.capacity() {
-            let sample_of = |key| u64::from(key) * TABLES + sample % TABLES;
+            let sample_of = |key| u64::from(key) * TABLES + sample.0 % TABLES;
             table.retain(|&key, _| plan.holds(sample_of(key)) || plan.wants(sample_of(key)));
             table.reserve(table.len() / 2);
         }
@@ -36,5 +36,5 @@ impl Vouchers {
 }
 
 fn place_of(sample: SampleId) -> Option<(usize, u32)> {
-    Some(((sample % TABLES) as usize, u32::try_from(sample / TABLES).ok()?))
+    Some(((sample.0 % TABLES) as usize, u32::try_from(sample.0 / TABLES).ok()?))
 }

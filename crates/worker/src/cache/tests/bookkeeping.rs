@@ -10,21 +10,21 @@ const EPOCHS: u64 = 100;
 const KEY: [u8; 60] = [b'k'; 60];
 
 /// Sizes from 100 bytes to 20 kB, most of them small.
-fn size_of(sample: SampleId) -> u64 {
+fn size_of(sample: u64) -> u64 {
     (100.0 * 200f64.powf((sample as f64 / f64::from(WORKERS * SLICE_SAMPLES)).powi(2))) as u64
 }
 
 /// Trainers discard as the next slice needs their room. Returns the most that the files were over, and the repacks.
 fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
-    let size_of = |sample: SampleId| size_of(sample * u64::from(SLICE_SAMPLES) / u64::from(slice_samples));
-    let bytes_of = |slice: &[SampleId]| slice.iter().map(|&sample| size_of(sample)).sum::<u64>();
+    let size_of = |sample: u64| size_of(sample * u64::from(SLICE_SAMPLES) / u64::from(slice_samples));
+    let bytes_of = |slice: &[u64]| slice.iter().map(|&sample| size_of(sample)).sum::<u64>();
     let mut rig =
         Rig::with_sizes(MemoryDisk::new(), SizeProfile::of((WORKERS * slice_samples).into(), size_of));
     let (mut unread, mut over_bytes, mut repacks) = (Vec::new(), 0, 0);
     let deliver = |rig: &mut Rig, sample| {
         if rig.cache.plan().wants(sample) {
             let bytes = vec![sample as u8; size_of(sample) as usize];
-            rig.accept_labelled(vec![(Label::of(sample, key, &bytes), bytes)], 0);
+            rig.accept_labelled(vec![(Label::of(SampleId(sample), key, &bytes), bytes)], 0);
             rig.settle();
         }
     };
@@ -40,7 +40,7 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
             while !rig.cache.plan().has_room(size_of(sample))
                 && let Some(read) = unread.pop()
             {
-                rig.cache.discard(read, Discard::First);
+                rig.cache.discard(SampleId(read), Discard::First);
                 let spent = rig.cache.contents.plan.take_newly_spent();
                 rig.cache.contents.free(spent);
             }
@@ -103,7 +103,7 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
         let mut coming: Vec<_> = arrivals.collect();
         coming.sort_by_key(|&(segment, _)| segment);
         coming.extend(share.holdings.iter().map(|holding| (SEGMENTS, holding.record)));
-        let mut slice: Vec<_> = share.slice().collect();
+        let mut slice: Vec<_> = share.slice().map(|sample| sample.0).collect();
         rig.follow(share, budget_bytes, &unread);
 
         let mut segment_limit = 0;
@@ -112,12 +112,12 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
             // Trainers read no faster than the stream needs their room, which is the worst case.
             while segment >= segment_limit && !unread.is_empty() {
                 for read in unread.split_off(unread.len().saturating_sub(20)) {
-                    rig.cache.discard(read, Discard::First);
+                    rig.cache.discard(SampleId(read), Discard::First);
                 }
                 segment_limit = rig.cache.move_segment_limit(pace);
             }
             if rig.cache.plan().wants(sample) {
-                let bytes = vec![0; size_of(sample) as usize];
+                let bytes = vec![0; size_of(sample.0) as usize];
                 rig.accept_labelled(vec![(Label::of(sample, KEY, &bytes), bytes)], 0);
                 rig.settle();
             }

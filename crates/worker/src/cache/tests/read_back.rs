@@ -2,7 +2,7 @@
 
 use super::*;
 
-const SAMPLES: SampleId = 80;
+const SAMPLES: u64 = 80;
 const TICK: Duration = ms(250);
 /// The disk ends one check a second, and the slice makes ten.
 const ONE_READ: Duration = ms(10_000);
@@ -54,7 +54,7 @@ impl Epoch {
     fn train_and_discard(&mut self) {
         for id in SAMPLES..2 * SAMPLES {
             self.pass(ms(1000));
-            self.rig.cache.discard(id, Discard::First);
+            self.rig.cache.discard(SampleId(id), Discard::First);
         }
     }
 

@@ -131,7 +131,7 @@ impl Quarantine {
                 }
                 let is_wrong = wrong.next_if(|&at| Some(at) == place).is_some();
                 if is_wrong {
-                    tracing::debug!(sample = claim.sample, "a peer sent a wrong label");
+                    tracing::debug!(sample = claim.sample.0, "a peer sent a wrong label");
                 }
                 !is_wrong
             });

@@ -30,7 +30,7 @@ struct Answered {
 }
 
 /// Each owner has so many samples of one size to give. Fails if the taker turns to a sender for any.
-fn copy(each: SampleId, size: usize, taker_cap: Option<u64>, owner_cap: Option<u64>) -> Vec<Answered> {
+fn copy(each: u64, size: usize, taker_cap: Option<u64>, owner_cap: Option<u64>) -> Vec<Answered> {
     copy_despite(Hindrance::None, each, size, taker_cap, owner_cap)
 }
 
@@ -45,7 +45,7 @@ enum Hindrance {
 
 fn copy_despite(
     hindrance: Hindrance,
-    each: SampleId,
+    each: u64,
     size: usize,
     taker_cap: Option<u64>,
     owner_cap: Option<u64>,
@@ -64,7 +64,7 @@ fn copy_despite(
         name: format!("w{nth}"),
         round: 0,
         is_member: true,
-        samples: (nth * each..(nth + 1) * each).collect(),
+        samples: (nth * each..(nth + 1) * each).map(SampleId).collect(),
     };
     let (workers, sources) = (OWNERS as usize + 1, (0..OWNERS).map(source).collect());
     let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, owners: OWNERS as usize, sources });
@@ -90,7 +90,7 @@ fn copy_despite(
                         Ok(ToRelay::CheckLabels { number, claims }) => {
                             let verdict = Some(
                                 VoucherKey::new(&[1; 32], &[2; 32])
-                                    .judge(&claims, |id| Some(sample(id, size).0)),
+                                    .judge(&claims, |id| Some(sample(id.0, size).0)),
                             );
                             taker.hear(now, &FromRelay::LabelsChecked { number, verdict }, rig);
                         }
