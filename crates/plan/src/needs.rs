@@ -186,7 +186,7 @@ impl StorageMap {
             asked.extend(
                 within
                     .filter_map(|it| it.sample())
-                    .filter(|&it| it < SampleId(self.sizes.samples()))
+                    .filter(|&it| it.0 < self.sizes.samples())
                     .map(|sample| (sample, worker)),
             );
         }

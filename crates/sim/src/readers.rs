@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{
+use reshuffle_plan::{SampleId, 
     SchemeKind,
     grid::{Addition, CorpusChange, GridSpec, Source, Weight},
 };

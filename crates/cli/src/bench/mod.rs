@@ -85,7 +85,7 @@ pub fn measure(
         let train = |socket| trainer::train(socket, training, &stop);
         let trainers: Vec<_> = sockets.iter().map(|socket| scope.spawn(move || train(socket))).collect();
         let all = (0..manifest.sizes().samples()).take_while(|_| !has_failed.load(Ordering::Relaxed));
-        let whole = scope.spawn(|| Checksum::of_samples(&manifest, all));
+        let whole = scope.spawn(|| Checksum::of_samples(&manifest, all.map(SampleId)));
         let watched = watch(&mut cluster, trainers, training);
         stop.store(true, Ordering::Relaxed);
         has_failed.store(watched.is_err(), Ordering::Relaxed);

@@ -75,7 +75,7 @@ impl ChangingCorpus {
             _ if state.erased.binary_search(&sample).is_ok() => {
                 (Recovery::Retry, "a trainer reads a sample that was dropped; ask for the next epoch")
             }
-            _ if sample < state.samples => return Ok(()),
+            _ if sample < SampleId(state.samples) => return Ok(()),
             Some(problem) => (Recovery::Operator, problem.as_str()),
             None => (Recovery::Retry, "a source that was added is being indexed; wait for that"),
         };
@@ -116,7 +116,7 @@ impl Corpus for ChangingCorpus {
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
-        if sample < self.first_samples { self.first.open(sample) } else { open_by_label(self, sample) }
+        if sample < SampleId(self.first_samples) { self.first.open(sample) } else { open_by_label(self, sample) }
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
@@ -143,7 +143,7 @@ impl Corpus for ChangingCorpus {
 impl RemoteCorpus for ChangingCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let state = self.state();
-        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < state.samples)) {
+        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < SampleId(state.samples))) {
             Some(remote) => remote.read_ahead(samples, done),
             None => {
                 let later =
@@ -216,7 +216,7 @@ impl Follower {
         erased.sort_unstable();
         self.shared.update(|state| state.erased = erased);
         let state = self.shared.state();
-        let mut open = state.erased.iter().filter(|&&sample| sample < state.samples);
+        let mut open = state.erased.iter().filter(|&&sample| sample < SampleId(state.samples));
         Ok(open.try_for_each(|&sample| state.corpus.erase_copy(sample))?)
     }
 }

@@ -170,9 +170,9 @@ impl Args {
         let (mut found, mut samples) = (HashMap::new(), Vec::<SampleId>::new());
         found.extend(listed.iter().map(|key| (&key[..], false)));
         for sample in 0..job.spec.sizes.samples() {
-            if let Some(is_found) = found.get_mut(&job.manifests.label(sample)?.key[..]) {
+            if let Some(is_found) = found.get_mut(&job.manifests.label(SampleId(sample))?.key[..]) {
                 *is_found = true;
-                samples.push(sample);
+                samples.push(SampleId(sample));
             }
         }
         if let Some(unknown) = listed.iter().find(|key| !found[&key[..]]) {

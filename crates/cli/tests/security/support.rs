@@ -1,5 +1,6 @@
 //! A real job with credentials, and links to it on which a test can say anything.
 
+use reshuffle_plan::SampleId;
 use std::{
     fs,
     io::{self, Read, Write},
@@ -261,7 +262,7 @@ pub fn burst(payload: &[u8]) -> Vec<u8> {
 }
 
 pub fn fetch_a_sample() -> ToRelay {
-    ToRelay::Fetch { number: 1, wanted: FetchList { samples: vec![0], span: None, is_urgent: false } }
+    ToRelay::Fetch { number: 1, wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false } }
 }
 
 pub fn wait_until(mut condition: impl FnMut() -> bool) {

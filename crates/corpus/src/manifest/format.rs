@@ -249,8 +249,8 @@ impl Entry {
     }
 }
 
-pub fn slot_offset(sample: SampleId, slot_bytes: usize) -> u64 {
-    HEADER_BYTES as u64 + sample.0 * slot_bytes as u64
+pub fn slot_offset(slots_before: u64, slot_bytes: usize) -> u64 {
+    HEADER_BYTES as u64 + slots_before * slot_bytes as u64
 }
 
 pub fn slot_seed(salt: u64, sample: SampleId) -> u64 {

@@ -159,7 +159,7 @@ impl Manifest {
     /// For forecasts: where [`label`](Self::label) would fail, this gives the profile's estimate.
     pub fn size(&self, sample: SampleId) -> u64 {
         match self.origin() {
-            Origin::Synthetic(synthetic) if sample < SampleId(synthetic.samples) => synthetic.size(sample),
+            Origin::Synthetic(synthetic) if sample.0 < synthetic.samples => synthetic.size(sample),
             _ => self.label(sample).map_or_else(|_| self.sizes().estimate(sample), |label| label.size),
         }
     }
@@ -182,7 +182,7 @@ impl Manifest {
     }
 
     pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
-        if sample >= SampleId(self.sizes().all_samples()) {
+        if sample.0 >= self.sizes().all_samples() {
             return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
         }
         match self.origin().computed() {
@@ -200,7 +200,7 @@ impl Manifest {
 
     fn slots(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>, CorpusError> {
         let slot_bytes = self.0.summary.slot_bytes;
-        self.read(SampleId(start), slot_offset(SampleId(start), slot_bytes), (end - start) as usize * slot_bytes)
+        self.read(SampleId(start), slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
     }
 
     fn entry_in(&self, slot: &[u8], sample: SampleId) -> Result<Entry, CorpusError> {
@@ -269,7 +269,7 @@ fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summ
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)
-            && slot_offset(SampleId(slots), summary.slot_bytes) <= start.saturating_sub(within.start)
+            && slot_offset(slots, summary.slot_bytes) <= start.saturating_sub(within.start)
     })
 }
 

@@ -119,7 +119,7 @@ proptest! {
             bytes[position % end] = byte;
         }
         for id in 0..5 {
-            reseal::<Slot>(&mut bytes[slot_offset(SampleId(id), 64) as usize..][..64], slot_seed(salt, SampleId(id)));
+            reseal::<Slot>(&mut bytes[slot_offset(id, 64) as usize..][..64], slot_seed(salt, SampleId(id)));
         }
         reseal::<Summary>(&mut bytes[summary..end], 0);
         fs::write(&path, bytes).unwrap();

@@ -67,7 +67,7 @@ impl Draft {
             file: create_anew(path, 0o664)?,
             slot_bytes,
             salt: twox_hash::XxHash3_64::oneshot(&seal(&self.origin, 0)),
-            end: slot_offset(SampleId(samples), slot_bytes).into(),
+            end: slot_offset(samples, slot_bytes).into(),
         };
         table.file.write_all_at(&[&MAGIC[..], &[VERSION]].concat(), 0)?;
         let (mut covered, mut written, mut pending) = (Vec::new(), 0, Vec::new());
@@ -136,7 +136,7 @@ impl Table {
             }
             slot[..sealed.len()].copy_from_slice(&sealed);
         }
-        self.file.write_all_at(&slots, slot_offset(first, self.slot_bytes))?;
+        self.file.write_all_at(&slots, slot_offset(first.0, self.slot_bytes))?;
         Ok(blake3::hash(&labels).into())
     }
 

@@ -166,7 +166,7 @@ mod tests {
         let arrivals =
             (0..SEGMENTS).map(|segment| Arrival::plain(segment, (SEGMENTS + segment).into())).collect();
         let (share, bytes) = (Share { holdings, arrivals, ..Share::NONE }, u64::from(SEGMENTS) * SIZE);
-        let slice = 0..(SampleId::from(SEGMENTS)).0;
+        let slice = 0..u64::from(SEGMENTS);
         let (sizes, held) =
             (SizeProfile::of(2 * slice.end, |_| SIZE), slice.clone().map(|it| (it.into(), SIZE)));
         let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(bytes), held, slice.map(SampleId), bytes);

@@ -124,7 +124,7 @@ impl GridSpec {
         require(is_sound, GridError::Sources)?;
         let dropped = self.dropped().count();
         let may_drop = dropped <= Self::MAX_DROPPED && (dropped as u64) < sizes.samples();
-        require(may_drop && self.dropped().all(|id| id < SampleId(sizes.samples())), GridError::TooManyDropped)?;
+        require(may_drop && self.dropped().all(|id| id.0 < sizes.samples()), GridError::TooManyDropped)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;
         let is_always_read = |(source, ids): &(Source, Range<u64>)| {

@@ -56,7 +56,7 @@ impl SampleCache {
                 spec.sizes.samples() - grid.added().map(|(source, _)| source.samples).sum::<u64>();
             let held = self.store().samples().map(|(record, _)| record);
             self.contents
-                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample() >= SampleId(first_added))));
+                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample().0 >= first_added)));
         }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));

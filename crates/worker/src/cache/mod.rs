@@ -289,7 +289,7 @@ impl SampleCache {
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be. The validation part always is.
     pub fn pin(&mut self, sample: SampleId) {
-        let is_for_training = sample < SampleId(self.sizes().samples());
+        let is_for_training = sample.0 < self.sizes().samples();
         if is_for_training && !self.plan().is_pinned(sample) && !self.plan().is_on_its_way(sample) {
             self.contents.plan.pin(sample);
             self.contents.note_shortage();

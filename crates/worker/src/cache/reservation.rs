@@ -119,7 +119,7 @@ impl Reservation {
             return None;
         }
         tracing::info!("putting samples that are in many pieces together again");
-        let repack = contents.store.begin_repack(|it| it.greatest_sample() < SampleId(contents.sizes.samples()));
+        let repack = contents.store.begin_repack(|it| it.greatest_sample().0 < contents.sizes.samples());
         self.repacking = Repacking::UnderWay(repack);
         Some(contents.store.begin_grow(0, length_to_repack_in(contents), self.margin_bytes))
     }

@@ -372,7 +372,7 @@ impl PlanTask {
 }
 
 fn training_samples(records: &[RecordId], spec: &JobSpec) -> Vec<SampleId> {
-    records.iter().filter_map(|it| it.sample()).filter(|&sample| sample < SampleId(spec.sizes.samples())).collect()
+    records.iter().filter_map(|it| it.sample()).filter(|&sample| sample.0 < spec.sizes.samples()).collect()
 }
 
 impl Planner {
