@@ -65,7 +65,8 @@ impl<'a> BareLoop<'a> {
             for read in turn * reads / plan.stored..(turn + 1) * reads / plan.stored {
                 self.file.read_exact_at(&mut buffer, self.random_offset(read))?;
             }
-            self.file.write_all_at(self.job.corpus.bytes(SampleId(turn)), self.random_offset(reads + turn))?;
+            self.file
+                .write_all_at(self.job.corpus.bytes(SampleId(turn)), self.random_offset(reads + turn))?;
             if (turn + 1).is_multiple_of(sync_every) {
                 self.file.sync_data()?;
             }

@@ -200,7 +200,8 @@ mod tests {
             assert!((0..corpus.samples).map(|sample| corpus.size(SampleId(sample))).is_sorted());
             let mean = corpus.sizes().bytes() as f64 / 200_000.0;
             assert!((mean / 16_000.0 - 1.0).abs() < 0.01, "sigma {sigma}: mean {mean}");
-            let one_deviation = (corpus.size(SampleId(168_269)) as f64 / corpus.size(SampleId(100_000)) as f64).ln();
+            let one_deviation =
+                (corpus.size(SampleId(168_269)) as f64 / corpus.size(SampleId(100_000)) as f64).ln();
             assert!((one_deviation - sigma).abs() < 0.01, "sigma {sigma}: {one_deviation}");
         }
     }
@@ -208,7 +209,9 @@ mod tests {
     #[test]
     fn sizes_keep_their_order_across_the_median_of_the_largest_corpus() {
         let corpus = Synthetic::new(1 << 32, 100_000_000, 1.0, 0);
-        assert!(((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(SampleId(sample))).is_sorted());
+        assert!(
+            ((1 << 31) - 9_999..(1 << 31) + 9_999).map(|sample| corpus.size(SampleId(sample))).is_sorted()
+        );
     }
 
     #[test]

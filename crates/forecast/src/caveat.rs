@@ -4,8 +4,8 @@
 //! found by forecasting again with one thing after another put right. See
 //! journal/warnings-from-the-forecast.md.
 
-use reshuffle_plan::{SampleId, 
-    Broadcast, Budget, Bundle, JobSpec, Membership, Restart, SchemeKind, SizeProfile, cycle_epochs,
+use reshuffle_plan::{
+    Broadcast, Budget, Bundle, JobSpec, Membership, Restart, SampleId, SchemeKind, SizeProfile, cycle_epochs,
     heaviest_restart,
 };
 

@@ -1,7 +1,7 @@
 //! All that a job should hear before it starts. It takes about a second to work out, or some more for a
 //! large spare on small disks.
 
-use reshuffle_plan::{SampleId, Budget, DiskLimit, Excess, JobSpec, Membership, SchemeKind, excess};
+use reshuffle_plan::{Budget, DiskLimit, Excess, JobSpec, Membership, SampleId, SchemeKind, excess};
 
 use crate::{
     caveat::{Caveat, caveat, fitting_spare},

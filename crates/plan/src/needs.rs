@@ -328,7 +328,8 @@ mod tests {
         let mut map = map(Needs::NOTHING);
         assert_eq!(map.adapt(&ring()), None);
         map.set(3, Needs { wanted: Wanted::Only(vec![12.into()]), ..Needs::NOTHING });
-        let plain = Broadcast { samples: smallvec![SampleId(12)], packets: smallvec![1], receivers: smallvec![3] };
+        let plain =
+            Broadcast { samples: smallvec![SampleId(12)], packets: smallvec![1], receivers: smallvec![3] };
         assert_eq!(map.adapt(&ring()), Some(plain));
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_plan::{SampleId, 
-    JobSpec, Membership, RandomKey, SchemeKind, SizeProfile,
+use reshuffle_plan::{
+    JobSpec, Membership, RandomKey, SampleId, SchemeKind, SizeProfile,
     grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
 

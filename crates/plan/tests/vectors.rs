@@ -1,8 +1,9 @@
 //! Pins what a seed means. If one of these fails, resumed jobs would get other slices than they had,
 //! and nodes of different versions would disagree: undo the change, or make it a new kind of job.
 
-use reshuffle_plan::{SampleId, 
-    Epoch, JobSpec, Membership, Permutation, RandomKey, Rest, SchemeKind, SizeProfile, scheme, slice,
+use reshuffle_plan::{
+    Epoch, JobSpec, Membership, Permutation, RandomKey, Rest, SampleId, SchemeKind, SizeProfile, scheme,
+    slice,
 };
 
 fn spec(scheme: SchemeKind, spare: f64, sizes: SizeProfile) -> JobSpec {

@@ -121,7 +121,9 @@ impl JobManifests {
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
         let beyond = sample.0.checked_sub(self.first.sizes().all_samples());
-        match beyond.and_then(|number| locate(self.added.iter().map(|it| it.manifest.sizes()), SampleId(number))) {
+        match beyond
+            .and_then(|number| locate(self.added.iter().map(|it| it.manifest.sizes()), SampleId(number)))
+        {
             None => self.first.label(sample),
             Some((source, own_id)) => {
                 let AddedSource { name, manifest, .. } = &self.added[source];

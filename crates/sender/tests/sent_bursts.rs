@@ -341,7 +341,11 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 }
 
 fn fetch(ticket: u64) -> FromRelay {
-    FromRelay::Fetch { from: 7, ticket, wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false } }
+    FromRelay::Fetch {
+        from: 7,
+        ticket,
+        wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false },
+    }
 }
 
 impl Rig {
@@ -476,7 +480,11 @@ fn window_bytes_of(bursts: &[Bytes]) -> impl Iterator<Item = u64> {
 fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
     let mut rig = Rig::new(hello_takes);
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes });
-    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).cycle().take(50).collect(), span: None, is_urgent: false };
+    let wanted = FetchList {
+        samples: (0..SAMPLES).map(SampleId).cycle().take(50).collect(),
+        span: None,
+        is_urgent: false,
+    };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
 }

@@ -79,7 +79,10 @@ impl MemoryCorpus {
             bytes
         };
         let contents: Vec<_> = (0..).map(SampleId).zip(sizes).map(content).collect();
-        let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(SampleId(id), format!("s{id}"), bytes)).collect();
+        let labels = (0..)
+            .zip(&contents)
+            .map(|(id, bytes)| Label::of(SampleId(id), format!("s{id}"), bytes))
+            .collect();
         let sources = vec![training_samples.into()];
         Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
     }

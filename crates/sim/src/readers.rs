@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_plan::{SampleId, 
-    SchemeKind,
+use reshuffle_plan::{
+    SampleId, SchemeKind,
     grid::{Addition, CorpusChange, GridSpec, Source, Weight},
 };
 use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
@@ -140,7 +140,9 @@ impl World {
             },
             None => {
                 let samples = corpus.sources().iter().sum();
-                CorpusChange::Drop((0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect())
+                CorpusChange::Drop(
+                    (0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect(),
+                )
             }
         };
         self.request(master, ToMaster::ChangeCorpus(change.into()));

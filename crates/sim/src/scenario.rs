@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use reshuffle_plan::{SampleId, Epoch, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{Epoch, JobSpec, Membership, SampleId, SchemeKind};
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     control::{LinkSettings, Loss},
@@ -576,8 +576,8 @@ impl Scenario {
     fn add_validation(&mut self, random: &mut Random) {
         let samples = self.spec.sizes.samples() as usize;
         let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
-        let split =
-            (0..=random.below(1 + most)).map(|_| self.corpus.label_of(SampleId(random.below(samples) as u64)).size);
+        let split = (0..=random.below(1 + most))
+            .map(|_| self.corpus.label_of(SampleId(random.below(samples) as u64)).size);
         self.corpus = Arc::new(self.corpus.with_validation(split.collect()));
         self.spec.sizes = self.corpus.sizes();
         let part_bytes = self.spec.sizes.validation_bytes() / self.members as u64;

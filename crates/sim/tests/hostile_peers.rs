@@ -265,8 +265,11 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
         sender.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
         sender.hear(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 0 });
         for ticket in 0..fetches {
-            let wanted =
-                FetchList { samples: (0..samples).map(SampleId::from).collect(), span: None, is_urgent: false };
+            let wanted = FetchList {
+                samples: (0..samples).map(SampleId::from).collect(),
+                span: None,
+                is_urgent: false,
+            };
             sender.hear(RELAY, &FromRelay::Fetch { from: 0, ticket, wanted });
         }
         assert!(HELD_BYTES.get() > 16 << 20, "the sender took the fetches in");

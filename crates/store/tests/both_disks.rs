@@ -6,7 +6,7 @@ use std::fs;
 
 use bytes::Bytes;
 use common::{JOB, OTHER_JOB, ids, put, sample};
-use reshuffle_plan::{SampleId, Cohort, Departure};
+use reshuffle_plan::{Cohort, Departure, SampleId};
 use reshuffle_store::{
     BlockingStore, Disk, File, FolderDisk, Header, Label, MemoryDisk, OpenError, Origin, Recovery, Rejected,
     Round, Store, Verdict, Verified, tasks::Source,

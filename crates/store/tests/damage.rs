@@ -2,9 +2,9 @@
 
 mod common;
 
-use reshuffle_plan::SampleId;
 use common::{JOB, OTHER_JOB, ids, open, put, sample};
 use proptest::{prelude::*, sample::Index};
+use reshuffle_plan::SampleId;
 use reshuffle_store::{
     BlockingStore, File, Label, MemoryDisk, OpenError, Origin, Recovery, Round, Verdict, tasks::Source,
 };
@@ -131,7 +131,16 @@ fn a_stale_record_loses_to_the_one_that_took_its_bytes() {
     let before = disk.snapshot().index;
     // The same bytes in the same place, but a longer key puts the record after the others.
     let (mut twin, bytes) = sample(0, SIZE);
-    (SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(twin.sample)))))))))))))))))))))))))))), twin.key) = (99, vec![1; 200]);
+    (
+        SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
+            SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
+                SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
+                    SampleId(SampleId(SampleId(SampleId(SampleId(twin.sample))))),
+                ))))))))),
+            ))))))))),
+        )))))))))),
+        twin.key,
+    ) = (99, vec![1; 200]);
     store.remove(0);
     store.put(&twin, &bytes).unwrap();
     store.sync().unwrap();

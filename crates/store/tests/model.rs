@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use reshuffle_plan::{SampleId, Cohort, Departure, JobId};
+use reshuffle_plan::{Cohort, Departure, JobId, SampleId};
 use reshuffle_store::{
     BlockingStore, DiskError, File, IndexGrowth, Label, MemoryDisk, Origin, tasks::Synced,
 };
@@ -151,7 +151,10 @@ impl World {
     fn check(&mut self) {
         assert!(self.disk.take_peak_len(File::Data) <= self.length_allowed);
         let held: Vec<_> = self.held.iter().map(|&id| (id, sample(id).0.size)).collect();
-        assert_eq!(Vec::from_iter(self.store.samples().map(|(id, size)| (id.sample().unwrap().0, size))), held);
+        assert_eq!(
+            Vec::from_iter(self.store.samples().map(|(id, size)| (id.sample().unwrap().0, size))),
+            held
+        );
         let used: u64 = self.held.iter().chain(self.drafts.keys()).map(|&id| sample(id).0.size).sum();
         assert_eq!(self.store.used_bytes(), used);
         assert!((0..SAMPLES).all(|id| self.store.is_durable(id) == self.durable.contains(&id)));

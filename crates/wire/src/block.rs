@@ -19,7 +19,7 @@
 use std::ops::Range;
 
 pub use reshuffle_plan::MAX_PAYLOAD_BYTES;
-use reshuffle_plan::{SampleId, Bundle, Label, MAX_GROUP_SAMPLES, Mask, bits, chain, peel};
+use reshuffle_plan::{Bundle, Label, MAX_GROUP_SAMPLES, Mask, SampleId, bits, chain, peel};
 use smallvec::SmallVec;
 
 use crate::{
@@ -500,7 +500,8 @@ mod tests {
         ];
         for (samples, size, packets, stripe, other_bytes) in cases {
             let label = |sample: SampleId| Label { sample, size, hash: [sample.0 as u8; 32], key: vec![] };
-            let header = Header::new((0..samples as u64).map(SampleId).map(label).collect(), packets.into(), stripe);
+            let header =
+                Header::new((0..samples as u64).map(SampleId).map(label).collect(), packets.into(), stripe);
             let mut bytes =
                 encode(&header, &mut vec![], &mut vec![], |_, _, _| Ok::<_, ()>(())).unwrap().to_vec();
             assert_eq!(bytes.len(), 34 * samples + other_bytes + header.payload_bytes());

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::{SampleId, Mask, bits};
+use reshuffle_plan::{Mask, SampleId, bits};
 use smallvec::SmallVec;
 
 use crate::{

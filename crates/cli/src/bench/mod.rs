@@ -5,6 +5,7 @@ mod free_space;
 mod trainer;
 mod usage;
 
+use reshuffle_plan::SampleId;
 use std::{
     collections::BTreeMap,
     path::Path,

@@ -116,7 +116,11 @@ impl Corpus for ChangingCorpus {
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
-        if sample < SampleId(self.first_samples) { self.first.open(sample) } else { open_by_label(self, sample) }
+        if sample < SampleId(self.first_samples) {
+            self.first.open(sample)
+        } else {
+            open_by_label(self, sample)
+        }
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
@@ -143,7 +147,8 @@ impl Corpus for ChangingCorpus {
 impl RemoteCorpus for ChangingCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let state = self.state();
-        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < SampleId(state.samples))) {
+        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < SampleId(state.samples)))
+        {
             Some(remote) => remote.read_ahead(samples, done),
             None => {
                 let later =

@@ -229,7 +229,8 @@ pub struct Place {
 impl Entry {
     /// Of the file with this number.
     pub fn generated(synthetic: &Synthetic, number: u64) -> Self {
-        let (size, hash, key) = (synthetic.size(SampleId(number)), synthetic.hash(number), Synthetic::key(number));
+        let (size, hash, key) =
+            (synthetic.size(SampleId(number)), synthetic.hash(number), Synthetic::key(number));
         Self { size, uncompressed_size: None, hash, key, place: None }
     }
 

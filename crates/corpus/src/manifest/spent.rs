@@ -22,7 +22,9 @@ impl Manifest {
         let mut first = 0;
         for source in sources.chain(self.parts().is_empty().then_some(self)) {
             let ids = first..first + source.sizes().samples();
-            let own = Vec::from_iter(dropped.iter().filter(|it| ids.contains(&it.0)).map(|it| SampleId(it.0 - first)));
+            let own = Vec::from_iter(
+                dropped.iter().filter(|it| ids.contains(&it.0)).map(|it| SampleId(it.0 - first)),
+            );
             let allowance = Allowance {
                 spent_files: source.files_of_only(&own)?,
                 has_grown: !job.additions().is_empty(),

@@ -122,7 +122,8 @@ impl Table {
     fn write_block(&self, first: SampleId, entries: Vec<Entry>) -> io::Result<[u8; 32]> {
         let mut labels = Vec::new();
         let mut slots = vec![0; entries.len() * self.slot_bytes];
-        for ((entry, slot), sample) in entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip((first.0..).map(SampleId))
+        for ((entry, slot), sample) in
+            entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip((first.0..).map(SampleId))
         {
             labels.extend(entry.size.to_le_bytes());
             labels.extend(entry.hash);

@@ -102,7 +102,10 @@ fn a_request_that_hangs_is_made_again() {
 
 fn read_ahead(corpus: &dyn Corpus, samples: &[u64]) -> Reads {
     let (done, reads) = mpsc::channel();
-    corpus.remote().unwrap().read_ahead(&Vec::from_iter(samples.iter().copied().map(SampleId)), Box::new(move |reads| done.send(reads).unwrap()));
+    corpus.remote().unwrap().read_ahead(
+        &Vec::from_iter(samples.iter().copied().map(SampleId)),
+        Box::new(move |reads| done.send(reads).unwrap()),
+    );
     reads.recv_timeout(Duration::from_secs(120)).expect("the reads never ended")
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Selection};
-use reshuffle_plan::{SampleId, Label};
+use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_test_s3::{Fault, S3Server};
 

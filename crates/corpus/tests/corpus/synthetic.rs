@@ -1,5 +1,5 @@
-use reshuffle_plan::SampleId;
 use reshuffle_corpus::{IndexOptions, Location, Synthetic, index, open};
+use reshuffle_plan::SampleId;
 
 use crate::support::*;
 

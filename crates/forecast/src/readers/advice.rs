@@ -33,7 +33,8 @@ pub fn ring_link_bytes(job: &Job) -> Option<u64> {
     copied.sort_unstable();
     let size = &|sample| copied[sample as usize];
     let spec = JobSpec::of_sizes(SchemeKind::Ring, job.spec.spare, SizeProfile::of(kept, size));
-    let copy = Job { spec: JobSpec { seed: job.spec.seed, ..spec }, sizes: &|sample| size(sample.0), ..job.clone() };
+    let copy =
+        Job { spec: JobSpec { seed: job.spec.seed, ..spec }, sizes: &|sample| size(sample.0), ..job.clone() };
     Some((forecast(&copy, EPOCHS).ok()?.steady.link_bytes as f64 * all as f64 / kept as f64) as u64)
 }
 

@@ -5,8 +5,8 @@ mod room;
 mod stream;
 
 use rayon::prelude::*;
-use reshuffle_plan::{SampleId, 
-    Budget, Epoch,
+use reshuffle_plan::{
+    Budget, Epoch, SampleId,
     grid::{Dealing, Grid, Stretch},
 };
 
@@ -51,7 +51,8 @@ impl Bands<'_> {
         let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
         if let Transport::Peers = job.transport {
             let (bytes, samples) = self.weigh(&stretches, |it| kept(it) * (1.0 - 1.0 / workers));
-            let header_bytes = TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
+            let header_bytes =
+                TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
             peer_bytes = bytes + samples * header_bytes;
             traffic = traffic + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {

@@ -30,7 +30,7 @@ impl DiskPlan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{SampleId, Arrival, Budget, Holding, Pace, Share, SizeProfile};
+    use crate::{Arrival, Budget, Holding, Pace, SampleId, Share, SizeProfile};
 
     const SIZE: u64 = 100;
 
@@ -39,7 +39,8 @@ mod tests {
     fn full_disk(workers: u64, discarded: u64) -> DiskPlan {
         let holding = |sample: u64| Holding::of(SampleId(sample), Some(u32::from(sample / 900 != 1)));
         let holdings = (0..2700).filter(|&sample| sample != 899).map(holding).collect();
-        let arrivals = (0..900).map(|segment| Arrival::plain(segment, SampleId(900 + u64::from(segment)))).collect();
+        let arrivals =
+            (0..900).map(|segment| Arrival::plain(segment, SampleId(900 + u64::from(segment)))).collect();
         let share = Share { holdings, arrivals, ..Share::NONE };
         let (sizes, budget) = (SizeProfile::of(900 * workers, |_| SIZE), Budget::Fixed(1800 * SIZE));
         let held = (0..900).chain(1800..2700).map(|sample| (sample.into(), SIZE));

@@ -6,7 +6,7 @@ use std::{
     ops::{Index, IndexMut, Range},
 };
 
-use crate::{SampleId, RecordId};
+use crate::{RecordId, SampleId};
 
 /// Finds a value with no search, for as long as its map lives.
 #[derive(Clone, Copy)]
@@ -134,7 +134,10 @@ mod tests {
     #[test]
     fn it_agrees_with_a_tree() {
         let probes = || {
-            (0..300).chain([1 << 31, (1 << 34) - 1, 1 << 34]).map(RecordId::from).chain(RecordId::of([3, 7].map(SampleId)))
+            (0..300)
+                .chain([1 << 31, (1 << 34) - 1, 1 << 34])
+                .map(RecordId::from)
+                .chain(RecordId::of([3, 7].map(SampleId)))
         };
         let squares = (0..16).map(|root| root * root).collect();
         for first in [vec![], vec![0], vec![1 << 34], vec![7, 3, 7, 1 << 31], (5..200).collect(), squares] {

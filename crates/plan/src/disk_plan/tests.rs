@@ -15,7 +15,14 @@ fn plan(budget_samples: u64, held: &[u64]) -> DiskPlan {
     ];
     let share = Share { holdings: holdings.into(), arrivals, ..Share::NONE };
     let (sizes, budget) = (SizeProfile::of(20, |_| SIZE), Budget::Fixed(budget_samples * SIZE));
-    DiskPlan::new(share, &sizes, budget, held.iter().map(|&sample| (sample.into(), SIZE)), [0, 1].map(SampleId), 2 * SIZE)
+    DiskPlan::new(
+        share,
+        &sizes,
+        budget,
+        held.iter().map(|&sample| (sample.into(), SIZE)),
+        [0, 1].map(SampleId),
+        2 * SIZE,
+    )
 }
 
 fn receive(plan: &mut DiskPlan, sample: u64) -> Option<Vec<u64>> {
@@ -112,9 +119,16 @@ fn a_budget_below_what_trainers_read_still_sheds_all_else() {
 #[test]
 fn only_what_a_plan_would_free_is_taken_for_useless() {
     let sizes = SizeProfile::of(8, |_| 100);
-    let (holdings, owed, kept) = (vec![Holding::of(SampleId(0), Some(0))], vec![SampleId(1)], vec![SampleId(2)]);
-    let share =
-        Share { stream: crate::Stream::Exchange, holdings, owed, kept, validation: vec![SampleId(3)], ..Share::NONE };
+    let (holdings, owed, kept) =
+        (vec![Holding::of(SampleId(0), Some(0))], vec![SampleId(1)], vec![SampleId(2)]);
+    let share = Share {
+        stream: crate::Stream::Exchange,
+        holdings,
+        owed,
+        kept,
+        validation: vec![SampleId(3)],
+        ..Share::NONE
+    };
     let mut held = Vec::from_iter((0..8).map(|sample| (sample.into(), 100)));
     let mut plan = DiskPlan::new(share.clone(), &sizes, Budget::Fixed(800), held.clone(), [SampleId(4)], 100);
     assert_eq!(share.take_useless(&mut held, [SampleId(4)].into_iter(), &sizes), plan.take_spent());

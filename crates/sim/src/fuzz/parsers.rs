@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use postcard::take_from_bytes;
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Synthetic};
-use reshuffle_plan::{SampleId, JobId, Label, Mask, SizeProfile};
+use reshuffle_plan::{JobId, Label, Mask, SampleId, SizeProfile};
 use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
 use reshuffle_wire::{
     block::Block,

@@ -5,7 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_plan::{SampleId, Arrival, Epoch, JobSpec, Membership, Portion, PortionId, Scheme, Stream, WorkerIx};
+use reshuffle_plan::{
+    Arrival, Epoch, JobSpec, Membership, Portion, PortionId, SampleId, Scheme, Stream, WorkerIx,
+};
 use reshuffle_plan::{
     Itinerary, Leg, RecordId, Route, Share,
     grid::{Dealing, Grid, StepTable},

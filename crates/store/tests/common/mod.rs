@@ -1,7 +1,7 @@
 //! What the store's test files share.
 #![allow(dead_code, reason = "each test file uses its own part")]
 
-use reshuffle_plan::{SampleId, JobId};
+use reshuffle_plan::{JobId, SampleId};
 use reshuffle_store::{BlockingStore, Label, MemoryDisk};
 
 pub const JOB: JobId = JobId([7; 16]);

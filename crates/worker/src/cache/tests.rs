@@ -236,10 +236,7 @@ fn a_sample_that_came_before_the_last_release_is_read_back_and_mended_before_the
     rig.run_only(|task| !is_check(task));
     assert!(!rig.cache.is_ready());
     rig.settle();
-    assert_eq!(
-        (rig.cache.is_ready(), rig.cache.damaged_samples(), rig.to_fetch()),
-        (false, 1, vec![2])
-    );
+    assert_eq!((rig.cache.is_ready(), rig.cache.damaged_samples(), rig.to_fetch()), (false, 1, vec![2]));
     rig.deliver(2, 0);
     assert!(rig.cache.is_ready());
 }

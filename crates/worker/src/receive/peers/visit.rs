@@ -230,7 +230,11 @@ impl Visit {
             let (part, stripes) = (&mut parts[at], header.stripes());
             let (least, most) = cache.sizes().bounds(label.sample);
             if has_come[at] || header.stripe != part.stripe || !(least..=most).contains(&label.size) {
-                tracing::debug!(owner = self.owner.name, sample = label.sample.0, "a peer sent a wrong label");
+                tracing::debug!(
+                    owner = self.owner.name,
+                    sample = label.sample.0,
+                    "a peer sent a wrong label"
+                );
                 continue;
             }
             if part.stripe == 0 && stripes > 1 {
