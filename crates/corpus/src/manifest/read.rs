@@ -178,7 +178,7 @@ impl Manifest {
                 Ok(files.tallies.iter().any(|(file, tally)| tally.count > 0 && file.path.starts_with(&start)))
             }
             _ => (0..self.sizes().all_samples())
-                .map(|sample| Ok(self.label(sample)?.key.starts_with(&start)))
+                .map(|sample| Ok(self.label(SampleId(sample))?.key.starts_with(&start)))
                 .find(|found| !matches!(found, Ok(false)))
                 .unwrap_or(Ok(false)),
         }
