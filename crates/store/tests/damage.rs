@@ -131,19 +131,7 @@ fn a_stale_record_loses_to_the_one_that_took_its_bytes() {
     let before = disk.snapshot().index;
     // The same bytes in the same place, but a longer key puts the record after the others.
     let (mut twin, bytes) = sample(0, SIZE);
-    (
-        (SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
-            (SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
-                (SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(SampleId(
-                    (SampleId(SampleId(SampleId(SampleId(SampleId(twin.sample)))))).0,
-                ))))))))))
-                .0,
-            ))))))))))
-            .0,
-        )))))))))))
-        .0,
-        twin.key,
-    ) = (99, vec![1; 200]);
+    (twin.sample, twin.key) = (SampleId(99), vec![1; 200]);
     store.remove(0);
     store.put(&twin, &bytes).unwrap();
     store.sync().unwrap();
