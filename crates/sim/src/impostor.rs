@@ -93,11 +93,12 @@ impl Machine for Impostor {
 }
 
 impl World {
-    pub fn run_impostor(&mut self, impostor: Impostor, master: usize, until: Time) {
+    pub fn run_impostor(&mut self, impostor: Impostor, master: usize, until: Time) -> Host {
         self.injection.impostors += 1;
         let host = Host::Impostor(self.injection.impostors);
         self.processes.insert(host, Process::new(Some(Box::new(Impostor { master, ..impostor }))));
         self.wake(host, self.now);
         self.repair_after(until - self.now, Repair::Impostor(host));
+        host
     }
 }

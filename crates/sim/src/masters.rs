@@ -10,12 +10,13 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::MasterId,
     message::{self, LENGTH_BYTES},
-    record::JobHolder,
+    record::{HolderSummary, JobHolder},
 };
 
 use crate::{
     faults::Repair,
     judge::Verdict,
+    ledger::LedgerStore,
     network::{End, Host, Packet},
     processes::RESTART_AFTER,
     world::{Event, Process, World},
@@ -152,9 +153,12 @@ impl World {
         let (roll, store) = (self.random.any() as usize, self.ledger_store(master));
         // The lease is kept with the record, so no master has it now.
         store.elect(false);
+        let held = |store: &LedgerStore| store.saved.as_ref().map(|it| HolderSummary::of(&it.holder));
+        let before = held(store).unwrap_or_default();
         store.saved =
             roll.checked_rem(store.backups.len()).filter(|_| put_back).map(|at| store.backups[at].clone());
-        let was_put_back = store.saved.is_some();
-        self.judge.history.record_was_lost(was_put_back);
+        let after = held(store);
+        let ledger = if self.scenario.shares_a_ledger { Host::Master(0) } else { master };
+        self.judge.forgetting.ledger_went_back(ledger, before, after);
     }
 }

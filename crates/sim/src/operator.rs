@@ -84,7 +84,7 @@ impl World {
             let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
             match advice.filter(|line| line.contains("keep --force") && !line.contains("the master at")) {
                 Some(line) if line.contains("no seal") => self.injection.was_upgraded,
-                Some(_) => runs.any(|run| run != status.run) && self.judge.history.has_lost_a_folder(),
+                Some(_) => runs.any(|run| run != status.run) && self.judge.forgetting.has_lost_a_folder(),
                 None => false,
             }
         };

@@ -52,8 +52,8 @@ impl World {
         for (_, process) in
             self.injection.frozen.clone().into_iter().filter(|(before, _)| releases >= before + 2)
         {
-            self.judge.history.replaced_worker_runs();
-            self.run_impostor(process, master, until);
+            let host = self.run_impostor(process, master, until);
+            self.judge.forgetting.replaced_worker_runs(host);
         }
     }
 }

@@ -4,13 +4,15 @@
 use std::{collections::BTreeSet, rc::Rc};
 
 use reshuffle_agreement::{
-    Ballot, BallotNumber, Circumstances, FolderMark, MasterId, Numbering, Party, ProcessMark, Seat, Step,
-    Term, Word,
+    Ballot, BallotNumber, Circumstances, FolderMark, Holder, MasterId, Numbering, Party, ProcessMark, Seat,
+    Step, Term, Word,
 };
 
 use crate::{
     case::{Case, Fault, Masters, Operator, Weakness},
-    state::{Attempt, FIRST_LEDGER, NAMES, Phase, Place, Proposed, RUN, RecordIx, State, TERM_GAP, each},
+    state::{
+        Attempt, FIRST_LEDGER, NAMES, Phase, Place, Proposed, RUN, RecordIx, STANDBY, State, TERM_GAP, each,
+    },
 };
 
 /// What a master chooses as it proposes.
@@ -33,12 +35,24 @@ impl Case {
         })
     }
 
+    /// Those, and a standby.
+    pub fn askable(&self, state: &State, master: usize) -> u16 {
+        self.others(state, master) | u16::from(self.has_copies) << STANDBY
+    }
+
     /// Begins a ballot whose number is above all that these holders have promised. A master may have heard of any
     /// other term too, so there is one state for each rank that the number can have. The lowest comes first.
     pub fn begin(&self, state: &State, master: usize, heard: u16) -> Vec<State> {
         let (mut state, own) = (state.clone(), self.own_ledger(master));
         let mut numbering = Numbering::new(MasterId(state.new_id()), None);
-        each(heard | 1 << own).for_each(|place| numbering.hear(state.node(place).holder.promised()));
+        let latest_copy = number_in(&state.copies[master]);
+        if number_in(&state.node(own).holder) < latest_copy {
+            // An etcd that is behind the master's copy counts as blank.
+            state.node_mut(own).holder = Holder::default();
+        }
+        numbering.hear(latest_copy.unwrap_or_default());
+        each((heard | 1 << own) & state.places(|_, _| true))
+            .for_each(|place| numbering.hear(state.node(place).holder.promised()));
         let mut terms = BTreeSet::from_iter(state.numbers().iter().map(|number| number.term.0));
         terms.insert(terms.last().expect("the job was founded") + 2 * TERM_GAP);
         let terms = Vec::from_iter(terms.split_off(&numbering.highest_term().0.max(TERM_GAP)));
@@ -49,16 +63,25 @@ impl Case {
             let (mut state, mut numbering) = (state.clone(), numbering.clone());
             numbering.hear_term(Term(gap[0].midpoint(gap[1])));
             let ballot = Ballot::new(numbering.take_next(begins_generation)?, state.node(own).seat.process);
+            let (answers, latest, saw_blank_ledger, has_heard_standby) = Default::default();
             let attempt =
-                Attempt { ballot, answers: Default::default(), latest: None, saw_blank_ledger: false };
+                Attempt { ballot, answers, latest, saw_blank_ledger, has_heard_standby, latest_copy };
             state.attempts[master] = Some(attempt.into());
-            self.ask(state, master, own)
+            let mut state = self.ask(state, master, own)?;
+            // A blank etcd leaves the copy as it was.
+            if self.has_copies && state.node(own).holder.record().is_some() {
+                state.keep_a_copy(master);
+            }
+            Some(state)
         });
         begun.collect()
     }
 
     /// The holder promises, and the master hears of it. It takes the place of any other that had its name.
     pub fn ask(&self, mut state: State, master: usize, place: Place) -> Option<State> {
+        if self.has_copies && place == STANDBY {
+            return Self::ask_standby(state, master);
+        }
         let (seat, is_ledger) = (state.node(place).seat, place >= FIRST_LEDGER);
         let attempt = state.attempt_mut(master);
         if attempt.began_before(seat) && !self.is_weak(Weakness::LatecomersAreAsked) {
@@ -84,6 +107,14 @@ impl Case {
         attempt.latest = attempt.latest.max(held);
         attempt.saw_blank_ledger |= is_ledger && held.is_none();
         Some(state)
+    }
+
+    /// A standby promises nothing. It only shows its copy.
+    fn ask_standby(mut state: State, master: usize) -> Option<State> {
+        let copy = state.copies[1 - master].clone();
+        let attempt = state.attempt_mut(master);
+        (attempt.has_heard_standby, attempt.latest_copy) = (true, attempt.latest_copy.max(number_in(&copy)));
+        (copy.promised() < attempt.ballot.number()).then_some(state)
     }
 
     pub fn ask_all(&self, state: State, master: usize, holders: u16) -> Option<State> {
@@ -121,8 +152,13 @@ impl Case {
         });
         let has_foreign_ledger = motion.has_foreign_ledger;
         let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
+        let lacks_standby =
+            self.has_copies && !attempt.has_heard_standby && !self.is_weak(Weakness::StandbysAreNotAsked);
+        if attempt.latest_copy > Some(base.number) {
+            return None;
+        }
         let circumstances = Circumstances {
-            ledgers: 1 + usize::from(has_two && !has_foreign_ledger),
+            ledgers: 1 + usize::from(has_two && !has_foreign_ledger || lacks_standby),
             has_foreign_ledger,
             is_late: self.masters == Masters::Etcd,
             word: word.as_ref(),
@@ -132,7 +168,8 @@ impl Case {
         if record.voters.len() < self.least_voters {
             return None;
         }
-        (attempt.latest, attempt.saw_blank_ledger) = (None, false);
+        (attempt.latest, attempt.saw_blank_ledger, attempt.has_heard_standby, attempt.latest_copy) =
+            Default::default();
         attempt.answers[self.own_ledger(master)].as_mut()?.1 = Phase::Offered;
         Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
         self.save(&next, master, self.own_ledger(master))
@@ -151,6 +188,9 @@ impl Case {
             node.backups |= node.holder.record().map_or(0, |held| 1 << held.payload);
         }
         node.holder.accept(proposed.record.clone()).ok()?;
+        if self.has_copies && place == FIRST_LEDGER {
+            next.keep_a_copy(master);
+        }
         let attempt = next.attempt_mut(master);
         attempt.answers[place] = Some((seat, Phase::Saved));
         let step = attempt.ballot.saved(seat.process);
@@ -165,6 +205,10 @@ impl Case {
         }
         Some(next)
     }
+}
+
+fn number_in(holder: &Holder<RecordIx>) -> Option<BallotNumber> {
+    holder.record().map(|record| record.number)
 }
 
 impl Attempt {

@@ -39,6 +39,7 @@ pub enum Weakness {
     PromisesAreNotSaved,
     OwnLedgerCommits,
     LatecomersAreAsked,
+    StandbysAreNotAsked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +66,9 @@ pub struct Case {
     pub is_converted: bool,
     /// A master with a blank folder may say that it belongs to another job, and save nothing.
     pub has_foreigners: bool,
+    /// Under etcd, each master has a copy of what it last saved there, and only a warm quorum goes without the other's.
+    /// Without this, it is as if both had lost their copies and always answered.
+    pub has_copies: bool,
     /// No record lists fewer.
     pub least_voters: usize,
     pub operator: Operator,
@@ -82,6 +86,7 @@ impl Case {
             interleaves: false,
             is_converted: false,
             has_foreigners: false,
+            has_copies: false,
             least_voters: 1,
             operator: Operator::Absent,
             weakness: None,

@@ -72,6 +72,12 @@ pub fn fingerprint(state: &State) -> u64 {
             u64::from(it.saw_blank_ledger) << 32 | it.latest.map_or(0, rank) << 16 | rank(it.ballot.number())
         }));
     }
+    for (copy, attempt) in state.copies.iter().zip(&state.attempts) {
+        let seen = attempt
+            .as_ref()
+            .map_or(0, |it| it.latest_copy.map_or(0, rank) << 1 | u64::from(it.has_heard_standby));
+        hash.add(seen << 32 | copy.record().map_or(0, |it| rank(it.number)) << 16 | rank(copy.promised()));
+    }
     hash.add(state.faults_left.iter().fold(state.ballots_left.into(), |word, &it| word << 8 | u64::from(it)));
     hash.add(state.all_faults_left.into());
     hash.value

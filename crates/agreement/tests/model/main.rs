@@ -28,6 +28,12 @@ use crate::{
 const WORKER_FAULTS: [(Fault, u8); 4] = [(Restart, ANY), (Wipe, ANY), (OldDisk, ANY), (Replacement, ANY)];
 const LEDGER_FAULTS: [(Fault, u8); 3] = [(Restart, ANY), (LedgerWipe, ANY), (OldLedger, ANY)];
 const WIPES: [(Fault, u8); 3] = [(Restart, ANY), (Wipe, ANY), (LedgerWipe, ANY)];
+/// Beyond the stated limits, but not while both masters keep their copies of etcd.
+const ALL_PUT_BACK: [(Fault, u8); 4] = [(OldDisk, ANY), (Wipe, ANY), (OldLedger, ANY), (LedgerWipe, ANY)];
+
+fn with_copies(faults: &[(Fault, u8)]) -> Case {
+    Case { has_copies: true, ..Case::new(Etcd, faults) }
+}
 
 /// How far a search goes.
 #[derive(Clone, Copy)]
@@ -59,6 +65,10 @@ fn survivable() -> Vec<(Case, bool)> {
         (Case { has_foreigners: true, ..Case::new(Two, &WIPES) }, false),
         (Case::new(Etcd, &WIPES), false),
         (Case::new(Two, &[(Wipe, ANY), (LedgerWipe, ANY), (LateNews, ANY)]), false),
+        (with_copies(&WORKER_FAULTS), true),
+        (with_copies(&LEDGER_FAULTS), true),
+        (with_copies(&WIPES), false),
+        (with_copies(&ALL_PUT_BACK), false),
         (one_machine(Wipe), false),
         (one_machine(OldDisk), false),
         (one_machine(Replacement), false),
@@ -125,6 +135,7 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
         with_two_voters(&[(OldDisk, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Replacement, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Wipe, 2), (OldLedger, 1)]),
+        Case { least_voters: 2, ..with_copies(&[(Replacement, 2), (OldLedger, 1)]) },
         Case { operator: Operator::Removes, ..Case::new(Two, &[(LedgerWipe, 1)]) },
         Case { operator: Operator::Forces, ..Case::new(Two, &[]) },
     ]);
@@ -141,6 +152,10 @@ fn each_rule_is_needed() {
         without(Weakness::OnlyLatestVotersCount, &[]),
         without(Weakness::PromisesAreNotSaved, &[(Restart, 3), (LedgerWipe, 1)]),
         without(Weakness::OwnLedgerCommits, &[]),
+        Case {
+            weakness: Some(Weakness::StandbysAreNotAsked),
+            ..with_copies(&[(OldDisk, 2), (OldLedger, 1)])
+        },
         Case { interleaves: true, ..without(Weakness::LatecomersAreAsked, &[(OldDisk, 2)]) },
     ]);
 }

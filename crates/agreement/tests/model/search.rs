@@ -6,7 +6,7 @@ use crate::{
     ballots::Motion,
     case::{Case, Fault, Masters},
     fingerprint::fingerprint,
-    state::{FIRST_LEDGER, Place, RecordIx, State, each, subsets},
+    state::{FIRST_LEDGER, Place, RecordIx, STANDBY, State, each, subsets},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +82,7 @@ impl Search<'_> {
 
     fn begin(&mut self, state: &State, master: usize) -> Result<(), Forked> {
         let case = self.case;
-        for asked in audiences(if case.interleaves { 0 } else { case.others(state, master) }) {
+        for asked in audiences(if case.interleaves { 0 } else { case.askable(state, master) }) {
             for begun in case.begin(state, master, asked) {
                 self.visit(Move::Begin { master, asked }, case.ask_all(begun, master, asked))?;
             }
@@ -100,7 +100,7 @@ impl Search<'_> {
             given_up.attempts[master] = None;
             return self.visit(Move::GiveUp { master }, (!case.interleaves).then_some(given_up));
         }
-        for place in each(if case.interleaves { case.others(state, master) } else { 0 }) {
+        for place in each(if case.interleaves { case.askable(state, master) } else { 0 }) {
             self.visit(Move::Ask { master, place }, case.ask(state.clone(), master, place))?;
         }
         // A master may have been shown any record, also by a holder that has left since.
@@ -126,7 +126,9 @@ impl Search<'_> {
             if unaware >> self.case.own_ledger(master) & 1 == 0 {
                 continue;
             }
-            let mut audiences = audiences(self.case.others(state, master) & unaware);
+            let mut audiences = audiences(
+                self.case.askable(state, master) & (unaware | u16::from(self.case.has_copies) << STANDBY),
+            );
             if let Some(asked) = audiences.find(|&asked| self.passes(state, master, asked, base)) {
                 self.path.push(Move::PassWhole { master, asked, base });
                 return Err(Forked);
@@ -139,7 +141,7 @@ impl Search<'_> {
     fn passes_with_everybody(&self, state: &State) -> bool {
         let replaced =
             state.places(|at, _| at < FIRST_LEDGER && at % 2 == 0 && state.nodes[at + 1].is_some());
-        let asked = self.case.others(state, 0) & !replaced;
+        let asked = self.case.askable(state, 0) & !replaced;
         (0..state.records.len()).rev().any(|base| self.passes(state, 0, asked, base))
     }
 

@@ -11,6 +11,8 @@ pub const NAMES: [&str; 4] = ["w0", "w1", "w2", "w3"];
 /// Each name has two places, for a process and its replacement. The ledgers' places come after those.
 pub const FIRST_LEDGER: Place = 2 * NAMES.len();
 pub const PLACES: usize = FIRST_LEDGER + 2;
+/// Under etcd no node is there. To ask it is to ask the other master for its copy.
+pub const STANDBY: Place = FIRST_LEDGER + 1;
 /// Terms are far apart, so that a later ballot can take one between any two.
 pub const TERM_GAP: u64 = 1 << 20;
 
@@ -74,6 +76,9 @@ pub struct Attempt {
     /// The latest record that an answer has named.
     pub latest: Option<BallotNumber>,
     pub saw_blank_ledger: bool,
+    pub has_heard_standby: bool,
+    /// The latest record in a master's copy that it has seen.
+    pub latest_copy: Option<BallotNumber>,
 }
 
 #[derive(Clone)]
@@ -81,6 +86,8 @@ pub struct State {
     pub nodes: [Option<Rc<Node>>; PLACES],
     /// By master.
     pub attempts: [Option<Rc<Attempt>>; 2],
+    /// By master, if the case has copies.
+    pub copies: Rc<[Holder<RecordIx>; 2]>,
     /// All that were ever proposed, the founding one first.
     pub records: Rc<Vec<Rc<Proposed>>>,
     pub ballots_left: u8,
@@ -93,11 +100,12 @@ pub struct State {
 impl State {
     /// So many workers and ledgers have founded the job. The rest are blank.
     pub fn founded(case: &Case, members: usize, ledgers: usize) -> Self {
-        let (nodes, attempts, records) = Default::default();
+        let (nodes, attempts, copies, records) = Default::default();
         let faults_left = std::array::from_fn(|kind| case.faults.get(kind).map_or(0, |&(_, budget)| budget));
         let mut state = Self {
             nodes,
             attempts,
+            copies,
             records,
             ballots_left: case.ballots,
             faults_left,
@@ -116,8 +124,15 @@ impl State {
         for place in places(members, ledgers) {
             state.node_mut(place).holder = Holder::new(number, record.clone());
         }
+        if case.has_copies {
+            state.keep_a_copy(0);
+        }
         state.records = vec![Proposed::new(record, 1)].into();
         state
+    }
+
+    pub fn keep_a_copy(&mut self, master: usize) {
+        Rc::make_mut(&mut self.copies)[master] = self.node(FIRST_LEDGER).holder.clone();
     }
 
     pub fn new_id(&mut self) -> u32 {
@@ -157,7 +172,8 @@ impl State {
     /// All that anybody has or could be shown, in rising order.
     pub fn numbers(&self) -> Vec<BallotNumber> {
         let mut numbers = Vec::with_capacity(8);
-        let promised = self.nodes.iter().flatten().map(|node| node.holder.promised());
+        let promised =
+            self.nodes.iter().flatten().map(|node| &node.holder).chain(&*self.copies).map(Holder::promised);
         let under_way = self.attempts.iter().flatten().map(|attempt| attempt.ballot.number());
         for number in self.records.iter().map(|it| it.record.number).chain(promised).chain(under_way) {
             if let Err(at) = numbers.binary_search(&number) {

@@ -96,6 +96,10 @@ impl BallotWatch {
         }
     }
 
+    pub fn ledger(&self) -> Host {
+        if self.has_etcd { Host::Master(0) } else { self.master }
+    }
+
     pub fn has_made(&self, record: BallotNumber) -> bool {
         record.master == self.id
     }

@@ -38,6 +38,7 @@ impl Judge {
     /// Every holder's record has been put in another form, on disks that were rewritten for that.
     pub fn convert(&mut self, convert: impl Fn(&JobRecord) -> Option<JobRecord>) {
         self.history.renumber(&self.records.convert(convert));
+        self.forgetting.forget_votes();
         self.workers.iter_mut().for_each(|worker| worker.disk_swapped());
     }
 
@@ -80,7 +81,8 @@ impl Judge {
         let watch = self.ballots.get_mut(&master).expect("it has taken over");
         ensure!(watch.has_made(proposal.number), "{master} saves {proposal:?}, which no master has made");
         let (base, basis) = watch.proposes(proposal, &self.records)?;
-        self.records.add(proposal.clone(), base, basis);
+        let answerers = watch.votes.answerers(proposal).chain([watch.ledger()]).collect();
+        self.records.add(proposal.clone(), base, basis, self.forgetting.losses_of(&answerers));
         match self.release_replaced_by(master, proposal.number) {
             Some(before) => self.masters.proposes(master, before, proposal),
             None => Ok(()),
@@ -121,7 +123,7 @@ impl Judge {
                     self.masters.record_of(from, directive).ok_or("a directive came before any record")?;
                 self.takes_for_committed(master, number)?;
                 let record = &self.records.get(number).expect("it is committed").record;
-                let is_filling = self.masters.directed(from, *term, directive, record)?;
+                let is_filling = self.masters.directed(from, *term, directive, record, &self.records)?;
                 launch = Some(record.payload.roster.launch.id);
                 self.has_directed_anew |=
                     self.directed.insert(master, (number, is_filling)) != Some((number, is_filling));

@@ -2,42 +2,30 @@
 //!
 //! That has two limits. A ledger may have lost its record while workers are back on old disks, were replaced and still
 //! run, or were wiped beside an old ledger. And an operator's word, which a launch is too, may overrule what it cannot
-//! hear. Each launch has a history of its own, which goes on from the release that it found.
+//! hear. Each fork needs an excuse of its own, in the ballots since the two lines parted: the holders that answered those
+//! must have forgotten a ballot of that time. Each launch has a history of its own, which goes on from the release that
+//! it found.
 
 use std::collections::BTreeMap;
 
 use reshuffle_wire::{
-    ballot::FromHolder,
-    control::{BallotNumber, LaunchId, Release, RoleInfo, ToMaster},
+    control::{BallotNumber, LaunchId},
     record::JobRecord,
 };
 
-use super::{Verdict, ensure, quorum::Basis, records::Records};
-use crate::network::Host;
+use super::{
+    Verdict, ensure,
+    forgetting::LossKind,
+    quorum::Basis,
+    records::{Entry, Records},
+};
 
 #[derive(Default)]
 pub struct History {
     launch: LaunchId,
-    /// The latest committed record.
-    head: Option<BallotNumber>,
-    /// By serial.
-    releases: BTreeMap<u64, Release>,
-    /// The folder of each worker's last hello.
-    folders: BTreeMap<Host, u64>,
-    /// For each folder that has voted, the latest promise and the latest record that it has vouched for.
-    vouched: BTreeMap<u64, (BallotNumber, Option<BallotNumber>)>,
-    losses: Losses,
+    /// The committed records that no other descends from. There is one until the history forks.
+    heads: Vec<BallotNumber>,
     is_lost: bool,
-}
-
-/// What holders have forgotten.
-#[derive(Debug, Default)]
-struct Losses {
-    wiped_ledger: bool,
-    old_ledger: bool,
-    wiped_worker: bool,
-    /// On an old disk, as also after a save that failed, or replaced and still running.
-    outdated_worker: bool,
 }
 
 impl History {
@@ -49,86 +37,68 @@ impl History {
         self.launch
     }
 
-    pub fn record_was_lost(&mut self, was_put_back: bool) {
-        *if was_put_back { &mut self.losses.old_ledger } else { &mut self.losses.wiped_ledger } = true;
-    }
-
-    /// All records have been converted, and no vote has outlasted that.
+    /// All records have been converted.
     pub fn renumber(&mut self, numbers: &BTreeMap<BallotNumber, BallotNumber>) {
-        self.head = self.head.and_then(|head| numbers.get(&head).copied());
-        self.vouched.values_mut().for_each(|vouched| *vouched = Default::default());
+        self.heads = self.heads.iter().filter_map(|head| numbers.get(head).copied()).collect();
     }
 
-    pub fn replaced_worker_runs(&mut self) {
-        self.losses.outdated_worker = true;
-    }
-
-    pub fn has_lost_a_folder(&self) -> bool {
-        self.losses.wiped_worker
-    }
-
-    /// The history has forked, within one of the limits. From then on releases may contradict each other.
+    /// The history has forked, within one of the limits.
     pub fn is_lost(&self) -> bool {
         self.is_lost
     }
 
-    pub fn told_master(&mut self, worker: Host, message: &ToMaster) {
-        match (message, self.folders.get(&worker)) {
-            (ToMaster::Hello { role, .. }, last) => {
-                let RoleInfo::Worker(info) = &**role else { return };
-                self.losses.wiped_worker |=
-                    last.is_some_and(|last| *last != info.folder_secret && self.vouched.contains_key(last));
-                self.losses.outdated_worker |= self.vouched.get(&info.folder_secret).is_some_and(|it| {
-                    last != Some(&info.folder_secret)
-                        || info.holder.promised < it.0
-                        || info.holder.record.as_ref().map(|label| label.number) < it.1
-                });
-                self.folders.insert(worker, info.folder_secret);
-            }
-            (ToMaster::Vote(FromHolder::Promised { ballot, .. }), Some(&folder)) => {
-                self.vouched.entry(folder).or_default().0 = *ballot;
-            }
-            (ToMaster::Vote(FromHolder::Saved(ballot)), Some(&folder)) => {
-                self.vouched.entry(folder).or_default().1 = Some(*ballot);
-            }
-            _ => {}
-        }
-    }
-
     pub fn committed(&mut self, record: &JobRecord, records: &Records) -> Verdict {
-        let (new, head) = (record.number, *self.head.get_or_insert(record.number));
-        let [lost, gained] = [(head, new), (new, head)]
-            .map(|(one, other)| Vec::from_iter(records.only_in(one, other).map(|entry| entry.basis)));
-        if !gained.is_empty() {
-            self.head = Some(new);
+        let (new, mut is_head) = (record.number, true);
+        for head in std::mem::take(&mut self.heads) {
+            let [lost, gained] =
+                [(head, new), (new, head)].map(|(one, other)| Vec::from_iter(records.only_in(one, other)));
+            if !lost.is_empty() && !gained.is_empty() {
+                let parted_at = gained.last().and_then(|entry| entry.base).unwrap_or_default();
+                let ballots = [lost.as_slice(), &gained].concat();
+                ensure!(
+                    may_fork(&ballots, parted_at),
+                    "promise 4: {new:?} undoes the committed {head:?}, after {:?}",
+                    Vec::from_iter(ballots.iter().map(|entry| (entry.basis, &entry.losses)))
+                );
+                self.is_lost = true;
+            }
+            if gained.is_empty() {
+                is_head = false;
+                check_releases(head, records)?;
+            }
+            self.heads.extend(Some(head).filter(|_| gained.is_empty() || !lost.is_empty()));
         }
-        if !self.is_lost && !lost.is_empty() && !gained.is_empty() {
-            self.is_lost = lost.iter().chain(&gained).any(|&basis| self.losses.may_fork(basis));
-            ensure!(
-                self.is_lost,
-                "promise 4: {new:?} undoes the committed {head:?}, after {:?}",
-                self.losses
-            );
-        }
-        if let Some(release) = record.payload.release.as_ref().filter(|_| !self.is_lost) {
-            let earlier = self.releases.entry(release.serial).or_insert_with(|| release.clone());
-            ensure!(earlier == release, "promise 1: {release:?} contradicts {earlier:?}");
-        }
-        Ok(())
+        self.heads.extend(Some(new).filter(|_| is_head));
+        check_releases(new, records)
     }
 }
 
-impl Losses {
-    /// Whether a ballot that passed on this basis may have missed a committed record.
-    fn may_fork(&self, basis: Basis) -> bool {
-        let ledger_forgot = self.wiped_ledger || self.old_ledger;
-        match basis {
-            Basis::Quorum => ledger_forgot && self.outdated_worker || self.old_ledger && self.wiped_worker,
-            Basis::Removal => ledger_forgot,
-            Basis::Force => true,
-            Basis::Beginning { had_every_ledger } => {
-                (self.wiped_worker || self.outdated_worker) && (ledger_forgot || !had_every_ledger)
-            }
-        }
+/// Within one line nothing is excused: serials never fall, and each stands for one release.
+fn check_releases(head: BallotNumber, records: &Records) -> Verdict {
+    let committed = records.line(head).filter(|entry| entry.is_committed);
+    for [later, earlier] in Vec::from_iter(committed.map(|entry| &entry.record.payload)).array_windows() {
+        ensure!(
+            later.serial() > earlier.serial() || later.release == earlier.release,
+            "promise 1: {:?} contradicts {:?}",
+            later.release,
+            earlier.release
+        );
     }
+    Ok(())
+}
+
+/// Whether these ballots, which all followed that record, may have missed each other.
+fn may_fork(ballots: &[&Entry], parted_at: BallotNumber) -> bool {
+    let losses = ballots.iter().flat_map(|entry| &entry.losses);
+    let has = |kind| losses.clone().any(|it| it.kind == kind && it.is_of_a_ballot_after(parted_at));
+    let ledger_forgot = has(LossKind::WipedLedger) || has(LossKind::OldLedger);
+    let (wiped_worker, outdated_worker) = (has(LossKind::WipedWorker), has(LossKind::OutdatedWorker));
+    ballots.iter().any(|entry| match entry.basis {
+        Basis::Quorum => ledger_forgot && outdated_worker || has(LossKind::OldLedger) && wiped_worker,
+        Basis::Removal => ledger_forgot,
+        Basis::Force => true,
+        Basis::Beginning { had_every_ledger } => {
+            (wiped_worker || outdated_worker) && (ledger_forgot || !had_every_ledger)
+        }
+    })
 }

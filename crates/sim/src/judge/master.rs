@@ -12,7 +12,7 @@ use reshuffle_wire::{
     record::{JobRecord, RecordLabel},
 };
 
-use super::{Verdict, ensure};
+use super::{Verdict, ensure, records::Records};
 use crate::network::{End, Host};
 
 #[derive(Default)]
@@ -116,11 +116,16 @@ impl MasterWatch {
         term: Term,
         directive: &Directive,
         record: &JobRecord,
+        records: &Records,
     ) -> Result<bool, String> {
         let is_filling = directive.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
         self.check_filling(from.host, term, record, is_filling)?;
         let (talk, worker) = (self.conversations.entry(from).or_default(), from.peer);
-        let known = talk.remembered.as_ref().filter(|it| it.is_committed).map(|label| label.number);
+        // A worker that holds a proposal knows of the committed record that it follows.
+        let known = talk.remembered.as_ref().and_then(|label| match label.is_committed {
+            true => Some(label.number),
+            false => Some(records.line(label.number).skip(1).find(|it| it.is_committed)?.record.number),
+        });
         let known = known.max(talk.record.replace(record.number));
         ensure!(
             known <= talk.record,

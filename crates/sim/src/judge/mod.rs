@@ -8,6 +8,7 @@ mod damage;
 mod disk;
 mod eviction;
 mod fence;
+mod forgetting;
 mod history;
 mod launch;
 mod link;
@@ -33,8 +34,9 @@ use reshuffle_wire::{
 
 pub use self::link::LinkWatch;
 use self::{
-    ballot::BallotWatch, fence::Fence, history::History, launch::LaunchWatch, master::MasterWatch,
-    peers::PeerWatch, records::Records, slices::Slices, waits::WaitWatch, worker::WorkerWatch,
+    ballot::BallotWatch, fence::Fence, forgetting::Forgetting, history::History, launch::LaunchWatch,
+    master::MasterWatch, peers::PeerWatch, records::Records, slices::Slices, waits::WaitWatch,
+    worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -72,6 +74,7 @@ pub struct Judge {
     launch_of: BTreeMap<Host, LaunchId>,
     /// Of the latest launch.
     pub history: History,
+    pub forgetting: Forgetting,
     workers: Vec<WorkerWatch>,
     pub link: LinkWatch,
     pub peers: PeerWatch,
@@ -93,6 +96,7 @@ impl Judge {
             launches: BTreeMap::new(),
             launch_of: BTreeMap::new(),
             history: History::new(scenario.launches.latest()),
+            forgetting: Forgetting::default(),
             workers: folders.iter().enumerate().map(watch).collect(),
             link: LinkWatch::new(scenario),
             peers: PeerWatch::new(scenario),
@@ -116,6 +120,7 @@ impl Judge {
 
     pub fn launched(&mut self, launch: LaunchId) {
         self.history = History::new(launch);
+        self.forgetting.launched();
     }
 
     /// What an earlier launch goes on to do is no part of the history, and must only keep out of it.
@@ -143,7 +148,7 @@ impl Judge {
                 self.fence.told_master(from, &message);
                 let Host::Worker(worker) = host else { return Ok(()) };
                 if !self.is_stale(host) {
-                    self.history.told_master(host, &message);
+                    self.forgetting.told_master(host, &message)?;
                 }
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
@@ -223,10 +228,12 @@ impl Judge {
     }
 
     pub fn damage(&mut self, worker: usize, harm: impl FnOnce()) {
+        self.forgetting.tamper_with(worker);
         self.workers[worker].disk.damage(harm);
     }
 
     pub fn disk_broke(&mut self, worker: usize) {
+        self.forgetting.tamper_with(worker);
         self.workers[worker].disk.broke();
     }
 
@@ -235,6 +242,7 @@ impl Judge {
     }
 
     pub fn disk_swapped(&mut self, worker: usize) {
+        self.forgetting.tamper_with(worker);
         self.workers[worker].disk_swapped();
     }
 

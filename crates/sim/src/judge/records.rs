@@ -1,16 +1,21 @@
 //! Every record that a master has proposed, and which descends from which.
 
-use std::{collections::BTreeMap, iter::successors};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
 use reshuffle_wire::{control::BallotNumber, record::JobRecord};
 
-use super::quorum::Basis;
+use super::{forgetting::Loss, quorum::Basis};
 
 pub struct Entry {
     pub record: JobRecord,
     /// Absent if it founded a run.
     pub base: Option<BallotNumber>,
     pub basis: Basis,
+    /// Of the holders that had answered when it was proposed.
+    pub losses: Vec<Loss>,
     pub is_committed: bool,
 }
 
@@ -22,8 +27,9 @@ impl Records {
         self.0.get(&number)
     }
 
-    pub fn add(&mut self, record: JobRecord, base: Option<BallotNumber>, basis: Basis) {
-        self.0.insert(record.number, Entry { is_committed: record.is_committed, record, base, basis });
+    pub fn add(&mut self, record: JobRecord, base: Option<BallotNumber>, basis: Basis, losses: Vec<Loss>) {
+        self.0
+            .insert(record.number, Entry { is_committed: record.is_committed, record, base, basis, losses });
     }
 
     pub fn commit(&mut self, number: BallotNumber, basis: Basis) {
@@ -41,9 +47,11 @@ impl Records {
             let base = old.line(entry.record.number).find_map(|it| numbers.get(&it.record.number)).copied();
             let merged =
                 old.line(entry.record.number).take_while(|it| !numbers.contains_key(&it.record.number));
-            let basis = merged.map(|it| it.basis).max().unwrap_or(entry.basis);
+            let merged = Vec::from_iter(merged);
+            let basis = merged.iter().map(|it| it.basis).max().unwrap_or(entry.basis);
+            let losses = merged.iter().flat_map(|it| it.losses.iter().copied()).collect();
             numbers.insert(entry.record.number, record.number);
-            self.add(record, base, basis);
+            self.add(record, base, basis, losses);
         }
         numbers
     }
@@ -55,6 +63,7 @@ impl Records {
 
     /// The records in the line of one that the line of the other lacks.
     pub fn only_in(&self, one: BallotNumber, other: BallotNumber) -> impl Iterator<Item = &Entry> {
-        self.line(one).take_while(move |it| self.line(other).all(|its| its.record.number != it.record.number))
+        let others = BTreeSet::from_iter(self.line(other).map(|it| it.record.number));
+        self.line(one).take_while(move |it| !others.contains(&it.record.number))
     }
 }

@@ -140,6 +140,12 @@ impl Votes {
         Ok(saved)
     }
 
+    /// Those that have promised, and the masters that have excused themselves for holding another run.
+    pub fn answerers(&self, proposal: &JobRecord) -> impl Iterator<Item = Host> {
+        let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run).map(|it| it.0);
+        self.ballots[&proposal.number].promised.keys().map(|end| end.peer).chain(foreign)
+    }
+
     /// Of those that have promised, the ones that count.
     pub fn turnout(&self, proposal: &JobRecord, counts: impl Fn(&End) -> bool) -> Turnout {
         let answers = &self.ballots[&proposal.number];

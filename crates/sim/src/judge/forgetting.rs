@@ -1,0 +1,127 @@
+//! What each holder has forgotten. Only a fault that the simulation has made may cause that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshuffle_wire::{
+    ballot::FromHolder,
+    control::{BallotNumber, RoleInfo, ToMaster},
+    record::HolderSummary,
+};
+
+use super::{Verdict, ensure};
+use crate::network::Host;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LossKind {
+    WipedLedger,
+    OldLedger,
+    WipedWorker,
+    /// On an old disk, as also after a save that failed, or replaced and still running.
+    OutdatedWorker,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    pub kind: LossKind,
+    /// The latest ballot that the holder had answered. Absent for a replaced process, which knows nothing of its successor.
+    latest: Option<BallotNumber>,
+}
+
+impl Loss {
+    pub fn is_of_a_ballot_after(&self, record: BallotNumber) -> bool {
+        self.latest.is_none_or(|latest| latest > record)
+    }
+}
+
+/// The latest promise and the latest record that a folder has vouched for.
+type Vouched = (BallotNumber, Option<BallotNumber>);
+
+#[derive(Default)]
+pub struct Forgetting {
+    /// The folder of each worker's last hello.
+    folders: BTreeMap<Host, u64>,
+    vouched: BTreeMap<u64, Vouched>,
+    /// The workers whose disks the simulation has ever swapped or harmed.
+    tampered_with: BTreeSet<Host>,
+    /// etcd goes by the first master's name.
+    losses: Vec<(Host, Loss)>,
+}
+
+impl Forgetting {
+    pub fn tamper_with(&mut self, worker: usize) {
+        self.tampered_with.insert(Host::Worker(worker));
+    }
+
+    /// `after` is absent if the ledger was wiped.
+    pub fn ledger_went_back(&mut self, ledger: Host, before: HolderSummary, after: Option<HolderSummary>) {
+        let kind = if after.is_some() { LossKind::OldLedger } else { LossKind::WipedLedger };
+        let [before, after] =
+            [before, after.unwrap_or_default()].map(|it| (it.promised, it.record.map(|label| label.number)));
+        if let Some(latest) = latest_forgotten(before, after) {
+            self.losses.push((ledger, Loss { kind, latest: Some(latest) }));
+        }
+    }
+
+    pub fn replaced_worker_runs(&mut self, process: Host) {
+        self.losses.push((process, Loss { kind: LossKind::OutdatedWorker, latest: None }));
+    }
+
+    /// All records have been converted, and no vote has outlasted that.
+    pub fn forget_votes(&mut self) {
+        self.vouched.values_mut().for_each(|vouched| *vouched = Default::default());
+    }
+
+    /// A launch has a history of its own, in which no earlier loss counts.
+    pub fn launched(&mut self) {
+        *self = Self { tampered_with: std::mem::take(&mut self.tampered_with), ..Self::default() };
+    }
+
+    pub fn has_lost_a_folder(&self) -> bool {
+        self.losses.iter().any(|(_, loss)| loss.kind == LossKind::WipedWorker)
+    }
+
+    pub fn losses_of(&self, holders: &BTreeSet<Host>) -> Vec<Loss> {
+        self.losses.iter().filter(|(holder, _)| holders.contains(holder)).map(|&(_, loss)| loss).collect()
+    }
+
+    pub fn told_master(&mut self, worker: Host, message: &ToMaster) -> Verdict {
+        match (message, self.folders.get(&worker).copied()) {
+            (ToMaster::Hello { role, .. }, last) => {
+                let RoleInfo::Worker(info) = &**role else { return Ok(()) };
+                self.folders.insert(worker, info.folder_secret);
+                let shown = (info.holder.promised, info.holder.record.as_ref().map(|label| label.number));
+                return last.map_or(Ok(()), |last| self.greets(worker, [last, info.folder_secret], shown));
+            }
+            (ToMaster::Vote(FromHolder::Promised { ballot, .. }), Some(folder)) => {
+                self.vouched.entry(folder).or_default().0 = *ballot;
+            }
+            (ToMaster::Vote(FromHolder::Saved(ballot)), Some(folder)) => {
+                self.vouched.entry(folder).or_default().1 = Some(*ballot);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn greets(&mut self, worker: Host, [last, folder]: [u64; 2], shown: Vouched) -> Verdict {
+        let [of_last, of_this] = [last, folder].map(|it| self.vouched.get(&it).copied());
+        ensure!(
+            of_last.is_none_or(|(_, record)| record <= shown.1 && (record.is_none() || last == folder))
+                || self.tampered_with.contains(&worker),
+            "promise 4: {worker} has forgotten {of_last:?}, though nothing has happened to its disk"
+        );
+        let in_this = of_this.and_then(|vouched| latest_forgotten(vouched, shown));
+        let in_last = of_last.filter(|_| last != folder).map(|(promised, _)| promised);
+        let kinds = [
+            in_last.map(|_| LossKind::WipedWorker),
+            of_this.filter(|_| last != folder || in_this.is_some()).map(|_| LossKind::OutdatedWorker),
+        ];
+        let latest = Some(in_this.max(in_last).unwrap_or_default());
+        self.losses.extend(kinds.into_iter().flatten().map(|kind| (worker, Loss { kind, latest })));
+        Ok(())
+    }
+}
+
+fn latest_forgotten(before: Vouched, after: Vouched) -> Option<BallotNumber> {
+    if after.0 < before.0 { Some(before.0) } else { before.1.filter(|_| after.1 < before.1) }
+}
