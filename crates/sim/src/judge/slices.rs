@@ -10,7 +10,10 @@ use reshuffle_plan::{
     Itinerary, Leg, RecordId, Route, Share,
     grid::{Dealing, Grid, StepTable},
 };
-use reshuffle_wire::control::{EarlyStart, Goal};
+use reshuffle_wire::{
+    control::{EarlyStart, Goal},
+    local::SliceHeader,
+};
 
 use super::{
     Verdict, ensure,
@@ -95,11 +98,11 @@ impl Slices {
         };
         let (grid, dealing) = (Grid::new(&self.spec), Dealing::new(&self.spec, members));
         let order = grid.order(portion.epoch);
-        let of_round = |steps: std::ops::Range<u32>| {
-            let drawn = order.slice(dealing.readers(index), steps.start);
-            sorted(drawn.take_while(|it| it.step < steps.end).map(|it| it.sample).collect())
-        };
-        Ok(order.rounds().map(of_round).collect())
+        let mut rounds = vec![BinaryHeap::new(); order.rounds().len()];
+        for drawn in order.slice(dealing.readers(index), 0) {
+            rounds[drawn.round as usize].push(drawn.sample);
+        }
+        Ok(rounds.into_iter().map(sorted).collect())
     }
 
     /// The most of its slice that the worker must hold at once.
@@ -153,11 +156,27 @@ impl Slices {
         let (grid, width) = (Grid::new(&self.spec), readers.len() as u64);
         let (order, cells) =
             (grid.order(epoch), u64::from(steps.start) * width..u64::from(steps.end) * width);
-        let draw = |cell: u64| order.draw(readers[(cell % width) as usize], (cell / width) as u32);
+        let columns = order.of(readers);
+        let draw = |cell: u64| columns.draw((cell % width) as usize, (cell / width) as u32);
         let listed = cells.filter(|cell| !holes.contains(cell)).map(|cell| draw(cell).map(|it| it.sample));
         ensure!(
             listed.eq(slice.iter().copied().map(Some)),
             "promise 1: the steps {table:?} are not the slice's"
+        );
+        Ok(())
+    }
+
+    /// Trainers must be told to leave out just those samples of the slice that its worker knows to be dropped.
+    pub fn check_drops(&self, header: &SliceHeader, slice: &Slice, latest: Option<&JobSpec>) -> Verdict {
+        let Some((table, grid)) = header.steps.as_ref().zip(latest.and_then(|it| it.grid.as_ref())) else {
+            return Ok(());
+        };
+        let dropped = BTreeSet::from_iter(grid.dropped());
+        let expected = Vec::from_iter((0..slice.len()).filter(|&it| dropped.contains(&slice[it])));
+        let withdrawn = header.dropped.withdrawn_positions(table);
+        ensure!(
+            withdrawn == expected,
+            "promise 1: trainers leave out {withdrawn:?}, but {expected:?} were dropped"
         );
         Ok(())
     }
