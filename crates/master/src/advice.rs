@@ -25,7 +25,7 @@ impl Master {
         let members = in_effect.map_or(&self.config.members, |it| &it.payload.roster.members);
         Standing {
             name: self.council.job_name().cloned(),
-            run: in_effect.map(|it| (it.payload.spec.id(), it.run)),
+            run: in_effect.filter(|_| self.council.is_held()).map(|it| (it.payload.spec.id(), it.run)),
             has_quorum: !is_stalled
                 && (self.has_quorum(now) || self.council.is_proposing() && !self.council.is_leading()),
             is_stalled,

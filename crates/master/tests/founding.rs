@@ -236,3 +236,14 @@ fn a_job_that_has_begun_takes_nothing_from_a_worker_of_another_run() {
         assert!(job.workers[worker].was_told("another run"));
     }
 }
+
+/// New workers would stay with it, and away from the master of the run that they belong to.
+#[test]
+fn a_blank_master_claims_no_run_once_the_folder_that_had_it_is_gone() {
+    let mut job = with_folders(1, 3);
+    job.route(&[2], None);
+    job.run_for(1);
+    assert!(job.standing(0).run.is_some());
+    job.wipe(&[0]);
+    assert_eq!(job.standing(0).run, None);
+}

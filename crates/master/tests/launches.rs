@@ -4,10 +4,7 @@ mod common;
 
 use common::{Job, change};
 use reshuffle_plan::Membership;
-use reshuffle_wire::{
-    ballot::Standing,
-    control::{LaunchId, Order, ToMaster},
-};
+use reshuffle_wire::{ballot::Standing, control::LaunchId};
 
 /// A job of five is launched on a new master and two of its workers, one of them new.
 fn launched() -> Job {
@@ -70,13 +67,6 @@ fn a_launch_never_goes_back_from_a_record_that_its_master_has_been_shown() {
     assert_eq!((job.leads(0), job.status(0).epoch), (true, Some(1)));
 }
 
-fn standing(job: &mut Job) -> Standing {
-    job.request(0, ToMaster::AskStanding);
-    job.run_for(1);
-    let Some(Order::Standing(standing)) = job.answer.take() else { panic!("no answer") };
-    standing
-}
-
 /// Otherwise the launch's workers could stay divided between two masters for good.
 #[test]
 fn a_master_whose_launch_was_cut_short_shows_that_launch_and_the_new_workers_that_stay() {
@@ -89,6 +79,6 @@ fn a_master_whose_launch_was_cut_short_shows_that_launch_and_the_new_workers_tha
     assert!(job.run_until(5, |job| job.workers[0].is_paused));
     job.route(&[0], None);
     job.run_for(10);
-    let Standing { has_quorum, has_settled_workers, record, .. } = standing(&mut job);
+    let Standing { has_quorum, has_settled_workers, record, .. } = job.standing(0);
     assert_eq!((has_quorum, has_settled_workers, record.launch), (false, true, LaunchId(7)));
 }

@@ -53,7 +53,7 @@ pub struct LedgerReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub name: Option<JobName>,
-    /// Absent while it knows of no record, and until its launch, which takes workers of any run, has taken effect.
+    /// Absent while none of its holders has a record, and until its launch, which takes workers of any run, has taken effect.
     pub run: Option<(JobId, RunId)>,
     pub has_quorum: bool,
     /// A save of its ledger is overdue.

@@ -359,10 +359,15 @@ impl Council {
         self.adopt(record, false);
     }
 
+    /// Whether its own ledger, or a holder that is connected, has the run of the latest record.
+    pub fn is_held(&self) -> bool {
+        let has_it = |remote: &Remote| self.latest().is_some_and(|it| remote.has_record_of(it.run));
+        self.has_own_record() || self.remotes.values().any(has_it)
+    }
+
     /// Forgets a record that only workers have shown, once no holder that is connected has that run.
     pub fn forget_unheld_record(&mut self) {
-        let is_held = |run| self.has_own_record() || self.remotes.values().any(|it| it.has_record_of(run));
-        if !self.intake.is_from_a_master && self.latest().is_some_and(|record| !is_held(record.run)) {
+        if !self.intake.is_from_a_master && self.latest().is_some() && !self.is_held() {
             self.forget_records();
         }
     }

@@ -7,6 +7,7 @@ use reshuffle_master::{Master, MasterConfig};
 use reshuffle_node::{Action, HEARTBEAT, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::Epoch;
 use reshuffle_wire::{
+    ballot::Standing,
     control::{FromMaster, MasterId, Order, RunId, ToMaster, WorkerInfo},
     frame::Incarnation,
     message::{self, LENGTH_BYTES},
@@ -170,6 +171,15 @@ impl Job {
 
     pub fn status(&self, master: usize) -> Status {
         status_of(&self.masters[&master].0, self.now)
+    }
+
+    /// It takes a second.
+    pub fn standing(&mut self, master: usize) -> Standing {
+        self.run_for(1);
+        self.request(master, ToMaster::AskStanding);
+        self.tick();
+        let Some(Order::Standing(standing)) = self.answer.take() else { panic!("no answer") };
+        standing
     }
 
     pub fn members(&self, master: usize) -> Vec<String> {

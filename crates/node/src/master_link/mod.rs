@@ -34,6 +34,8 @@ const AVOID_SILENT_FOR: Duration = ms(1500);
 const RETRY_WRONG_JOB_AFTER: Duration = ms(500);
 const OTHER_JOB: &str =
     "it runs another job; to join that one, restart this node, with an empty --dir if it has one";
+const OTHER_RUN: &str =
+    "it has another run of this job than this worker's folder; give whichever is left over an empty --dir";
 
 pub struct MasterLink {
     identity: Identity,
@@ -269,7 +271,10 @@ impl MasterLink {
             takes_the_node && !self.is_other_job(job)
         };
         let is_ours = (self.name.is_none() || self.name == other.name) && other.run.is_none_or(is_our_run);
-        if self.session.is_some() && is_ours && self.search.prefers(now, &other) {
+        let is_rival = |(job, run)| self.run.is_some() && self.job == Some(job) && !is_our_run((job, run));
+        if self.name == other.name && other.run.is_some_and(is_rival) && self.search.has_waited_in_vain(now) {
+            self.note_wrong_job(address, OTHER_RUN);
+        } else if self.session.is_some() && is_ours && self.search.prefers(now, &other) {
             tracing::info!(to = self.addresses[address], "moving to another master");
             self.send(&ToMaster::Leaving { term: other.term }, out);
             self.hang_up(now, out);
@@ -286,13 +291,17 @@ impl MasterLink {
     /// Leaves a master that runs another job, for the reason given, and keeps looking for the right one.
     fn pass_over(&mut self, now: Time, line: String, out: &mut Outbox) {
         let Some(session) = &self.session else { return };
-        let line = format!("the one at {} will not do: {line}", self.addresses[session.address]);
+        self.note_wrong_job(session.address, &line);
+        self.hang_up(now, out);
+        self.deadline = now + RETRY_WRONG_JOB_AFTER;
+    }
+
+    fn note_wrong_job(&mut self, address: usize, reason: &str) {
+        let line = format!("the one at {} will not do: {reason}", self.addresses[address]);
         if self.wrong_job.as_ref() != Some(&line) {
             tracing::warn!("waiting for this job's master; {line}");
         }
         self.wrong_job = Some(line);
-        self.hang_up(now, out);
-        self.deadline = now + RETRY_WRONG_JOB_AFTER;
     }
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
@@ -375,7 +384,7 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_goes_to_a_master_of_another_run_only_if_that_is_of_a_later_launch() {
+    fn a_worker_goes_to_a_master_of_another_run_if_that_is_of_a_later_launch_and_otherwise_names_it() {
         let leaves = [2, 3].map(|launch| {
             let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
             let mut link = MasterLink::new(identity, None, vec!["m0".into(), "m1".into()], Term(0));
@@ -385,10 +394,11 @@ mod tests {
             link.search.set_standing(ms(0), Standing::default());
             let mut other = Standing { master: "2".parse().unwrap(), ..Standing::default() };
             (other.run, other.record.launch) = (Some((JobId([0; 16]), RunId(2))), LaunchId(launch));
-            link.move_if_better(ms(1), 1, other, &mut out);
-            link.session.is_none()
+            link.job = Some(JobId([0; 16]));
+            link.move_if_better(ms(10_000), 1, other, &mut out);
+            (link.session.is_none(), link.vitals().problem.is_some_and(|line| line.contains("another run")))
         });
-        assert_eq!(leaves, [false, true]);
+        assert_eq!(leaves, [(false, true), (true, false)]);
     }
 
     #[test]

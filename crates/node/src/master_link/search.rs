@@ -42,6 +42,13 @@ impl Search {
         self.present.as_ref().is_some_and(|(standing, _)| !standing.has_quorum)
     }
 
+    /// Whether the present master still has no quorum, though all that would come to it have had time to.
+    pub fn has_waited_in_vain(&self, now: Time) -> bool {
+        self.present
+            .as_ref()
+            .is_some_and(|(standing, since)| !standing.has_quorum && now >= *since + GATHERED_AFTER)
+    }
+
     pub fn present_run(&self) -> Option<RunId> {
         Some(self.present.as_ref()?.0.run?.1)
     }
@@ -93,7 +100,7 @@ impl Search {
 
     /// Whether to leave the present master for another of the node's job, which stands like this.
     pub fn prefers(&mut self, now: Time, other: &Standing) -> bool {
-        let Some((present, since)) = &self.present else { return false };
+        let Some((present, _)) = &self.present else { return false };
         if present.has_quorum || other.master == present.master {
             return false;
         }
@@ -101,7 +108,7 @@ impl Search {
             return other.has_quorum || now >= self.trial_ends;
         }
         // Its workers evidently cannot come here, so a quorum can form only there.
-        let is_worth_a_try = other.has_settled_workers && now >= *since + GATHERED_AFTER;
+        let is_worth_a_try = other.has_settled_workers && self.has_waited_in_vain(now);
         if is_worth_a_try {
             self.trial_ends = now + TRY_FOR;
         }

@@ -270,7 +270,11 @@ impl BallotWatch {
                 .iter()
                 .find(|name| members.contains(name) && !turnout.workers.contains_key(*name));
             ensure!(absent.is_none(), "launch: {master} does not wait for {absent:?}");
-            return Ok(Basis::Beginning { had_every_ledger: turnout.has_every_ledger });
+            return Ok(Basis::Beginning {
+                had_every_ledger: turnout.has_every_ledger,
+                leaves_some_out: !self.first_members.names().iter().all(|name| members.contains(name)),
+                is_forced: self.setting.changes.iter().any(|it| it.is_forced && it.is_in(members)),
+            });
         };
         // The lists are taken from the line itself, and not from what records say of it.
         let is_open = |it: &&Entry| !it.is_committed && !matches!(it.basis, Basis::Beginning { .. });
@@ -280,10 +284,12 @@ impl BallotWatch {
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
         let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
         turnout.awaited = self.has_etcd.then(|| awaited.cloned().collect());
+        let lacks_quorum =
+            || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);
         let mut needed = Basis::Quorum;
         for list in lists.chain([&proposal.voters]) {
             let basis = turnout.basis(list, |name| members.contains(name) && shown.contains(name));
-            needed = needed.max(basis.unwrap_or(Basis::Beginning { had_every_ledger: false }));
+            needed = needed.max(basis.ok_or_else(lacks_quorum)?);
         }
         let words =
             self.setting.changes.iter().filter(|change| change.is_in(members)).map(|change| match change {
@@ -291,11 +297,7 @@ impl BallotWatch {
                 Change { remove, .. } if !remove.is_empty() => Basis::Removal,
                 _ => Basis::Quorum,
             });
-        ensure!(
-            needed <= words.max().unwrap_or(Basis::Quorum),
-            "promise 1: {master} has no quorum for {:?}, with {turnout:?}",
-            proposal.number
-        );
+        ensure!(needed <= words.max().unwrap_or(Basis::Quorum), "{}", lacks_quorum());
         ensure!(
             needed == Basis::Quorum || proposal.number.generation > base.number.generation,
             "ballot: {master} goes on at an operator's word, and begins no generation"

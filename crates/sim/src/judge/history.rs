@@ -96,9 +96,9 @@ fn may_fork(ballots: &[&Entry], parted_at: BallotNumber) -> bool {
     ballots.iter().any(|entry| match entry.basis {
         Basis::Quorum => ledger_forgot && outdated_worker || has(LossKind::OldLedger) && wiped_worker,
         Basis::Removal => ledger_forgot,
-        Basis::Force => true,
-        Basis::Beginning { had_every_ledger } => {
-            (wiped_worker || outdated_worker) && (ledger_forgot || !had_every_ledger)
+        Basis::Force | Basis::Beginning { is_forced: true, .. } => true,
+        Basis::Beginning { had_every_ledger, leaves_some_out, .. } => {
+            (wiped_worker || outdated_worker || leaves_some_out) && (ledger_forgot || !had_every_ledger)
         }
     })
 }

@@ -23,6 +23,9 @@ pub enum Basis {
     /// The founding of a job, or a launch. All the workers that it names have answered.
     Beginning {
         had_every_ledger: bool,
+        /// An operator had removed some of the first members.
+        leaves_some_out: bool,
+        is_forced: bool,
     },
 }
 
