@@ -12,6 +12,7 @@ import itertools
 import random
 import resource
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -24,8 +25,17 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from cluster import Cluster, assert_whole, peak_memory_bytes, wait_until, write_corpus
 
 # Longer than a worker waits for a silent master, so that all dial again.
-PAUSE_S = 6
+PAUSE_S = 10
 STALL_S = 3
+# A process of its own, since beside thousands of trainers' threads a thread could not keep time.
+THROTTLE = """
+import os, select, signal, sys, time
+master = os.pidfd_open(int(sys.argv[1]))
+while not select.select([sys.stdin], [], [], 0.02)[0]:
+    signal.pidfd_send_signal(master, signal.SIGSTOP)
+    time.sleep(0.08)
+    signal.pidfd_send_signal(master, signal.SIGCONT)
+"""
 
 
 class Job:
@@ -69,6 +79,7 @@ class Job:
 
     def pause_master(self) -> None:
         self._stop([self._master], PAUSE_S)
+        time.sleep(1)  # until then it takes them for live by what they had sent before
         self.wait_for_workers()
 
     def replace_master(self) -> None:
@@ -79,11 +90,11 @@ class Job:
         workers = self._cluster.workers
         self._stop(self._rng.sample(workers, max(1, len(workers) // 20)), STALL_S)
 
-    def starve_master(self) -> None:
-        """Lets it run for a fifth of 100 ms, as a container's limit on CPU would."""
-        with contextlib.suppress(ProcessLookupError):
-            self._stop([self._master], 0.08)
-        time.sleep(0.02)
+    def starved_epoch(self) -> None:
+        """Lets the master run for a fifth of each 100 ms, as a container's limit on CPU would."""
+        pid = self._cluster.nodes[self._master]["pid"]
+        with subprocess.Popen([sys.executable, "-c", THROTTLE, str(pid)], stdin=subprocess.PIPE):
+            self.epoch()
 
     def _stop(self, names: list[str], seconds: float) -> None:
         for name in names:
@@ -111,9 +122,9 @@ def repeating(fault: Callable[[], None]) -> Iterator[None]:
 
 
 def run(job: Job) -> None:
-    def epoch_with_a_new_master() -> None:
+    def with_a_new_master(epoch: Callable[[], None]) -> None:
         job.replace_master()
-        job.epoch()
+        epoch()
 
     job.wait_for_workers()
     job.measure("first epoch", job.epoch)
@@ -121,12 +132,11 @@ def run(job: Job) -> None:
     job.wait_for_workers(to_be_ready=True)
     job.measure("idle", lambda: time.sleep(5))
     job.measure("all reconnect", job.pause_master)
-    with repeating(job.starve_master):
-        job.measure("epoch, a fifth of a core", job.epoch)
-        job.measure("  and a new master", epoch_with_a_new_master)
     with repeating(job.stall_some_workers):
         job.measure("epoch, 5% stalled", job.epoch)
-        job.measure("  and a new master", epoch_with_a_new_master)
+        job.measure("  and a new master", lambda: with_a_new_master(job.epoch))
+    job.measure("epoch, a fifth of a core", job.starved_epoch)
+    job.measure("  and a new master", lambda: with_a_new_master(job.starved_epoch))
 
 
 def main() -> None:

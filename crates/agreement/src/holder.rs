@@ -37,8 +37,19 @@ impl<P> Holder<P> {
     /// Promises to accept no lower ballot. Returns the number of its record of that run, if it has one.
     /// Only a later launch can take a holder from another run.
     pub fn promise(&mut self, run: RunId, number: BallotNumber) -> Result<Option<BallotNumber>, Refused> {
-        let may_replace = |held: &Record<P>| {
-            if held.run == run { held.number < number } else { held.number.launch < number.launch }
+        self.promise_over(None, run, number)
+    }
+
+    /// Likewise, but a record of the `abandoned` run gives way too. That is as if it were wiped.
+    pub fn promise_over(
+        &mut self,
+        abandoned: Option<RunId>,
+        run: RunId,
+        number: BallotNumber,
+    ) -> Result<Option<BallotNumber>, Refused> {
+        let may_replace = |held: &Record<P>| match held.run == run || Some(held.run) == abandoned {
+            true => held.number < number,
+            false => held.number.launch < number.launch,
         };
         if number < self.promised || !self.record.as_ref().is_none_or(may_replace) {
             return Err(Refused);

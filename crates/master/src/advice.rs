@@ -35,6 +35,7 @@ impl Master {
             is_listed_first: self.is_listed_first,
             term: self.council.term(),
             master: self.config.id,
+            cadence: members.count().into(),
         }
     }
 

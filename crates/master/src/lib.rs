@@ -12,12 +12,14 @@
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `advice` | how it stands, and what an operator can do |
+//! | `courier` | sending one order to many nodes |
 //! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
 mod advice;
 mod config;
 mod council;
+mod courier;
 mod director;
 mod launch;
 mod logbook;
@@ -46,7 +48,7 @@ pub use self::{
 };
 use self::{
     council::{Council, News},
-    director::{Director, Movement, SILENT_AFTER},
+    director::{Director, Movement},
     launch::LaunchNotes,
     motions::Purpose,
     requests::Request,
@@ -58,7 +60,7 @@ const DECIDE_EVERY: Duration = ms(2);
 const LATER_FOR_EACH_WORKER: Duration = Duration::from_micros(10);
 /// With no news it decides this often, or in a large job after so many of those pauses.
 const IDLE_TICK: Duration = ms(100);
-const IDLE_PAUSES: u32 = 5;
+const IDLE_PAUSES: u32 = 12;
 const HEARTBEAT_EVERY: Duration = ms(500);
 const YIELD_AFTER: Duration = ms(10_000);
 
@@ -158,7 +160,7 @@ impl Master {
     }
 
     fn has_stood_still(&self, now: Time) -> bool {
-        now > self.decided_at + SILENT_AFTER
+        now > self.decided_at + self.standing.cadence.silent_after()
     }
 
     /// Tells each half what has happened in the other.
@@ -211,7 +213,7 @@ impl Master {
         self.director.check_new_nodes(now, corpus, is_sure_of_the_job, out);
         self.exchange_news(now, out);
         self.conclude_ballot(now, out);
-        self.council.review(now, out);
+        self.council.review(now, self.standing.cadence.silent_after(), out);
         if !self.council.is_leading() && self.may_found() && self.hears_all_it_was_given(now) {
             self.council.forget_unheld_record();
         }
@@ -243,7 +245,7 @@ impl Master {
         self.answer_requests(now, out);
         if is_heartbeat_due {
             self.heartbeat_at = now + HEARTBEAT_EVERY;
-            self.director.send_heartbeats(self.waiting_for(now), out);
+            self.director.send_heartbeats(now, self.waiting_for(now), out);
         }
     }
 
@@ -276,7 +278,8 @@ impl Master {
 
     fn decide_at(&self) -> Time {
         let pause = DECIDE_EVERY.max(LATER_FOR_EACH_WORKER * self.director.roster().members.count());
-        self.decided_at + if self.has_news { pause } else { IDLE_TICK.max(IDLE_PAUSES * pause) }
+        self.decided_at
+            + if self.has_news { pause } else { (IDLE_PAUSES * pause).clamp(IDLE_TICK, HEARTBEAT_EVERY) }
     }
 }
 

@@ -247,3 +247,22 @@ fn a_blank_master_claims_no_run_once_the_folder_that_had_it_is_gone() {
     job.wipe(&[0]);
     assert_eq!(job.standing(0).run, None);
 }
+
+#[test]
+fn a_master_whose_founding_was_cut_short_can_take_over_the_job_that_another_has_founded() {
+    let mut job = Job::new(named(3), 2);
+    job.request(0, ToMaster::Init);
+    let has_proposed = |job: &mut Job| {
+        job.ledgers[0].0.borrow().saved.as_ref().is_some_and(|it| it.holder.record().is_some())
+    };
+    job.are_masters_cut_off = true;
+    assert!(job.run_until(5, has_proposed));
+    job.stop_master(0);
+    job.workers.iter_mut().for_each(|worker| worker.drop_unread());
+    job.route(&[0, 1, 2], Some(1));
+    assert!(job.confirms(1, ToMaster::Init) && job.releases(0));
+    job.stop_master(1);
+    job.restart_master(0);
+    job.route(&[0, 1, 2], Some(0));
+    assert!(job.releases(1));
+}

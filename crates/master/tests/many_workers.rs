@@ -28,11 +28,13 @@ struct Counting;
 static ALLOCATOR: Counting = Counting;
 
 thread_local!(static ALLOCATIONS: Cell<u64> = const { Cell::new(0) });
+thread_local!(static ALLOCATED_BYTES: Cell<u64> = const { Cell::new(0) });
 
 // SAFETY: it only counts, and leaves the work to the system's allocator.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as u64);
         unsafe { System.alloc(layout) }
     }
 
@@ -45,6 +47,7 @@ unsafe impl GlobalAlloc for Counting {
 struct Cost {
     bytes: u64,
     allocations: u64,
+    allocated_bytes: u64,
 }
 
 /// The workers agree to everything, and keep only the numbers of their records. Whole copies would take gigabytes.
@@ -83,9 +86,10 @@ impl Crowd {
     }
 
     fn call(&mut self, call: impl FnOnce(&mut Master, Time, &mut Outbox)) {
-        let before = ALLOCATIONS.get();
+        let (before, bytes_before) = (ALLOCATIONS.get(), ALLOCATED_BYTES.get());
         call(&mut self.master, self.now, &mut self.out);
         self.cost.allocations += ALLOCATIONS.get() - before;
+        self.cost.allocated_bytes += ALLOCATED_BYTES.get() - bytes_before;
     }
 
     fn say(&mut self, link: LinkId, message: &ToMaster) {
@@ -130,11 +134,15 @@ impl Crowd {
             let report = ToMaster::Worker(self.report.clone());
             self.links.clone().into_iter().filter(|_| tick % 4 == 0).for_each(|link| self.say(link, &report));
         }
-        let (Cost { bytes, allocations }, saved) =
+        let (Cost { bytes, allocations, allocated_bytes }, saved) =
             (std::mem::take(&mut self.cost), self.saved().record.unwrap());
         assert!(status_of(&self.master, self.now).leads && saved.is_committed);
         assert!(self.links.iter().all(|link| self.held[link.0 as usize] == Some(saved.number)));
-        Cost { bytes: bytes / self.workers, allocations: allocations / self.workers }
+        Cost {
+            bytes: bytes / self.workers,
+            allocations: allocations / self.workers,
+            allocated_bytes: allocated_bytes / self.workers,
+        }
     }
 
     fn answer(&mut self, action: Action) {
@@ -189,4 +197,13 @@ fn each_of_4000_workers_costs_a_master_about_as_much_as_each_of_100() {
         assert!(many.bytes <= few.bytes * 3 / 2 && many.bytes < 2000, "{few:?} against {many:?}");
         assert!(many.allocations <= few.allocations * 2, "{few:?} against {many:?}");
     }
+}
+
+/// To encode it for each took so long that they all gave the master up.
+#[test]
+fn the_first_record_is_encoded_once_for_all_workers() {
+    let mut crowd = Crowd::new(4000);
+    crowd.greet_new_master(Incarnation(1));
+    let cost = crowd.settle();
+    assert!(cost.allocated_bytes < cost.bytes / 2, "{cost:?}");
 }

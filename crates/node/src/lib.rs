@@ -15,6 +15,6 @@ mod vitals;
 pub mod window_estimator;
 
 pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Time};
-pub use master_link::HEARTBEAT;
 pub use memory::Memory;
+pub use reshuffle_wire::cadence::HEARTBEAT;
 pub use vitals::{Follower, Vitals};

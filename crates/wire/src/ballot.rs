@@ -7,6 +7,7 @@ use reshuffle_plan::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    cadence::Cadence,
     patch::Patch,
     record::{HolderSummary, JobName},
 };
@@ -67,6 +68,9 @@ pub struct Standing {
     pub is_listed_first: bool,
     pub term: Term,
     pub master: MasterId,
+    /// For its workers to keep to.
+    #[serde(default, skip_serializing_if = "Cadence::is_default")]
+    pub cadence: Cadence,
 }
 
 impl Standing {

@@ -255,6 +255,18 @@ pub struct WorkerReport {
     pub peer_bytes: u64,
 }
 
+impl WorkerReport {
+    /// Whether it has no news, but for figures that drift all the time.
+    pub fn repeats(&self, last: &Self) -> bool {
+        *last
+            == Self {
+                asked_ago: last.asked_ago,
+                disk_capacity_bytes: last.disk_capacity_bytes,
+                ..self.clone()
+            }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GoalProgress {
     pub goal: GoalId,

@@ -12,6 +12,7 @@ pub mod access;
 mod address;
 pub mod ballot;
 pub mod block;
+pub mod cadence;
 pub mod control;
 pub mod frame;
 pub mod framed_block;

@@ -39,6 +39,9 @@ pub struct Patch {
     earlier_voters: Vec<Entries<Seat>>,
 }
 
+/// This lets an `Arc` of it be compared by its address. A job's settings have no NaN.
+impl Eq for Patch {}
+
 /// The entries of a map that are new or different, and without a value those that are gone.
 type Entries<V> = Vec<(String, Option<V>)>;
 

@@ -208,7 +208,6 @@ impl Worker {
             None => None,
         };
         if let Some(record) = &record {
-            self.master.set_job_size(record.payload.roster.members.count());
             if record.voters.get(&self.name) == Some(&self.seat) {
                 self.listed_by = Some(record.number);
             }

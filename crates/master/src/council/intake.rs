@@ -102,7 +102,7 @@ impl Council {
         if self.is_outranked_by_name(label) {
             return Some(of_another_job("it has no --job".into()));
         }
-        if self.admits_run(label) || self.is_outvoted(now, name, label.run) {
+        if self.admits_run(label) || self.is_outvoted(now, name, label) {
             return None;
         }
         let ours = self.latest()?;
@@ -130,11 +130,21 @@ impl Council {
         is_blank && label.name.is_none() && self.run_with_the_name.is_some_and(|run| run != label.run)
     }
 
+    /// Whether the ledger leaves the master free to follow that run. A founding that an earlier master left unfinished
+    /// does, since the job may have been founded without it.
+    fn may_change_to(&self, theirs: &RecordLabel) -> bool {
+        let is_left = |founding: &JobRecord| {
+            founding.run == theirs.run || theirs.is_committed && founding.number.master != self.config.id
+        };
+        !self.has_own_record() || self.ledger.unfinished_founding().is_some_and(is_left)
+    }
+
     /// Notes that a worker brings another run. Returns whether a blank master is to change to that.
-    fn is_outvoted(&mut self, now: Time, name: &str, run: RunId) -> bool {
-        let Some(ours) = self.latest().map(|it| it.run).filter(|_| !self.has_own_record()) else {
+    fn is_outvoted(&mut self, now: Time, name: &str, theirs: &RecordLabel) -> bool {
+        let Some(ours) = self.latest().map(|it| it.run).filter(|_| self.may_change_to(theirs)) else {
             return false;
         };
+        let run = theirs.run;
         let others = &mut self.intake.of_other_runs;
         others.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
         others.insert(name.into(), (run, now));
@@ -201,7 +211,7 @@ impl Council {
             if ours.run == theirs.run || self.is_launch_pending() {
                 theirs.rank() > ours.rank()
             } else {
-                self.intake.favoured_run == Some(theirs.run) && !self.has_own_record()
+                self.intake.favoured_run == Some(theirs.run) && self.may_change_to(theirs)
             }
         })
     }
@@ -361,8 +371,10 @@ impl Council {
 
     /// Whether its own ledger, or a holder that is connected, has the run of the latest record.
     pub fn is_held(&self) -> bool {
-        let has_it = |remote: &Remote| self.latest().is_some_and(|it| remote.has_record_of(it.run));
-        self.has_own_record() || self.remotes.values().any(has_it)
+        self.latest().is_some_and(|&JobRecord { run, .. }| {
+            self.ledger.record().is_some_and(|own| own.run == run)
+                || self.remotes.values().any(|it| it.has_record_of(run))
+        })
     }
 
     /// Forgets a record that only workers have shown, once no holder that is connected has that run.
@@ -374,7 +386,10 @@ impl Council {
 
     fn forget_records(&mut self) {
         (self.records, self.intake) = Default::default();
-        self.start_from_latest(false, false);
+        match self.ledger.record().cloned() {
+            Some(own) => self.adopt(own, false),
+            None => self.start_from_latest(false, false),
+        }
     }
 
     fn start_from_latest(&mut self, follows_the_last: bool, is_from_a_worker: bool) {

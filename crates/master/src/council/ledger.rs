@@ -75,8 +75,15 @@ impl OwnLedger {
         &self.durable
     }
 
+    /// Its record, if that is a founding which may never have passed, and in which nothing is decided.
+    pub fn unfinished_founding(&self) -> Option<&JobRecord> {
+        self.record()
+            .filter(|it| !it.is_committed && it.payload.release.is_none() && it.payload.roster.version == 1)
+    }
+
     pub fn promise(&mut self, asker: HolderId, run: RunId, ballot: BallotNumber) -> Result<(), Refused> {
-        let record = self.holder.promise(run, ballot)?;
+        let abandoned = self.unfinished_founding().filter(|_| asker == HolderId::Own).map(|it| it.run);
+        let record = self.holder.promise_over(abandoned, run, ballot)?;
         self.answers_due.insert(asker, FromHolder::Promised { ballot, record });
         self.save_soon();
         Ok(())

@@ -20,6 +20,7 @@ mod voting;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    time::Duration,
 };
 
 use reshuffle_agreement::{Attendance, Attendee, Numbering, Party};
@@ -40,7 +41,7 @@ use self::{
     voting::Round,
 };
 pub use self::{ledger::Ledger, remote::MOST_MASTERS, seals::Sealer, voting::Motion};
-use crate::{Logbook, MasterConfig, director::SILENT_AFTER};
+use crate::{Logbook, MasterConfig, courier::Courier};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum HolderId {
@@ -75,6 +76,7 @@ pub struct Council {
     /// The term of this master's last commit, and when that was proposed.
     last_commit: Option<(Term, Time)>,
     news: Vec<News>,
+    courier: Courier,
     /// Sent to workers, and not yet counted.
     control_bytes: u64,
 }
@@ -89,6 +91,7 @@ impl Council {
         let mut council = Self {
             in_reach: Attendance::default(),
             run_with_the_name: None,
+            courier: Courier::default(),
             runs_seen: RunsSeen::default(),
             config,
             ledger,
@@ -220,13 +223,13 @@ impl Council {
     }
 
     /// Takes in what holders know, and works out who is present.
-    pub fn review(&mut self, now: Time, out: &mut Outbox) {
+    pub fn review(&mut self, now: Time, silent_after: Duration, out: &mut Outbox) {
         self.examine_holders(now, out);
         let run = self.latest().map(|record| record.run);
         for remote in self.remotes.values_mut() {
             let has_record = run.is_some_and(|run| remote.has_record_of(run));
             let measures = [
-                (&mut self.attendance, &mut remote.is_present, SILENT_AFTER),
+                (&mut self.attendance, &mut remote.is_present, silent_after),
                 (&mut self.in_reach, &mut remote.is_in_reach, GONE_AFTER),
             ];
             for (attendance, counted, patience) in measures {
@@ -286,7 +289,7 @@ impl Council {
             out.send(link, &ToMaster::Ballot(request));
         } else {
             self.control_bytes +=
-                out.send(link, &FromMaster { term: self.term(), order: Order::Ballot(request) });
+                self.courier.send(link, FromMaster { term: self.term(), order: Order::Ballot(request) }, out);
         }
     }
 }

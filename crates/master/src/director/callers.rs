@@ -10,6 +10,7 @@ use reshuffle_node::{
 use reshuffle_plan::{Checkpoint, DiskLimit, Needs, WorkerIx};
 use reshuffle_wire::{
     ballot::Standing,
+    cadence::Cadence,
     control::{
         BallotNumber, Course, GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerInfo,
         WorkerReport,
@@ -20,7 +21,7 @@ use reshuffle_wire::{
 
 use super::nodes::NodeHello;
 
-/// Five missed heartbeats.
+/// Five missed heartbeats of a sender or a relay.
 pub const SILENT_AFTER: Duration = ms(1000);
 /// After a silence, the messages that had queued up meanwhile are read within this.
 const BACKLOG_TAKES: Duration = ms(400);
@@ -33,7 +34,7 @@ pub enum Caller {
     /// A sender or a relay.
     Node,
     /// Claims the name of a worker that is still connected.
-    Challenger(Box<Applicant>),
+    Challenger,
 }
 
 /// A worker that has said hello, and has no slot yet.
@@ -92,7 +93,8 @@ pub struct Told {
     pub welcome: bool,
     /// The last other process to claim the worker's name, until the worker has shown that it outlived that claim.
     pub unanswered_challenge: Option<LinkId>,
-    pub standing: Option<Standing>,
+    pub standing: Option<Box<Standing>>,
+    pub cadence: Cadence,
     pub relays: Vec<RelayAddress>,
     /// The number of the first change of a worker's address that it has not carried.
     pub addresses: u64,
@@ -107,8 +109,8 @@ pub struct Told {
     pub unsent_needs: NeedsQueue<WorkerIx>,
     /// From a worker.
     pub partial_needs: PartialNeeds,
-    /// Alternates, so that a quiet link carries a word every other time that the master speaks.
-    pub is_heartbeat_due: bool,
+    /// When a worker is next shown that the master lives.
+    pub heartbeat_at: Time,
 }
 
 /// A node is sent a new directive whenever one of these changes.
@@ -186,13 +188,18 @@ impl WorkerSlot {
     pub fn presence(&self, now: Time) -> Presence {
         match self.link {
             None => Presence::Absent,
-            Some(_) if now >= self.heard_at + SILENT_AFTER => Presence::Silent,
+            Some(_) if now >= self.heard_at + self.told.cadence.silent_after() => Presence::Silent,
             Some(_) => Presence::Live,
         }
     }
 
     pub fn is_live(&self, now: Time) -> bool {
         self.presence(now) == Presence::Live
+    }
+
+    /// Whether it has been silent for too long to be merely slow.
+    pub fn is_gone(&self, now: Time) -> bool {
+        now >= self.heard_at + NODE_GONE_AFTER.max(self.told.cadence.silent_after())
     }
 
     /// No time before now counts towards its eviction, not even what this master has yet to count.

@@ -44,10 +44,10 @@ use reshuffle_wire::{
     frame::Incarnation,
 };
 
-pub use self::callers::{SILENT_AFTER, clipped};
+pub use self::callers::clipped;
 use self::{
     accounts::Accounts,
-    callers::{Caller, Node, WorkerSlot},
+    callers::{Applicant, Caller, Node, WorkerSlot},
     delivery::Delivery,
     eviction::Eviction,
     exchange::Directory,
@@ -56,7 +56,7 @@ use self::{
     relay_rates::RelayRates,
     waiting_senders::WaitingSenders,
 };
-use crate::{LinkFor, Logbook, MasterConfig, council::Council};
+use crate::{LinkFor, Logbook, MasterConfig, council::Council, courier::Courier};
 
 /// How long a new master waits for all members before it sets the link to work. Who misses the start of a stream must be
 /// sent that part plain.
@@ -107,10 +107,12 @@ pub struct Director {
 
     callers: BTreeMap<LinkId, Caller>,
     workers: BTreeMap<String, WorkerSlot>,
+    challengers: BTreeMap<LinkId, Applicant>,
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
     waiting_senders: WaitingSenders,
     movements: Vec<Movement>,
+    courier: Courier,
 
     relays: Vec<RelayAddress>,
     relay_rates: RelayRates,
@@ -139,9 +141,11 @@ impl Director {
             obstacle: None,
             callers: BTreeMap::new(),
             workers: BTreeMap::new(),
+            challengers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             waiting_senders: WaitingSenders::default(),
             movements: Vec::new(),
+            courier: Courier::default(),
             relays: Vec::new(),
             relay_rates: RelayRates::default(),
             directory: Directory::default(),
@@ -200,7 +204,7 @@ impl Director {
 
     /// Sends an order in this master's term. Those to workers cross the shared link, and are counted.
     pub fn order(&mut self, link: LinkId, order: Order, out: &mut Outbox) {
-        let bytes = out.send(link, &FromMaster { term: self.term, order });
+        let bytes = self.courier.send(link, FromMaster { term: self.term, order }, out);
         if let Some(Caller::Worker(_)) = self.callers.get(&link) {
             self.count_control_bytes(bytes);
         }

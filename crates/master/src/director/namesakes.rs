@@ -12,7 +12,7 @@ use reshuffle_wire::{
 
 use super::{
     Director, Movement,
-    callers::{Applicant, Caller, NODE_GONE_AFTER, Told, WorkerSlot, clipped},
+    callers::{Applicant, Caller, Told, WorkerSlot, clipped},
 };
 use crate::council::MOST_MASTERS;
 
@@ -51,7 +51,8 @@ impl Director {
             return self.admit(now, link, applicant, out);
         }
         self.challenge(&applicant.name, link, out);
-        self.callers.insert(link, Caller::Challenger(Box::new(applicant)));
+        self.callers.insert(link, Caller::Challenger);
+        self.challengers.insert(link, applicant);
         self.on_challenger_message(now, link);
     }
 
@@ -65,7 +66,7 @@ impl Director {
 
     /// A process that waits to take the place of a silent one shows that the machine is there.
     pub(super) fn on_challenger_message(&mut self, now: Time, link: LinkId) {
-        let Some(Caller::Challenger(applicant)) = self.callers.get_mut(&link) else { return };
+        let Some(applicant) = self.challengers.get_mut(&link) else { return };
         applicant.heard_at = now;
         if let Some(slot) = self.workers.get_mut(&applicant.name) {
             slot.forgive_silence(now);
@@ -104,10 +105,7 @@ impl Director {
             (Told::nothing(now), was_turned_away, Some(info.course.clone()));
         slot.is_heir = info.is_heir;
         slot.forgive_silence(now);
-        let rivals = self
-            .callers
-            .iter()
-            .filter(|(_, caller)| matches!(caller, Caller::Challenger(it) if it.name == name));
+        let rivals = self.challengers.iter().filter(|(_, it)| it.name == name);
         for rival in rivals.map(|(&rival, _)| rival).collect::<Vec<_>>() {
             self.challenge(&name, rival, out);
         }
@@ -121,7 +119,7 @@ impl Director {
     ///
     /// One that has served the job may be the real one, so it is not made to exit.
     pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
-        let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { return };
+        let Some(applicant) = self.challengers.get(&link) else { return };
         let Some(slot) = self.workers.get_mut(name).filter(|_| applicant.name == name) else { return };
         if applicant.info.holder.record.is_none() {
             let line = format!("a worker named {name} is already running; give this one another --name");
@@ -137,14 +135,13 @@ impl Director {
 
     /// Admits challengers whose namesake is gone or has fallen silent.
     pub(super) fn admit_challengers(&mut self, now: Time, out: &mut Outbox) {
-        let challengers = self.callers.iter().filter(|(_, caller)| matches!(caller, Caller::Challenger(_)));
-        for link in challengers.map(|(&link, _)| link).collect::<Vec<_>>() {
-            let Some(Caller::Challenger(applicant)) = self.callers.get(&link) else { continue };
+        for link in Vec::from_iter(self.challengers.keys().copied()) {
+            let Some(applicant) = self.challengers.get(&link) else { continue };
             let holder = self.workers.get(&applicant.name).filter(|slot| slot.link.is_some());
-            if holder.is_none_or(|holder| now >= holder.heard_at + NODE_GONE_AFTER)
-                && let Some(Caller::Challenger(applicant)) = self.callers.remove(&link)
+            if holder.is_none_or(|holder| holder.is_gone(now))
+                && let Some(applicant) = self.challengers.remove(&link)
             {
-                self.admit(now, link, *applicant, out);
+                self.admit(now, link, applicant, out);
             }
         }
     }

@@ -48,12 +48,14 @@ impl Director {
     pub fn announce_standing(&mut self, standing: Standing, out: &mut Outbox) {
         // Nodes look no further than a quorum, and ask only other masters whether they have settled workers.
         let standing = Standing { has_settled_workers: false, ..standing };
-        let is_known = |told: &Standing| told.has_quorum && standing.has_quorum || *told == standing;
+        let is_known = |told: &Standing| {
+            told.has_quorum && standing.has_quorum && told.cadence == standing.cadence || *told == standing
+        };
         let mut orders = Vec::new();
         for (link, told) in
-            self.links_told().filter(|(_, told)| !told.standing.as_ref().is_some_and(is_known))
+            self.links_told().filter(|(_, told)| !told.standing.as_deref().is_some_and(is_known))
         {
-            told.standing = Some(standing.clone());
+            (told.standing, told.cadence) = (Some(standing.clone().into()), standing.cadence);
             orders.push((link, Order::Standing(standing.clone())));
         }
         self.send_orders(orders, out);

@@ -40,7 +40,7 @@ impl Director {
     pub fn note_heard(&mut self, now: Time, link: LinkId) -> bool {
         match self.callers.get(&link) {
             None => return false,
-            Some(Caller::Challenger(_)) => self.on_challenger_message(now, link),
+            Some(Caller::Challenger) => self.on_challenger_message(now, link),
             Some(Caller::Node) => _ = self.nodes.entry(link).and_modify(|node| node.heard_at = now),
             Some(Caller::Worker(name)) => {
                 let slot = self.workers.get_mut(name).expect("a worker that is connected has a slot");
@@ -66,11 +66,7 @@ impl Director {
         match (self.callers.get(&link), message) {
             (Some(Caller::Worker(name)), ToMaster::Worker(report)) => {
                 let WorkerSlot { report: last, backlog_until, .. } = &self.workers[name];
-                let is_same = |last: &WorkerReport| {
-                    // These drift all the time.
-                    let &WorkerReport { asked_ago, disk_capacity_bytes, .. } = last;
-                    *last == WorkerReport { address: None, asked_ago, disk_capacity_bytes, ..report.clone() }
-                };
+                let is_same = |last| WorkerReport { address: None, ..report.clone() }.repeats(last);
                 backlog_until.is_none()
                     && last.as_ref().is_some_and(is_same)
                     && report.address.as_ref().is_none_or(|address| self.directory.has(name, address))
@@ -88,7 +84,7 @@ impl Director {
         match self.callers.get(&link) {
             Some(Caller::Worker(name)) => self.on_worker_message(now, &name.clone(), message, out),
             Some(Caller::Node) => self.on_node_message(now, link, message, out),
-            Some(Caller::Challenger(_)) | None => {}
+            Some(Caller::Challenger) | None => {}
         }
     }
 
@@ -240,7 +236,7 @@ impl Director {
         for (name, slot) in &mut self.workers {
             slot.backlog_until.take_if(|until| now >= *until);
             slot.kept_for.take_if(|(_, until)| now >= *until);
-            if slot.link.is_some() && !slot.noted_silent && now >= slot.heard_at + NODE_GONE_AFTER {
+            if slot.link.is_some() && !slot.noted_silent && slot.is_gone(now) {
                 slot.noted_silent = true;
                 self.log.note(&self.state, now, format!("worker {name} fell silent"));
             }
@@ -274,6 +270,7 @@ impl Director {
 
     /// Drops all that was known by way of this link.
     pub fn forget(&mut self, now: Time, link: LinkId) {
+        self.challengers.remove(&link);
         if let Some(Caller::Worker(name)) = self.callers.remove(&link) {
             self.movements.push(Movement::WorkerLeft(link));
             match self.workers.get_mut(&name) {

@@ -1,6 +1,6 @@
 //! Telling operators and waiting trainers how things stand.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{SEGMENTS, Stream};
@@ -11,9 +11,10 @@ use reshuffle_wire::{
 
 use super::{
     Director, Phase,
-    callers::{Caller, NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    callers::{NodeKind, SILENT_AFTER, WorkerSlot, clipped},
     namesakes::CONTESTED,
 };
+use crate::HEARTBEAT_EVERY;
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
 const STRAGGLING_AFTER: Duration = ms(500);
@@ -180,29 +181,33 @@ impl Director {
     }
 
     /// Keeps every link from timing out, and tells waiting trainers whom they wait for.
-    pub fn send_heartbeats(&mut self, waiting_for: String, out: &mut Outbox) {
+    pub fn send_heartbeats(&mut self, now: Time, waiting_for: String, out: &mut Outbox) {
         let (waiting_for, mut orders) = (clipped(waiting_for), Vec::new());
         for slot in self.workers.values_mut() {
             let (Some(link), told) = (slot.link, &mut slot.told) else { continue };
             let has_waiting_trainer = told.welcome
                 && self.phase == Phase::Directing
                 && slot.report.as_ref().is_some_and(|report| report.has_waiting_trainer);
-            told.is_heartbeat_due = !told.is_heartbeat_due;
+            let is_heartbeat_due = now >= told.heartbeat_at;
+            if is_heartbeat_due {
+                // Less half the time between two calls, so that the nearest one takes it.
+                told.heartbeat_at = now + told.cadence.alive_every() - HEARTBEAT_EVERY / 2;
+            }
             if has_waiting_trainer
                 && told.waiting_for != waiting_for
-                && (told.is_heartbeat_due || told.waiting_for.is_empty())
+                && (is_heartbeat_due || told.waiting_for.is_empty())
             {
                 told.waiting_for.clone_from(&waiting_for);
                 orders.push((link, Order::WaitingFor(waiting_for.clone())));
-            } else if told.is_heartbeat_due {
+            } else if is_heartbeat_due {
                 orders.push((link, Order::Alive));
             }
             if !has_waiting_trainer {
                 told.waiting_for.clear();
             }
         }
-        let others = self.callers.iter().filter(|(_, caller)| !matches!(caller, Caller::Worker(_)));
-        orders.extend(others.map(|(&link, _)| (link, Order::Alive)));
+        let others = BTreeSet::from_iter(self.nodes.keys().chain(self.challengers.keys()));
+        orders.extend(others.into_iter().map(|&link| (link, Order::Alive)));
         self.send_orders(orders, out);
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
     ballot::Standing,
+    cadence::{Cadence, HEARTBEAT},
     control::{FromMaster, LaunchId, Order, RoleInfo, RunId, Term, ToMaster},
     message::{self, DecodeError},
     record::JobName,
@@ -16,18 +17,7 @@ pub use self::search::SETTLED_AFTER;
 use self::search::Search;
 use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
-/// How often a node reports even when nothing has changed.
-pub const HEARTBEAT: Duration = ms(200);
-/// In a job of thousands, workers that wait for nothing report less often: once in so long for each worker, up to twice
-/// the usual time. That is still well within the second after which they count as silent.
-const REST_FOR_EACH_WORKER: Duration = Duration::from_micros(100);
 const REDIAL_AFTER: Duration = ms(50);
-/// All nodes lose their master at once, so each puts its next call off by a part of this, or in a large job of so much
-/// for each worker.
-const LEAST_SPREAD: Duration = ms(100);
-const SPREAD_FOR_EACH_WORKER: Duration = Duration::from_micros(250);
-/// Longer than an election takes, so that the next master tried is likely to be the leader.
-const GIVE_UP_AFTER: Duration = ms(4000);
 /// If the election is not over after all, going back to the silent master would cost that long again.
 const AVOID_SILENT_FOR: Duration = ms(1500);
 /// A master of another job may be there for hours.
@@ -45,10 +35,12 @@ pub struct MasterLink {
     session: Option<Session>,
     /// When to dial if there is no session, or to give the session up if there is.
     deadline: Time,
-    /// Over how long the job's nodes spread their calls.
-    spread: Duration,
-    rest: Duration,
-    heartbeat_at: Time,
+    /// As the last master has said, if the node is a worker.
+    cadence: Cadence,
+    /// In a row.
+    unanswered_calls: u32,
+    /// Absent until the first report on this link.
+    reported_at: Option<Time>,
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
     search: Search,
@@ -68,6 +60,7 @@ pub struct MasterLink {
 struct Session {
     link: LinkId,
     address: usize,
+    is_of_a_worker: bool,
     is_welcomed: bool,
 }
 
@@ -82,9 +75,9 @@ impl MasterLink {
             next: 0,
             session: None,
             deadline: Time::ZERO,
-            spread: LEAST_SPREAD,
-            rest: HEARTBEAT,
-            heartbeat_at: Time::ZERO,
+            cadence: Cadence::default(),
+            unanswered_calls: 0,
+            reported_at: None,
             avoided: None,
             search: Search::default(),
             term,
@@ -93,14 +86,9 @@ impl MasterLink {
         }
     }
 
-    pub fn set_job_size(&mut self, workers: u32) {
-        self.spread = LEAST_SPREAD.max(SPREAD_FOR_EACH_WORKER * workers);
-        self.rest = (REST_FOR_EACH_WORKER * workers).clamp(HEARTBEAT, 2 * HEARTBEAT);
-    }
-
     /// The incarnation is random, and so gives each node its own place in the spread.
     fn redial_after(&self) -> Duration {
-        REDIAL_AFTER + self.spread * (self.identity.incarnation.0 % 1024) / 1024
+        REDIAL_AFTER + self.cadence.spread() * (self.identity.incarnation.0 % 1024) / 1024
     }
 
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
@@ -147,13 +135,16 @@ impl MasterLink {
             self.dial(now, role(), out);
         }
         let Some(session) = &self.session else { return self.deadline };
-        let wake = self.deadline.min(self.heartbeat_at.max(now + ms(1)));
+        let report_at =
+            self.report_at(if self.heartbeat_is_due(now) { self.cadence.repeat_every() } else { HEARTBEAT });
+        let wake = self.deadline.min(report_at.max(now + ms(1)));
         wake.min(self.search.poll(now, self.redial_after(), &self.addresses, session.address, out))
     }
 
     fn dial(&mut self, now: Time, mut role: RoleInfo, out: &mut Outbox) {
         if let Some(silent) = &self.session {
             self.avoided = Some((silent.address, now + AVOID_SILENT_FOR));
+            self.unanswered_calls = self.unanswered_calls.saturating_add(1);
         }
         self.hang_up(now, out);
         let is_avoided = self.avoided.is_some_and(|(silent, until)| silent == self.next && now < until);
@@ -170,9 +161,10 @@ impl MasterLink {
         let link = out.dial_master(&self.addresses[address]);
         let Identity { name, incarnation } = self.identity.clone();
         let (job, term_seen) = (self.name.clone(), self.term);
+        let is_of_a_worker = matches!(role, RoleInfo::Worker(_));
         out.send(link, &ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() });
-        self.session = Some(Session { link, address, is_welcomed: false });
-        (self.deadline, self.heartbeat_at) = (now + GIVE_UP_AFTER, now);
+        self.session = Some(Session { link, address, is_of_a_worker, is_welcomed: false });
+        (self.deadline, self.reported_at) = (now + self.cadence.give_up_after(self.unanswered_calls), None);
     }
 
     /// Returns the order if it is one for the node itself to act on.
@@ -208,7 +200,13 @@ impl MasterLink {
             Order::Welcome { spec, .. } if self.is_other_job(spec.id()) => {
                 self.pass_over(now, OTHER_JOB.into(), out)
             }
-            Order::Standing(standing) => self.search.set_standing(now, standing),
+            Order::Standing(standing) => {
+                if self.session.as_ref().is_some_and(|session| session.is_of_a_worker) {
+                    self.cadence = standing.cadence;
+                    self.hear(now);
+                }
+                self.search.set_standing(now, standing)
+            }
             order => return self.fence(now, term, order, out),
         }
         None
@@ -229,7 +227,7 @@ impl MasterLink {
     }
 
     fn hear(&mut self, now: Time) {
-        self.deadline = now + GIVE_UP_AFTER;
+        (self.deadline, self.unanswered_calls) = (now + self.cadence.give_up_after(0), 0);
     }
 
     fn is_other_job(&self, job: JobId) -> bool {
@@ -318,19 +316,24 @@ impl MasterLink {
         self.deadline = now + self.redial_after();
     }
 
+    /// Whether a report is due, unless it only repeats the last.
     pub fn heartbeat_is_due(&self, now: Time) -> bool {
-        self.session.is_some() && now >= self.heartbeat_at
+        self.session.is_some() && now >= self.report_at(HEARTBEAT)
+    }
+
+    /// Whether it is due even then. Only for a large job's workers is that later.
+    pub fn repeat_is_due(&self, now: Time) -> bool {
+        self.session.is_some() && now >= self.report_at(self.cadence.repeat_every())
+    }
+
+    fn report_at(&self, interval: Duration) -> Time {
+        self.reported_at.map_or(Time::ZERO, |at| at + interval)
     }
 
     /// Sends the node's state, which doubles as its heartbeat.
     pub fn report(&mut self, now: Time, report: &ToMaster, out: &mut Outbox) {
-        self.heartbeat_at = now + HEARTBEAT;
+        self.reported_at = Some(now);
         self.send(report, out);
-    }
-
-    /// Puts off the next heartbeat, after a report of a worker that waits for nothing.
-    pub fn rest(&mut self, now: Time) {
-        self.heartbeat_at = now + self.rest;
     }
 
     pub fn send(&self, message: &ToMaster, out: &mut Outbox) {
@@ -402,6 +405,27 @@ mod tests {
     }
 
     #[test]
+    fn a_large_jobs_worker_repeats_itself_less_often_and_waits_longer_for_each_call_that_gets_no_answer() {
+        let identity = Identity { name: "w0".into(), incarnation: Incarnation(0) };
+        let (mut link, mut out) =
+            (MasterLink::new(identity, None, vec!["m0".into()], Term(0)), Outbox::default());
+        let role = || RoleInfo::Worker(Default::default());
+        link.poll(ms(0), &mut out, role);
+        let order =
+            Order::Standing(Standing { has_quorum: true, cadence: 4000.into(), ..Standing::default() });
+        let standing = message::encode(&FromMaster { term: Term(0), order });
+        link.receive(ms(0), LinkId(1), &standing[message::LENGTH_BYTES..], &mut out);
+        link.report(ms(0), &ToMaster::Worker(Default::default()), &mut out);
+        assert_eq!([0, 200].map(|now| link.poll(ms(now), &mut out, role)), [ms(200), ms(2000)]);
+        let calls = [(); 3].map(|()| {
+            let due = link.deadline;
+            link.poll(due, &mut out, role);
+            due.as_secs()
+        });
+        assert_eq!(calls, [8, 8 + 12, 8 + 12 + 16]);
+    }
+
+    #[test]
     fn the_workers_of_a_large_job_spread_their_calls_over_a_second() {
         let due = [0, 512, 1023].map(|incarnation| {
             let mut link = MasterLink::new(
@@ -410,7 +434,7 @@ mod tests {
                 vec!["m0".into()],
                 Term(0),
             );
-            link.set_job_size(4000);
+            link.cadence = 4000.into();
             link.closed(ms(0), LinkId(1));
             link.deadline.as_millis()
         });

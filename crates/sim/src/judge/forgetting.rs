@@ -23,7 +23,8 @@ pub enum LossKind {
 #[derive(Clone, Copy, Debug)]
 pub struct Loss {
     pub kind: LossKind,
-    /// The latest ballot that the holder had answered. Absent for a replaced process, which knows nothing of its successor.
+    /// The latest ballot that the holder had answered. Absent for a replaced process, which knows nothing of its successor,
+    /// and for a folder that had answered none since its record was converted.
     latest: Option<BallotNumber>,
 }
 
@@ -116,7 +117,8 @@ impl Forgetting {
             in_last.map(|_| LossKind::WipedWorker),
             of_this.filter(|_| last != folder || in_this.is_some()).map(|_| LossKind::OutdatedWorker),
         ];
-        let latest = Some(in_this.max(in_last).unwrap_or_default());
+        let is_converted = in_last == Some(BallotNumber::default());
+        let latest = (!is_converted).then(|| in_this.max(in_last).unwrap_or_default());
         self.losses.extend(kinds.into_iter().flatten().map(|kind| (worker, Loss { kind, latest })));
         Ok(())
     }

@@ -26,11 +26,9 @@ impl Worker {
             self.master.send(&ToMaster::Checkpoint(checkpoint), out);
         }
         let report = self.status(now);
-        if decisive(&report) != decisive(&self.last_report) || self.master.heartbeat_is_due(now) {
+        let has_news = || self.master.heartbeat_is_due(now) && !report.repeats(&self.last_report);
+        if decisive(&report) != decisive(&self.last_report) || self.master.repeat_is_due(now) || has_news() {
             self.master.report(now, &ToMaster::Worker(report.clone()), out);
-            if report.asking.is_none() && !report.has_waiting_trainer {
-                self.master.rest(now);
-            }
             self.last_report = report;
         }
         // After the report, so that the master knows of any request that was taken back before the vote.
