@@ -67,13 +67,11 @@ class Job:
     def epoch(self) -> None:
         assert_whole(self._cluster.epoch(next(self._epochs), progress=False), self._corpus)
 
-    def wait_for_workers(self, to_be_ready: bool = False) -> None:
+    def wait_for_workers(self) -> None:
         def are_live() -> bool:
             time.sleep(2)  # each answer costs the master as much as a report of every worker
             status = self._cluster.status()
-            return status["leads"] and all(
-                it["presence"] == "live" and (it["ready"] or not to_be_ready) for it in status["workers"]
-            )
+            return status["leads"] and all(it["presence"] == "live" for it in status["workers"])
 
         wait_until(are_live, "the master hears all workers")
 
@@ -129,7 +127,7 @@ def run(job: Job) -> None:
     job.wait_for_workers()
     job.measure("first epoch", job.epoch)
     job.measure("epoch", job.epoch)
-    job.wait_for_workers(to_be_ready=True)
+    time.sleep(5)  # for what fits of the next epoch
     job.measure("idle", lambda: time.sleep(5))
     job.measure("all reconnect", job.pause_master)
     with repeating(job.stall_some_workers):
