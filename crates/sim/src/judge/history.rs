@@ -75,8 +75,9 @@ impl History {
 
 /// Within one line nothing is excused: serials never fall, and each stands for one release.
 fn check_releases(head: BallotNumber, records: &Records) -> Verdict {
-    let committed = records.line(head).filter(|entry| entry.is_committed);
-    for [later, earlier] in Vec::from_iter(committed.map(|entry| &entry.record.payload)).array_windows() {
+    let committed =
+        || records.line(head).filter(|entry| entry.is_committed).map(|entry| &entry.record.payload);
+    for (later, earlier) in committed().zip(committed().skip(1)) {
         ensure!(
             later.serial() > earlier.serial() || later.release == earlier.release,
             "promise 1: {:?} contradicts {:?}",
