@@ -15,6 +15,8 @@ pub struct WindowEstimator {
     /// The confirmations of the last round trip, and their sum.
     confirmed: VecDeque<(Time, u64)>,
     confirmed_bytes: u64,
+    /// When the confirmation before those came.
+    earlier_at: Option<Time>,
 }
 
 impl WindowEstimator {
@@ -26,14 +28,24 @@ impl WindowEstimator {
         let Some(round_trip) = self.round_trip.filter(|_| bytes > 0) else { return };
         self.confirmed.push_back((now, bytes));
         self.confirmed_bytes += bytes;
-        while let Some((_, bytes)) = self.confirmed.pop_front_if(|(at, _)| *at + round_trip <= now) {
+        while let Some((at, bytes)) = self.confirmed.pop_front_if(|(at, _)| *at + round_trip <= now) {
             self.confirmed_bytes -= bytes;
+            self.earlier_at = Some(at);
         }
     }
 
     /// Twice the product, so that a window which limits the rate doubles with every round trip.
     pub fn window_bytes(&self) -> u64 {
-        2 * self.confirmed_bytes
+        2 * (self.confirmed_bytes - self.bytes_that_crossed_earlier().unwrap_or(0))
+    }
+
+    /// The oldest confirmation is for all that has crossed since the one before it. On a slow link one large block
+    /// takes many round trips, and to count it whole would open the window to a queue of such blocks.
+    fn bytes_that_crossed_earlier(&self) -> Option<u64> {
+        let (&(first_at, bytes), &(last_at, _)) = self.confirmed.front().zip(self.confirmed.back())?;
+        let (earlier_at, round_trip_began_at) = (self.earlier_at?, last_at.saturating_sub(self.round_trip?));
+        let share = round_trip_began_at.saturating_sub(earlier_at).div_duration_f64(first_at - earlier_at);
+        Some((bytes as f64 * share.min(1.0)) as u64)
     }
 }
 
@@ -57,5 +69,15 @@ mod tests {
         assert_eq!(window_after(estimator, 5000..6000, 150), 300);
         assert_eq!(window_after(estimator, 6000..9000, 900), 300);
         assert_eq!(window_after(estimator, 20_000..20_001, 900), 2);
+    }
+
+    #[test]
+    fn a_block_that_takes_many_round_trips_is_not_taken_for_distance() {
+        let mut estimator = WindowEstimator::default();
+        estimator.record_round_trip(ms(2));
+        for second in 1..=3 {
+            estimator.record_confirmed(ms(1000 * second), 1_000_000);
+        }
+        assert_eq!(estimator.window_bytes(), 4000);
     }
 }

@@ -355,3 +355,8 @@ fn a_seed_replays_exactly() {
         assert_ne!(first, run(seed + 1));
     }
 }
+
+#[test]
+fn a_healthy_owner_at_its_cap_is_not_given_up_and_receipts_are_for_durable_samples() {
+    faults_of_passing(102_390_000_047..102_390_000_048);
+}

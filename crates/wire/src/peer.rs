@@ -48,10 +48,12 @@ pub enum ToPeer {
         samples: Vec<SampleId>,
         stripe: u32,
     },
-    /// The caller holds these durably, or has turned to a sender for them.
+    /// The caller holds these durably, unless the owner's answer lacked them or was damaged.
     Receipt(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
     /// The caller has found the owner far slower than others, and has turned to a sender for help.
     TooSlow,
+    /// The caller has left these to the senders, and will not ask for them. It does not hold them yet.
+    Waiver(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub enum FromPeer {
     Busy,
     /// Its tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that the owner lacks are left out.
     Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<(u32, Voucher)>),
+    /// The owner sends all that the job's cap allows, so what one caller gets says nothing of its speed.
+    AtItsCap,
 }
 
 /// The only kind of message on a node's link to its own listener: where workers can dial it, or why they cannot.

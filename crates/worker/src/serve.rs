@@ -27,6 +27,9 @@ use super::{
 
 /// A caller that has no use for its place for this long loses it. If it lives, it dials again.
 pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
+/// An owner is at its cap once its pacer has had no longer gap than the first for as long as the second.
+const LONGEST_GAP: Duration = ms(20);
+const AT_ITS_CAP_AFTER: Duration = ms(200);
 const IDLE_BUFFER_BYTES: usize = 24 << 20;
 
 pub struct PeerServer {
@@ -39,6 +42,7 @@ pub struct PeerServer {
     /// A step of a move has run since the last reads began.
     has_turn: bool,
     pacer: Pacer,
+    pacer_busy_since: Time,
     buffers: Pool,
     reputation: Reputation,
 }
@@ -64,6 +68,7 @@ impl PeerServer {
             reads: 0,
             has_turn: false,
             pacer,
+            pacer_busy_since: Time::ZERO,
             buffers,
             reputation: Reputation::default(),
         }
@@ -138,7 +143,7 @@ impl PeerServer {
                 }
                 caller.requests.push_back((samples, stripe));
             }
-            ToPeer::Receipt(samples) => {
+            ToPeer::Receipt(samples) | ToPeer::Waiver(samples) => {
                 // Under another plan they may be owed to somebody else.
                 if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
                     cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
@@ -164,6 +169,9 @@ impl PeerServer {
             self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), bytes);
             caller.active_at = now;
             out.send_parts(served.caller, served.head, [served.blocks]);
+            if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
+                out.send(served.caller, &FromPeer::AtItsCap);
+            }
         }
     }
 
@@ -227,6 +235,9 @@ impl PeerServer {
             let (mut samples, stripe) = caller.requests.pop_front()?;
             let bytes = keep_within_a_request(&mut samples, cache);
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
+            if now >= self.pacer.free_at() + LONGEST_GAP {
+                self.pacer_busy_since = now;
+            }
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
             let vouchers = samples.into_iter().filter_map(|it| Some((it, vouchers.of(it)?))).collect();

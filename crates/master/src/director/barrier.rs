@@ -185,7 +185,7 @@ impl Director {
             next_leg = leg_after(leg, stream, &itinerary);
             Goal { id: GoalId(self.goals_set), epoch, stream, leg, pace, yields_room, early_start }
         });
-        // A sender that was idle at the end of the last stream would take 20 s to win its share back.
+        // A sender that was held up at the end of the last stream would take 4 s to win its share back.
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
             self.relay_rates.level();
         }

@@ -154,9 +154,14 @@ impl Director {
         // A sender that has yet to hear a worker's needs would leave that worker out.
         able.retain(|link| self.nodes[link].told.unsent_needs.is_empty());
         let Some(delivery) = &mut self.delivery else { return };
-        // An urgent chunk would overtake those for which other reads wait already.
+        let overdue = delivery.segments.hand_out_overdue(&able, &awaited);
+        // Any other urgent chunk would overtake those for which other reads wait already.
         let waited_for = delivery.segments.holders_of(&awaited);
-        for (link, segments) in delivery.segments.hand_out(&able, segment_limit) {
+        let fresh = delivery.segments.hand_out(&able, segment_limit);
+        for (link, segments) in overdue {
+            self.order(link, Order::SendSegments { segments, is_urgent: true, skips_unreadable }, out);
+        }
+        for (link, segments) in fresh {
             let is_urgent = !waited_for.contains(&link) && awaited.iter().any(|it| segments.contains(it));
             self.order(link, Order::SendSegments { segments, is_urgent, skips_unreadable }, out);
         }

@@ -63,7 +63,11 @@ impl Director {
     pub(super) fn divide_the_cap(&mut self, now: Time) {
         for (&link, node) in &self.nodes {
             if matches!(&node.kind, NodeKind::Sender(report) if !report.uses_its_rate) {
-                self.relay_rates.hindered(link);
+                if self.delivery.as_ref().is_some_and(|delivery| delivery.segments.has_work_for(link)) {
+                    self.relay_rates.hindered(link);
+                } else {
+                    self.relay_rates.unfed(link);
+                }
             }
         }
         self.relay_rates.weigh(now);

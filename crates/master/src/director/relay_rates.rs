@@ -1,6 +1,7 @@
 //! Dividing the cap among the relays. One that cannot pass on all of its share would leave that much of the
-//! link idle, so it yields some to the others, and wins it back slowly while it keeps up. One that no sender reaches
-//! yields at once, and has its share back as soon as one does, since that says nothing of its speed.
+//! link idle, so it yields some to the others, and wins it back while it keeps up, slowly at first. One that no sender reaches
+//! yields at once, and has its share back as soon as one does, since that says nothing of its speed. Under multicast the
+//! senders take the relays' place, and the same holds for one that has been given no segments.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,6 +10,9 @@ use reshuffle_node::{LinkId, Time, machine::ms};
 const WEIGH_EVERY: Duration = ms(100);
 const WHEN_HINDERED: f64 = 0.93;
 const OTHERWISE: f64 = 1.01;
+/// A relay at its limit is hindered again within eight weighings. After more than this the cause has passed.
+const HAS_RECOVERED_AFTER_WEIGHINGS: u32 = 12;
+const WHEN_RECOVERED: f64 = 1.08;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
 /// A relay says twice in each weighing that it has no sender.
@@ -25,13 +29,15 @@ struct Weight {
     weight: f64,
     /// Since the last weighing.
     was_hindered: bool,
+    unhindered_for: u32,
     /// For so many more weighings it is taken to have no sender.
     unfed_for: u32,
 }
 
 impl RelayRates {
     pub fn join(&mut self, relay: LinkId) {
-        self.relays.insert(relay, Weight { weight: 1.0, was_hindered: false, unfed_for: 0 });
+        self.relays
+            .insert(relay, Weight { weight: 1.0, was_hindered: false, unhindered_for: 0, unfed_for: 0 });
     }
 
     pub fn leave(&mut self, relay: LinkId) {
@@ -65,7 +71,13 @@ impl RelayRates {
         }
         self.weigh_at = now + WEIGH_EVERY;
         for claim in self.relays.values_mut() {
-            let factor = if std::mem::take(&mut claim.was_hindered) { WHEN_HINDERED } else { OTHERWISE };
+            let was_hindered = std::mem::take(&mut claim.was_hindered);
+            claim.unhindered_for = if was_hindered { 0 } else { claim.unhindered_for.saturating_add(1) };
+            let factor = match claim.unhindered_for {
+                0 => WHEN_HINDERED,
+                1..=HAS_RECOVERED_AFTER_WEIGHINGS => OTHERWISE,
+                _ => WHEN_RECOVERED,
+            };
             claim.weight = (claim.weight * factor).min(1.0);
             claim.unfed_for = claim.unfed_for.saturating_sub(1);
         }
@@ -141,5 +153,14 @@ mod tests {
         (0..4).for_each(|relay| shares.join(LinkId(relay)));
         carried(&mut shares, [0; 4]);
         assert_eq!([0, 1, 2, 3].map(|relay| shares.of(LinkId(relay), CAP)), [1000; 4]);
+    }
+
+    #[test]
+    fn a_share_returns_within_seconds_of_a_stall() {
+        let mut shares = RelayRates::default();
+        (0..4).for_each(|relay| shares.join(LinkId(relay)));
+        carried(&mut shares, [0, 2000, 2000, 2000]);
+        (0..40).for_each(|_| shares.weigh(shares.weigh_at));
+        assert_eq!(shares.of(LinkId(0), CAP), 1000);
     }
 }

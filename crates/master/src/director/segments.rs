@@ -89,6 +89,25 @@ impl SegmentScheduler {
         handed
     }
 
+    /// Hands out the chunks that were taken back while reads waited for them. They have waited longest, so they do not
+    /// also wait for a sender to have room.
+    pub fn hand_out_overdue(&mut self, senders: &[LinkId], awaited: &[u32]) -> Vec<(LinkId, Range<u32>)> {
+        let mut handed = Vec::new();
+        let is_awaited = |chunk: &Range<u32>| awaited.iter().any(|it| chunk.contains(it));
+        while let Some(at) = self.returned.iter().rposition(is_awaited) {
+            let is_slow = |sender| self.slow.as_ref().is_some_and(|slow| slow.contains(&sender));
+            let fitness = |&&sender: &&LinkId| (is_slow(sender), self.out.get(&sender).map_or(0, Vec::len));
+            let Some(&sender) = senders.iter().min_by_key(fitness) else { break };
+            let segments = self.returned.remove(at);
+            self.out
+                .entry(sender)
+                .or_default()
+                .push(Chunk { segments: segments.clone(), ..Chunk::default() });
+            handed.push((sender, segments));
+        }
+        handed
+    }
+
     /// The chunks that a sender may have at once. Near the end that is its share, by its speed, of all that
     /// is unsent, so that a slow sender does not finish long after the rest.
     fn quota(&self, sender: LinkId, senders: &[LinkId]) -> usize {
@@ -196,6 +215,10 @@ impl SegmentScheduler {
 
     pub fn senders(&self) -> impl Iterator<Item = LinkId> {
         self.out.keys().copied()
+    }
+
+    pub fn has_work_for(&self, sender: LinkId) -> bool {
+        self.out.get(&sender).is_some_and(|chunks| !chunks.is_empty())
     }
 
     /// The longest run of segments that have been sent and include this one.
@@ -341,5 +364,15 @@ mod tests {
     #[test]
     fn a_chunk_is_taken_from_a_sender_that_slows_to_a_crawl_after_much_of_it() {
         assert_eq!(times_taken_back_at(|round| if round == 0 { 1000 } else { 1 }), 1);
+    }
+
+    #[test]
+    fn a_chunk_that_is_taken_back_while_a_read_waits_does_not_wait_for_room() {
+        let (left, gone) = (LinkId(1), LinkId(2));
+        let mut scheduler = SegmentScheduler::in_reading_order(1 << 40, 5000, 0);
+        scheduler.hand_out(&[left, gone], SEGMENTS);
+        scheduler.take_back(gone);
+        assert_eq!(scheduler.hand_out_overdue(&[left], &[0, 3]), [(left, 3..4)]);
+        assert_eq!(scheduler.hand_out(&[left], SEGMENTS), []);
     }
 }

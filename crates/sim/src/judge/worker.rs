@@ -367,7 +367,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that has been left to the senders.
+    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that its owner's answer did not bring.
     pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
         match message {
             ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None && self.is_one_pass => {

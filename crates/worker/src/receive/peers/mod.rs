@@ -150,6 +150,7 @@ impl PeerTransport {
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
         match visit.receive(body, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
+            Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
                 out.close(link);
                 let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
@@ -206,7 +207,7 @@ impl PeerTransport {
             visit.complain(out);
             return visit.owner.give_up_last(bytes, cache);
         }
-        // Its last answers can take seconds too. It gets their receipts in another visit.
+        // Its last answers can take seconds too. It gets their waivers in another visit.
         let is_late = |_: &_, it: &mut Visit| {
             it.awaits_its_last_samples()
                 && speeds.of(&it.owner.name).trickles()
@@ -232,7 +233,7 @@ impl PeerTransport {
     /// Whether nothing is under way here that could bring the slice or another worker any further.
     pub fn is_idle(&self) -> bool {
         self.exchange.as_ref().is_none_or(|exchange| {
-            let is_idle = |visit: &Visit| !visit.awaits_owner() && visit.owner.receipts.is_empty();
+            let is_idle = |visit: &Visit| !visit.awaits_owner() && !visit.owner.is_owed_word();
             exchange.quarantine.is_empty() && exchange.visits.values().all(is_idle)
         })
     }
@@ -392,8 +393,7 @@ impl Exchange {
         // Receipts do not wait their turn while room is short, since their owners may be as short of it.
         while self.lacks_room
             && self.visits.len() < MOST_VISITS
-            && let Some(next) =
-                self.waiting.iter().position(|it| now >= it.visit_at && !it.receipts.is_empty())
+            && let Some(next) = self.waiting.iter().position(|it| now >= it.visit_at && it.is_owed_word())
         {
             self.visit(now, next, addresses, cache, out);
         }

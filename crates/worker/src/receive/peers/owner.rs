@@ -32,6 +32,8 @@ pub struct Owner {
     pub parts: VecDeque<Part>,
     /// What it has yet to be told, oldest first.
     pub receipts: VecDeque<Receipt>,
+    /// Samples that were left to the senders, of which it has yet to be told.
+    pub waivers: Vec<Vec<SampleId>>,
     pub lag: Duration,
     most_lag: Duration,
     /// The lag that has been forgiven, as it was busy.
@@ -84,6 +86,7 @@ impl Owner {
             round: source.round,
             parts: missing.into_iter().map(part).collect(),
             receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
+            waivers: Vec::new(),
             lag: Duration::ZERO,
             most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
             busy_for: Duration::ZERO,
@@ -93,7 +96,12 @@ impl Owner {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.parts.is_empty() && self.receipts.is_empty()
+        self.parts.is_empty() && !self.is_owed_word()
+    }
+
+    /// Whether it has yet to be told of samples that it may let go.
+    pub fn is_owed_word(&self) -> bool {
+        !self.receipts.is_empty() || !self.waivers.is_empty()
     }
 
     /// `allowance` is the time for what it has been asked and has yet to answer.
@@ -120,7 +128,7 @@ impl Owner {
         self.parts.back().is_some_and(|part| part.stripe == 0)
     }
 
-    /// Stops awaiting its last samples, about so many `bytes`, and returns them. It gets a receipt all the same, or
+    /// Stops awaiting its last samples, about so many `bytes`, and returns them. It gets a waiver, or
     /// it would keep them, and have no room for its own slice.
     pub fn give_up_last(&mut self, bytes: u64, cache: &mut SampleCache) -> Vec<SampleId> {
         let (mut samples, mut given_up_bytes) = (Vec::new(), 0);
@@ -133,12 +141,7 @@ impl Owner {
             given_up_bytes += cache.sizes().bounds(sample).1;
             samples.push(sample);
         }
-        self.receipts.push_back(Receipt {
-            in_quarantine: None,
-            mark: cache.mark(),
-            samples: samples.clone(),
-            bytes: 0,
-        });
+        self.waivers.push(samples.clone());
         samples
     }
 

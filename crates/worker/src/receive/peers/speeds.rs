@@ -55,6 +55,8 @@ pub struct Speed {
     ticks: u32,
     /// As `awaited` was at the last of those.
     ticked_at: Duration,
+    /// As `awaited` and `bytes` were when the owner was last at the job's cap.
+    judged_from: (Duration, u64),
     was_slow: bool,
 }
 
@@ -64,6 +66,11 @@ impl Speed {
         self.awaited += waited;
         (self.recent_bytes, self.recent_s) =
             (self.recent_bytes * kept, self.recent_s * kept + waited.as_secs_f64());
+    }
+
+    /// An owner at its cap divides that among its callers, so a healthy one with many would look slow to each.
+    pub fn judge_afresh(&mut self) {
+        (self.judged_from, self.ticks) = ((self.awaited, self.bytes), 0);
     }
 
     pub fn trickles(&self) -> bool {
@@ -136,8 +143,10 @@ impl Speeds {
         } else {
             FAR_SLOWER_BY
         };
-        let is_behind = |usual_s: f64| speed.awaited.as_secs_f64() > factor * usual_s * speed.bytes as f64;
-        let is_slow = (is_judged_at_once || speed.awaited > JUDGED_AFTER)
+        let (awaited, bytes) =
+            (speed.awaited - speed.judged_from.0, speed.bytes.saturating_sub(speed.judged_from.1));
+        let is_behind = |usual_s: f64| awaited.as_secs_f64() > factor * usual_s * bytes as f64;
+        let is_slow = (is_judged_at_once || awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
             && self.median_seconds_a_byte().is_some_and(is_behind);
         if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {

@@ -62,6 +62,7 @@ pub enum Heard {
     Welcome,
     /// The visit must end.
     Busy,
+    AtItsCap,
     Answer(Answer),
 }
 
@@ -195,6 +196,7 @@ impl Visit {
                 Ok(Heard::Welcome)
             }
             (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
+            (FromPeer::AtItsCap, []) => Ok(Heard::AtItsCap),
             (FromPeer::Blocks(listed), tail)
                 if listed.iter().map(|&(length, _)| length as usize).sum::<usize>() == tail.len() =>
             {
@@ -258,12 +260,17 @@ impl Visit {
         Answer { blocks: kept, ended, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
     }
 
-    /// Sends the receipts for all that is durable.
+    /// Sends the receipts for all that is durable, and the waivers.
     pub fn send_receipts(&mut self, quarantine: &Quarantine, cache: &SampleCache, out: &mut Outbox) {
         match self.phase {
             Phase::Greeting => {}
-            Phase::Welcomed { needs_receipts: false } => self.owner.receipts.clear(),
+            Phase::Welcomed { needs_receipts: false } => {
+                (self.owner.receipts, self.owner.waivers) = Default::default()
+            }
             Phase::Welcomed { needs_receipts: true } => {
+                for samples in self.owner.waivers.drain(..) {
+                    out.send(self.link, &ToPeer::Waiver(samples));
+                }
                 for receipt in &mut self.owner.receipts {
                     if receipt.in_quarantine.take_if(|answer| quarantine.has_released(*answer)).is_some() {
                         receipt.mark = cache.mark();
