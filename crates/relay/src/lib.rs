@@ -215,6 +215,11 @@ impl Relay {
                     self.tell_worker(link, &FromRelay::Fetched { number }, out);
                 }
             },
+            ToRelay::Hurry { number } => {
+                if let Some((sender, ticket)) = self.senders.find_fetch(link, number) {
+                    out.send(sender, &FromRelay::Hurry { ticket });
+                }
+            }
             _ => return Err(Malformed("message from a worker")),
         }
         Ok(())

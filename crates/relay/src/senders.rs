@@ -128,6 +128,12 @@ impl Senders {
         Some((sender, self.last_ticket))
     }
 
+    /// The sender that has this fetch of a worker's, and the ticket.
+    pub fn find_fetch(&self, worker: LinkId, number: u64) -> Option<(LinkId, u64)> {
+        let found = self.fetches.iter().find(|(_, fetch)| (fetch.worker, fetch.number) == (worker, number));
+        found.map(|(&ticket, fetch)| (fetch.sender, ticket))
+    }
+
     pub fn close_fetch(&mut self, ticket: u64) -> Option<OpenFetch> {
         let fetch = self.fetches.remove(&ticket)?;
         if let Some(sender) = self.links.get_mut(&fetch.sender)

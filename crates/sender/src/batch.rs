@@ -20,10 +20,7 @@ const LEAST_READ_BYTES: u64 = 32 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum BatchKind {
     Stream(ChunkId),
-    Fetch {
-        id: FetchId,
-        is_urgent: bool,
-    },
+    Fetch(FetchId),
     /// A repair needs the frames of this block, which were not kept.
     Reencode {
         number: u32,

@@ -18,6 +18,14 @@ impl<T> FairQueue<T> {
         if is_urgent { &mut self.urgent } else { &mut self.ordinary }.push_back(item);
     }
 
+    /// Makes the chosen items urgent, in their order.
+    pub fn hurry(&mut self, is_chosen: impl Fn(&T) -> bool) {
+        for item in std::mem::take(&mut self.ordinary) {
+            let is_urgent = is_chosen(&item);
+            self.push(item, is_urgent);
+        }
+    }
+
     /// What [`Self::pop`] will return.
     pub fn peek(&self) -> Option<&T> {
         if self.urgent_is_next() { &self.urgent } else { &self.ordinary }.front()

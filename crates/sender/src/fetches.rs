@@ -1,7 +1,7 @@
 //! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
 //! the rest.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{MAX_GROUP_SAMPLES, SampleId, SizeProfile};
@@ -24,8 +24,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const URGENT_IN_A_ROW: usize = 2;
 
 pub struct FetchServer {
-    /// All that have been accepted and not ended, wherever they are.
-    open: BTreeSet<FetchId>,
+    /// All that have been accepted and not ended, wherever they are, and whether each is urgent.
+    open: BTreeMap<FetchId, bool>,
     /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
     /// takes thirty times that.
     backlog: FairQueue<Fetch>,
@@ -52,7 +52,7 @@ impl Fetch {
     fn into_batch(self, can_send: impl Fn(SampleId) -> bool) -> Batch {
         let (packets, together) =
             if self.wanted.is_for_labels() { (smallvec![], MAX_GROUP_SAMPLES) } else { (smallvec![1], 1) };
-        let Self { id, from, wanted: FetchList { mut samples, span, is_urgent } } = self;
+        let Self { id, from, wanted: FetchList { mut samples, span, .. } } = self;
         let item = |samples: &[SampleId]| Item {
             samples: samples.into(),
             packets: packets.clone(),
@@ -61,14 +61,14 @@ impl Fetch {
         };
         samples.retain(|&sample| can_send(sample));
         let items = samples.chunks(together).map(item).collect();
-        Batch::new(BatchKind::Fetch { id, is_urgent }, items)
+        Batch::new(BatchKind::Fetch(id), items)
     }
 }
 
 impl FetchServer {
     pub fn new() -> Self {
         Self {
-            open: BTreeSet::new(),
+            open: BTreeMap::new(),
             backlog: FairQueue::new(URGENT_IN_A_ROW),
             backlog_bytes: 0,
             queue: SendQueue::new(URGENT_IN_A_ROW),
@@ -81,10 +81,17 @@ impl FetchServer {
             tracing::debug!(from = fetch.from, "turned a fetch away, as the backlog is full");
             return transport.end_fetch(fetch.id, out);
         }
-        self.open.insert(fetch.id);
         self.backlog_bytes += fetch.memory_bytes();
         let is_urgent = fetch.wanted.is_urgent;
+        self.open.insert(fetch.id, is_urgent);
         self.backlog.push(fetch, is_urgent);
+    }
+
+    pub fn hurry(&mut self, id: FetchId) {
+        if self.open.get_mut(&id).is_some_and(|is_urgent| !std::mem::replace(is_urgent, true)) {
+            self.backlog.hurry(|fetch| fetch.id == id);
+            self.queue.hurry(|&(of, _)| of == id);
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -93,7 +100,7 @@ impl FetchServer {
 
     /// Ends all fetches at once. Workers ask again for what they still want.
     pub fn end_all(&mut self, transport: &mut dyn Transport, out: &mut Outbox) {
-        while let Some(&id) = self.open.first() {
+        while let Some((&id, _)) = self.open.first_key_value() {
             self.end(id, transport, out);
         }
         self.backlog.clear();
@@ -124,16 +131,16 @@ impl FetchServer {
     pub fn encoded(
         &mut self,
         id: FetchId,
-        is_urgent: bool,
         mut batch: Batch,
         repairs: &mut RepairCache,
         transport: &dyn Transport,
     ) {
         self.queue.take_back(&batch);
-        if !self.open.contains(&id) || transport.room_for_fetch(id) == Room::Closed {
+        let Some(&is_urgent) = self.open.get(&id).filter(|_| transport.room_for_fetch(id) != Room::Closed)
+        else {
             self.open.remove(&id);
             return;
-        }
+        };
         for block in batch.encoded.drain(..) {
             let burst = block.burst();
             let bytes = burst.frames.len();
@@ -180,7 +187,7 @@ impl FetchServer {
     }
 
     fn end(&mut self, id: FetchId, transport: &mut dyn Transport, out: &mut Outbox) {
-        if self.open.remove(&id) && transport.room_for_fetch(id) != Room::Closed {
+        if self.open.remove(&id).is_some() && transport.room_for_fetch(id) != Room::Closed {
             transport.end_fetch(id, out);
         }
     }

@@ -278,6 +278,7 @@ impl Sender {
                 Event::Fetch { id, from, wanted } => {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
+                Event::Hurry(id) => self.fetches.hurry(id),
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
                 Event::CheckLabels { id, claims } => self.labels.accept(id, claims, transport, out),
             }
@@ -296,7 +297,7 @@ impl Sender {
     }
 
     fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
-        if let BatchKind::Stream(_) | BatchKind::Fetch { .. } = batch.kind
+        if let BatchKind::Stream(_) | BatchKind::Fetch(_) = batch.kind
             && let Err(error) = self.read_errors.record(now, &mut batch)
         {
             if error.recovery == Recovery::NewManifest {
@@ -306,9 +307,7 @@ impl Sender {
         }
         match batch.kind {
             BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
-            BatchKind::Fetch { id, is_urgent } => {
-                self.fetches.encoded(id, is_urgent, *batch, &mut self.repairs, &*self.transport)
-            }
+            BatchKind::Fetch(id) => self.fetches.encoded(id, *batch, &mut self.repairs, &*self.transport),
             BatchKind::Reencode { number, .. } => {
                 self.repairs.reencoded(number, *batch, &mut *self.transport, out)
             }

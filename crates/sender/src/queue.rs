@@ -105,6 +105,11 @@ impl<T> SendQueue<T> {
         self.ready.push((item, bytes), is_urgent);
     }
 
+    /// Makes the chosen ones of the ready items urgent.
+    pub fn hurry(&mut self, is_chosen: impl Fn(&T) -> bool) {
+        self.ready.hurry(|(item, _)| is_chosen(item));
+    }
+
     pub fn first_ready(&self) -> Option<&T> {
         self.ready.peek().map(|(item, _)| item)
     }

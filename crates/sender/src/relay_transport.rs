@@ -119,6 +119,7 @@ impl Transport for RelayTransport {
             Ok(FromRelay::Repair { from, request }) => {
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
+            Ok(FromRelay::Hurry { ticket }) => self.events.push_back(Event::Hurry(FetchId { link, ticket })),
             Ok(FromRelay::Fetch { from, ticket, wanted }) => {
                 self.events.push_back(Event::Fetch { id: FetchId { link, ticket }, from, wanted });
             }

@@ -52,6 +52,8 @@ pub enum Event {
     Returned(ChunkId, Burst),
     /// A worker wants samples plain. It waits until [`Transport::end_fetch`].
     Fetch { id: FetchId, from: Address, wanted: FetchList },
+    /// A read has come to wait for this fetch.
+    Hurry(FetchId),
     /// A worker has lost frames. It waits until [`Transport::end_repair`].
     Repair { asker: Asker, request: RepairRequest },
     /// A worker's peers have said this. It waits until [`Transport::send_verdict`].

@@ -114,6 +114,9 @@ impl WorkerLinks {
                     None => Heard::Answer(FromRelay::Fetched { number }),
                 };
             }
+            ToRelay::Hurry { number } => {
+                return Heard::Request(Event::Hurry(FetchId { link, ticket: number }));
+            }
             ToRelay::CheckLabels { number, claims } => {
                 return match self.open_request(link, number) {
                     Some(id) => Heard::Request(Event::CheckLabels { id, claims }),

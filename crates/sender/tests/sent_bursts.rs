@@ -610,6 +610,20 @@ fn an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_strea
 }
 
 #[test]
+fn a_fetch_that_a_read_comes_to_wait_for_overtakes_the_others() {
+    let mut rig = Rig::new(Duration::from_millis(1));
+    rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
+    (1..=3).for_each(|ticket| rig.tell(RELAY, &fetch(ticket)));
+    rig.tell(RELAY, &FromRelay::Hurry { ticket: 3 });
+    let all_has_crossed = FromRelay::Forwarded { bytes: u64::MAX, window_bytes: 1 };
+    let ended = (0..6).flat_map(|_| rig.replies(RELAY, &all_has_crossed)).filter_map(|reply| match reply {
+        ToRelay::Fetched { ticket } => Some(ticket),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ended), [1, 3, 2]);
+}
+
+#[test]
 fn a_fetchs_end_leaves_with_its_last_burst_though_that_fills_the_window() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });

@@ -361,3 +361,10 @@ fn a_seed_replays_exactly() {
 fn a_healthy_owner_at_its_cap_is_not_given_up_and_receipts_are_for_durable_samples() {
     faults_of_passing(102_390_000_047..102_390_000_048);
 }
+
+#[test]
+fn a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source() {
+    for seed in [200_000_013_088, 200_000_015_800] {
+        faults_of_passing(seed..seed + 1);
+    }
+}

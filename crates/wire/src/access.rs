@@ -162,6 +162,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
         | ToRelay::CheckLabels { .. }
+        | ToRelay::Hurry { .. }
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,
         ToRelay::Ping => USE_RELAY,
     }

@@ -65,6 +65,9 @@ pub enum ToRelay {
         #[serde(deserialize_with = "at_most::<_, _, MAX_CLAIMS>")]
         claims: Vec<Claim>,
     },
+
+    /// From a worker: a read now waits for this `Fetch`, so it has become urgent.
+    Hurry { number: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -194,6 +197,9 @@ pub enum FromRelay {
     LabelsChecked { number: u64, verdict: Option<Verdict> },
     /// From a sender under peers, for samples that it has sent to this worker.
     Vouchers(#[serde(deserialize_with = "at_most::<_, _, MAX_CLAIMS>")] Vec<(SampleId, Voucher)>),
+
+    /// To a sender: this `Fetch` has become urgent.
+    Hurry { ticket: u64 },
 }
 
 impl Message for FromRelay {

@@ -76,6 +76,8 @@ impl Reading<'_> {
 struct Fetch {
     samples: Vec<SampleId>,
     is_urgent: bool,
+    /// It began as an ordinary one, and a read has come to wait for it.
+    is_hurried: bool,
     most_bytes: u64,
     asked_at: Time,
     /// Once the transport has brought all that it will: what the disk must get through before we know the result.
@@ -154,11 +156,23 @@ impl Fetcher {
             self.fetching.extend(&wanted.samples);
             let most_bytes = most_bytes(&wanted.samples, cache);
             let (samples, is_urgent) = (wanted.samples.clone(), wanted.is_urgent);
-            let fetch = Fetch { samples, is_urgent, most_bytes, asked_at: now, ended_at: None };
+            let fetch =
+                Fetch { samples, is_urgent, is_hurried: false, most_bytes, asked_at: now, ended_at: None };
             self.fetches.insert(transport.fetch(wanted, out), fetch);
         }
+        self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.shortages());
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+    }
+
+    /// An ordinary fetch waits behind all other workers', and to ask for its sample again would send that twice.
+    fn hurry_first_read(&mut self, reading: Reading, transport: &mut Upstream, out: &mut Outbox) {
+        let Some(sample) = reading.awaited.first().filter(|it| self.fetching.contains(it)) else { return };
+        let mut ordinary = self.fetches.iter_mut().filter(|(_, it)| !it.is_urgent && !it.is_hurried);
+        if let Some((&id, fetch)) = ordinary.find(|(_, it)| it.samples.contains(sample)) {
+            fetch.is_hurried = true;
+            transport.hurry(id, out);
+        }
     }
 
     /// Lists again what the fetch did not bring, and backs off if that was everything.

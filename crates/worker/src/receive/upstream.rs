@@ -244,6 +244,14 @@ impl Upstream {
         id
     }
 
+    /// Makes a fetch that is under way urgent.
+    pub fn hurry(&mut self, id: RequestId, out: &mut Outbox) {
+        let is_open = |fetch: &Request| fetch.id == id && fetch.answered_at.is_none();
+        if let Some(link) = self.links.confirmed().find(|link| link.state.fetches.iter().any(is_open)) {
+            out.send(link.id, &ToRelay::Hurry { number: id });
+        }
+    }
+
     /// There must be a sender: see [`Self::can_fetch`]. The worker's name picks it, so one that is paused holds up only some.
     pub fn check_labels(&mut self, claims: Vec<Claim>, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
