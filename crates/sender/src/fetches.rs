@@ -19,9 +19,8 @@ use super::{
 
 /// Room for four of the longest fetches from each of 2,000 workers.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// A sample and its fetch's end. With strict priority, a worker whose every read waits for an urgent fetch would
-/// starve the ordinary fetches, and other workers' reads soon wait for those.
-const URGENT_IN_A_ROW: usize = 2;
+/// With strict priority, workers whose every read waits for an urgent fetch would starve the ordinary fetches.
+const URGENT_IN_A_ROW: usize = 8;
 
 pub struct FetchServer {
     /// All that have been accepted and not ended, wherever they are, and whether each is urgent.

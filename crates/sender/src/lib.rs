@@ -73,6 +73,8 @@ use self::{
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
 /// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
 const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
+/// A read waits for every byte of an urgent fetch, and only for some of the stream's.
+const URGENT_BYTES_PER_STREAM_BYTE: usize = 2;
 /// The parts' timers are checked this often, so that none has to say when it is due.
 const POLL_EVERY: Duration = ms(50);
 
@@ -342,6 +344,7 @@ impl Sender {
                 || self.streamed_since_bytes >= stream_share * self.fetched_bytes
                 || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
+                let bytes = if is_urgent { bytes / URGENT_BYTES_PER_STREAM_BYTE } else { bytes };
                 (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
                     (bytes, is_urgent, 0);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {

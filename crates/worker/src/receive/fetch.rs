@@ -65,7 +65,13 @@ impl Reading<'_> {
         let is_wanted = |sample| self.early_start == Some(EarlyStart::Released) || plan.is_pinned(sample);
         let mut samples = plan.to_fetch();
         if samples.first().is_some_and(|&first| is_wanted(first)) {
-            let missing = self.slice.iter().zip(0..).filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
+            // Backwards, so that a sample that is read twice keeps its first position.
+            let missing = self
+                .slice
+                .iter()
+                .zip(0..self.slice.len() as u32)
+                .rev()
+                .filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
             let positions: FxHashMap<_, _> = missing.collect();
             samples.sort_by_cached_key(|it| (!plan.is_pinned(*it), *positions.get(it).unwrap_or(&u32::MAX)));
         }
