@@ -1,5 +1,6 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
+import json
 from itertools import islice
 
 import pytest
@@ -43,6 +44,18 @@ def test_keys_and_sizes_come_without_their_samples(up, corpus, transport):
     assert passes(cluster, corpus, range(1))[0] < 1.08
 
 
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_the_sizes_of_compressed_rows_come_without_them(up, tmp_path, transport):
+    (folder := tmp_path / "rows").mkdir()
+    lines = [json.dumps({"text": f"row {row} " * (20 + row % 97)}) + "\n" for row in range(2399)]
+    (folder / "rows.jsonl").write_text("".join(lines))
+    source = ["--source", f"text={folder}"] * (transport == "multicast")
+    cluster = up(2, *SMALL_DISKS, "--transport", transport, *source, corpus=folder)
+    parts = cluster.epoch(0).values()
+    sizes = [list(part.sizes) for part in parts]
+    assert sizes == [[len(it) for _, it in samples] for samples in in_parallel(read, parts)]
+
+
 def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
     cluster = up(1, *SMALL_DISKS, "--validation", "class6/*")
     dataset = Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, sample: (key, sample))
@@ -52,6 +65,17 @@ def test_a_plain_data_loader_does_not_see_the_rounds(up, corpus):
         loader = DataLoader(dataset, batch_size=16, num_workers=3, collate_fn=list)
         assert sorted(item for batch in loader for item in batch) == sorted(training.items())
     assert passes(cluster, training, range(1, 2))[0] < 0.85
+
+
+@pytest.mark.parametrize("processes", [0, 4])
+def test_batches_may_be_larger_than_the_disk(up, tmp_path, processes):
+    corpus = write_corpus(tmp_path / "few", samples=397)
+    cluster = up(1, "--readers", 2, "--rounds", 16, "--spare", 0, corpus=tmp_path / "few")
+    dataset = Dataset(cluster.socket("w0"), tail="uneven")
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        loader = DataLoader(dataset, batch_size=100, num_workers=processes, collate_fn=list)
+        assert sorted(item for batch in loader for item in batch) == sorted(corpus.items())
 
 
 def test_a_stream_reads_from_a_disk_of_a_few_samples(up, tmp_path):

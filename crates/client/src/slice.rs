@@ -258,11 +258,14 @@ impl Slice {
 
     /// Tells the worker that no local trainer expects to read these positions again in this epoch, so that it
     /// may use their room for the next. A worker that is down misses this, which costs only that room.
+    ///
+    /// With no positions, it says that discards will follow.
     pub fn discard(&self, positions: impl IntoIterator<Item = usize>) -> Result<(), ClientError> {
         let checked = positions.into_iter().map(|position| self.check(position).map(|()| position));
         let checked = checked.collect::<Result<Vec<_>, _>>()?;
         let released = checked.into_iter().flat_map(|position| self.edition.with_those_left_out(position));
-        for batch in Vec::from_iter(released.map(|it| it as u32)).chunks(POSITIONS_PER_DISCARD) {
+        let released = Vec::from_iter(released.map(|it| it as u32));
+        for batch in released.chunks(POSITIONS_PER_DISCARD).chain(released.is_empty().then_some(&[][..])) {
             let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
             let on_wait = &mut keep_waiting;
             if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait)
