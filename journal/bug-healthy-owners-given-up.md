@@ -12,3 +12,11 @@ After that it counts, so an owner that only ever says `Busy` is still given up.
 **What it cost.** Such an owner is given up later, by that time.
 
 **Tests.** `an_owner_that_is_busy_with_other_callers_is_waited_for`, and the two after it, in `crates/node/src/worker/receive/peers/tests.rs`.
+
+## An owner at its cap
+
+Seeds 102390000047 and 102390000158, with no fault. An owner sent all that `--peer-rate` allowed, to seven callers. Each saw a seventh of that, took the owner for slow once the others were done, and turned to the senders.
+The message that freed the owner's room was a receipt, which promises a durable copy.
+
+No caller can tell a busy owner from a slow one, but the owner knows when its pacer holds it back. It now says so with each answer, and callers then judge it afresh. Samples that are left to the senders get a *waiver*, which promises nothing.
+To hold the receipt back until they are durable was not built: where all disks are full, the room that it frees is what the copy waits for. Without a cap a busy owner can still be helped needlessly, which costs link bytes.

@@ -53,8 +53,23 @@ All on running processes, with every sample checked. [The benchmarks](../docs/be
 | what one wiped worker adds to that, epoch by epoch | 32, 24, 21, 10, 6, 3 MB | 32 at first |
 | the same link: all 240 workers, with 26 rows | 134.0 MB, 1.117 times the payload | 134.0, by `plan` |
 
-Those give 1,172 MB for the scaled job on that link, and 1,205 with a wipe. **It has not been run whole.** Two at once ran out of their five minutes: the kernel's bridge takes
-about 175 CPU seconds for each GB at that MTU. The rows are `grid` and `grid-wiped` of `make fabric-table`.
+Those gave 1,172 MB for the scaled job on that link, and 1,205 with a wipe. It was then run whole, once each, at `3b513ea8` on a quiet 32-core VM, over nine epochs with the first left out:
+
+    make fabric-table ARGS='grid --runs 1 --epochs 9 --link 400Mbit'
+    make fabric-table ARGS='grid-wiped --runs 1 --epochs 9 --link 300Mbit'
+
+| | MB an epoch, by `tc` | aim | median period | its bytes' time |
+|---|---|---|---|---|
+| no fault, at 400 Mbit/s | 1,191; from 1,177 to 1,198 | 1,200 | 27.9 s | 23.8 s |
+| at 300 Mbit/s, the two epochs before the wipe | 1,173 and 1,181 | 1,200 | 32.2 and 33.2 s | 31.3 and 31.5 s |
+| the epoch that begins with the wipe | 1,220 | 1,230 | 34.2 s | 32.5 s |
+| the five after it | 1,209, 1,206, 1,198, 1,191, 1,188 | | 33.5 s | 31.9 s |
+
+**The rate is not the job's 800 Mbit/s.** At that MTU the kernel's bridge takes 24 cores for 340 Mbit/s. With the cap at 800, epochs took 27 s and 1,208 MB by our count, and the run was cut off after epoch 6. At 400 the bridge is still the limit,
+so that period says nothing of us. In all three runs the sender at times dropped a batch, as its interface took nothing for 200 ms, and that was repaired.
+
+At 300 a period is 1.03 to 1.05 times its bytes' time. Scaled to the reference job, where 1,200 MB are 240 s, the bytes take 235 s without a fault and 244 s with the wipe, and the periods 241 to 249 s and 257 s. Samples of 1 MB take about 2% off
+by `plan`. **So four minutes with both loss and a replaced machine are not shown:** the bytes alone would just fit, and the period would not.
 
 Rings in two rounds were said to reach the same bytes with no XORs. With the braids filtered out of `grid/choice.rs`, 16 workers and 20,000 x 8 KB sent these MB. So they do, but only
 with half a slice more of disk, for the second round in hand.

@@ -300,19 +300,16 @@ fn a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice() {
     faults_of_passing(95_014_765..95_014_766);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_behind_two_relays() {
     faults_of_passing(95_028_348..95_028_349);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_that_resumes_early_in_a_repeated_source_does_not_wait_long() {
     faults_of_passing(200_000_000_197..200_000_000_198);
 }
@@ -359,7 +356,9 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_healthy_owner_at_its_cap_is_not_given_up_and_receipts_are_for_durable_samples() {
-    faults_of_passing(102_390_000_047..102_390_000_048);
+    for seed in [102_390_000_047, 102_390_000_158] {
+        faults_of_passing(seed..seed + 1);
+    }
 }
 
 #[test]
