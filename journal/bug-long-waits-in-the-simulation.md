@@ -52,7 +52,7 @@ the test is `a_quiet_relay_is_pinged_only_while_a_read_waits`, in `worker/src/re
 
 ## An urgent fetch that was made twice
 
-Seed 95014765, found by a sweep, is still open. A wiped worker came back during an early start, under a cap of 323 kbit/s, and at once made an urgent fetch for its first read.
+Seed 95014765, found by a sweep, was open until [the last section](#the-causes-of-the-tail). A wiped worker came back during an early start, under a cap of 323 kbit/s, and at once made an urgent fetch for its first read.
 That waited 6.3 s at the sender, whose window at the relay was full of the stream, and its end reached the worker only after 13 s.
 The worker still lacked both samples, probably since the link loses 2% of frames, and asked again. The limit of 15 s passed before that was answered. No fix has been tried.
 The seed passes at `5f73be9`, where it takes another course.
@@ -103,4 +103,30 @@ A chunk is now urgent only if no read waits for one that its sender has in hand.
 ## A chunk that one multicast sender held for 12 s
 
 Seed 1000001107 once had a read wait 15.1 s, at 357 kbit/s with three senders. After a wipe the goal began again, and one sender finished nothing for 12 s, probably since it had a small
-share of the cap and the old goal's blocks still to send. The master then gave its chunk to another, which had not finished it 6 s later. Later changes moved the timing and the seed passes, but nothing mended this.
+share of the cap and the old goal's blocks still to send. The master then gave its chunk to another, which had not finished it 6 s later. Later changes moved the timing and the seed passes. The next section mends both causes.
+
+## The causes of the tail
+
+All the open seeds had drifted and passed, so they showed nothing. We printed each job's longest wait instead, for the 303 long early starts among seeds 10,000 to 21,999 of a family, and traced the worst.
+
+| cause | fix |
+|---|---|
+| A sender's window at a relay is twice what was confirmed in a round trip. One block that took a second to cross counted as one round trip's worth, so each sender queued two more at each relay: 8 s of the link, where 1.6 were meant. An urgent fetch waited that out at the sender, and again at the relay. | The oldest confirmation counts only for its part of the round trip. |
+| A multicast sender that had no segments, or stalled for 2 s, fell to an eighth of the others' share, and took 21 s to win it back. | One with no segments keeps its weight. A share that has been used for 1.2 s grows eight times as fast. |
+| A chunk that was taken back from a late sender waited until another had room, and then behind what that had. | If a read waits for it, it is handed out at once, and is urgent. |
+| A read's sample was in an ordinary fetch, behind those of all other workers. | The worker says `Hurry`, and the fetch becomes urgent where it is. Nothing is sent twice. |
+| A worker fetched a repeated sample in the order of its *last* read. | The first counts. |
+| Urgent fetches had a third of the link, though in a late start of a repeated source nearly every read is one. | They get two bytes for each of the stream's, and eight turns for each ordinary fetch's. `Hurry` made that safe. |
+
+| longest wait of a job, against a limit of 15 s | jobs | nine in ten | over 8 s | the worst | over the limit on bytes |
+|---|---|---|---|---|---|
+| relays, before | 303 | 6.9 s | 15 | 12.3 s | 0 |
+| with the first fix and half of the second | | 6.5 s | 12 | 12.0 s | 0 |
+| with the first three | | 6.5 s | 10 | 12.1 s | 0 |
+| multicast, before | 178 | 7.8 s | 16 | 9.6 s | 0 |
+| with the first three | | 7.0 s | 12 | 11.3 s | 0 |
+| mixtures over relays, with the first three | 303 | 5.8 s | 5 | 12.8 s | 5 |
+| with all | | 5.4 s | 3 | 9.3 s | 1 |
+
+So the tail is thinner, and not gone. In these jobs one sample takes up to a second of a relay's share, and every sender may have one waiting at every relay. The worst job over relays also lost 4 s to a reset that its sender noticed late.
+The one that still fails, seed 200000014574, had a worker wiped as the stream ended, and is a known issue.

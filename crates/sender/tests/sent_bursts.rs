@@ -624,7 +624,7 @@ fn a_fetch_that_a_read_comes_to_wait_for_overtakes_the_others() {
         ToRelay::Fetched { ticket } => Some(ticket),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(ended), [1, 3, 2]);
+    assert_eq!(Vec::from_iter(ended), [3, 1, 2]);
 }
 
 #[test]

@@ -367,3 +367,9 @@ fn a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source() {
         faults_of_passing(seed..seed + 1);
     }
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_of_a_repeated_source_does_not_wait_long_after_a_wipe_in_an_early_start() {
+    faults_of_passing(200_000_014_574..200_000_014_575);
+}
