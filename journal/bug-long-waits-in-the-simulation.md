@@ -123,6 +123,7 @@ All the open seeds had drifted and passed, so they showed nothing. We printed ea
 | relays, before | 303 | 6.9 s | 15 | 12.3 s | 0 |
 | with the first fix and half of the second | | 6.5 s | 12 | 12.0 s | 0 |
 | with the first three | | 6.5 s | 10 | 12.1 s | 0 |
+| with all | | 6.3 s | 8 | 12.1 s | 0 |
 | multicast, before | 178 | 7.8 s | 16 | 9.6 s | 0 |
 | with the first three | | 7.0 s | 12 | 11.3 s | 0 |
 | mixtures over relays, with the first three | 303 | 5.8 s | 5 | 12.8 s | 5 |
