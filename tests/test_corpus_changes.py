@@ -8,7 +8,7 @@ from itertools import islice
 import pytest
 
 import reshuffle
-from cluster import Cluster, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
 from recipes import TRANSPORTS, command, launch, over, read, refusal
 
@@ -96,6 +96,52 @@ def test_an_epoch_in_rounds_keeps_its_samples_while_the_corpus_changes(up, tmp_p
     assert read_all(begun) == sorted(old.items())
     assert read_all(job.epoch(1)) == read_all(job.epoch(2)) == sorted((kept | new).items())
     assert not holders(job.run, list(old.values())[:40])
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_job_with_a_validation_split_grows_and_keeps_that_split(up, folder, transport):
+    old, new = (under(name, write_corpus(folder / name, count)) for name, count in [("a", 140), ("b", 50)])
+    split = {key: old.pop(key) for key in list(old) if key.startswith("a/class0/")}
+    job = up(2, "--source", f"a={folder}/a", "--validation", "class0/**", "--readers", 4, *over(transport))
+
+    def validated():
+        parts = [job.connect(name).validation(PATIENCE_S) for name in job.workers]
+        listed = job.command("slice", "--validation-part", "--worker", "w0").splitlines()
+        assert parts[0].keys == list(map(json.loads, listed))
+        return sorted(pair for part in parts for pair in zip(part.keys, part, strict=True))
+
+    assert (read(job, 0), validated()) == (sorted(old.items()), sorted(split.items()))
+    assert change(job, "add", f"b={folder}/b") == 1
+    job.kill("w1")
+    shutil.rmtree(job.nodes["w1"]["dir"])
+    job.restart("w1")
+    assert (read(job, 1), validated()) == (sorted((old | new).items()), sorted(split.items()))
+    (folder / "a/class0/late.bin").write_bytes(b"late")
+    assert "validation split cannot grow" in refusal("corpus", job.run, "add", f"a={folder}/a")
+
+
+def test_a_job_drops_more_samples_than_a_plain_list_would_leave_room_for(up, tmp_path, folder):
+    (folder / "tokens.bin").write_bytes(random.Random(0).randbytes(300_000 * 8))
+    job = up(
+        1,
+        "--readers",
+        2,
+        "--format",
+        "tokens",
+        "--window",
+        4,
+        "--token-bytes",
+        2,
+        "--transport",
+        "peers",
+        corpus=folder,
+    )
+    keys = list(job.epoch(0)["w0"].keys)
+    (tmp_path / "keys").write_text("\n".join(keys[1000:]))
+    assert change(job, "drop", "--keys", tmp_path / "keys") == 1
+    lose_the_master(job)
+    assert job.epoch(0)["w0"].keys == keys[:1000]
+    assert sorted(job.epoch(1)["w0"].keys) == sorted(keys[:1000])
 
 
 def test_one_trainer_may_restart_after_a_drop_and_a_restart_of_every_worker(up, tmp_path, corpus):

@@ -1,9 +1,11 @@
 """A second job on the disks of the first."""
 
+import shutil
+
 import pytest
 
 from cluster import Cluster, write_corpus
-from recipes import TRANSPORTS, launch, over
+from recipes import TRANSPORTS, launch, over, read, refusal
 
 
 def link_passes(status, corpus):
@@ -52,6 +54,40 @@ def test_between_peers_any_new_seed_keeps_the_samples(tmp_path, folder, readers)
     second, status, _ = launch(tmp_path, [0, 1], "--corpus", folder, "--seed", 1, *readers)
     assert sum(link_passes(status, corpus)) < 0.02
     assert launch(tmp_path / "empty", [0, 1], "--corpus", folder, "--seed", 1, *readers)[0] == second
+
+
+@pytest.mark.parametrize("readers", [[], ["--readers", 8]])
+def test_up_hands_its_samples_to_a_new_seed_between_peers_and_to_no_other_job(tmp_path, folder, readers):
+    corpus, flags = write_corpus(folder, 960), ["--transport", "peers", *readers]
+    line = ["up", "--corpus", folder, "--dir", tmp_path / "run", "--workers", 4, "--seed", 1, *flags]
+    with Cluster(folder, tmp_path / "run", 4, *flags, "--job", "first") as job:
+        first = list(job.epoch(1)["w0"].keys)
+    for others in [[], ["--job", "first"], ["--job", "second", "--spare", 1]]:
+        assert "belongs to" in refusal(*line, *others)
+    with Cluster(folder, tmp_path / "run", 4, *flags, "--seed", 1, "--job", "second") as job:
+        assert read(job, 0) == sorted(corpus.items())
+        assert read(job, 1) == sorted(corpus.items())
+        assert job.epoch(1)["w0"].keys != first
+        assert sum(link_passes(job.status(), corpus)) < 0.02
+
+
+def test_workers_that_are_told_of_a_new_seed_keep_their_samples(up, corpus):
+    job = up(3, "--transport", "peers")
+    job.epoch(0)
+    for name in job.nodes:
+        job.kill(name)
+    shutil.rmtree(job.nodes["m0"]["dir"])
+    argv = job.nodes["m0"]["argv"]
+    argv[argv.index("--seed") + 1] = "1"
+    for name in job.workers:
+        job.nodes[name]["argv"] += ["--new-seed", "1"]
+    for name in job.nodes:
+        job.restart(name)
+    assert read(job, 0) == sorted(corpus.items())
+    job.kill("w0")
+    job.restart("w0")
+    assert read(job, 1) == sorted(corpus.items())
+    assert (job.status()["spec"]["seed"], sum(link_passes(job.status(), corpus)) < 0.02) == (1, True)
 
 
 def test_the_samples_of_another_corpus_are_not_kept(tmp_path, folder):

@@ -168,7 +168,7 @@ impl Master {
             } else {
                 request.wish.word(&self.director.roster().members, &roster.members)
             };
-            let spec = request.wish.spec_after(&base).ok()?;
+            let spec = request.wish.spec_after(&base, self.council.has_etcd()).ok()?;
             motion(
                 Purpose::Request(link),
                 roster::with_spec(Decisions { roster, ..base.clone() }, spec),

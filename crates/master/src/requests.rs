@@ -18,6 +18,10 @@ const AWAIT_THE_ADDED_FOR: Duration = ms(2000);
 const AWAIT_THE_HOLDERS_FOR: Duration = ms(2000);
 /// Time for a master to try the other masters, and to found the job without those that are silent.
 const FOUND_WITHIN: Duration = ms(4000);
+/// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
+const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
+/// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
+const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
 
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
@@ -40,10 +44,16 @@ impl Wish {
     }
 
     /// The job's settings, once this has followed those decisions.
-    pub fn spec_after(&self, base: &Decisions) -> Result<JobSpec, String> {
+    pub fn spec_after(&self, base: &Decisions, has_etcd: bool) -> Result<JobSpec, String> {
         let Self::Corpus(change) = self else { return Ok(base.spec.clone()) };
         let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
-        base.spec.changed(change, last_release).map_err(|error| error.to_string())
+        let spec = base.spec.changed(change, last_release).map_err(|error| error.to_string())?;
+        let for_each_member = DROPPED_BYTES_FOR_ALL / base.roster.members.names().len();
+        let most_bytes = for_each_member.min(if has_etcd { DROPPED_BYTES_IN_ETCD } else { usize::MAX });
+        let grid = spec.grid.as_ref().filter(|_| spec.removals() != base.spec.removals());
+        grid.map_or(Ok(()), |grid| grid.check_dropped_bytes(most_bytes))
+            .map_err(|error| error.to_string())?;
+        Ok(spec)
     }
 
     pub fn is_forced(&self) -> bool {
@@ -166,7 +176,9 @@ impl Master {
             return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
-        if let Some(Err(line)) = self.council.current().map(|record| wish.spec_after(&record.payload)) {
+        if let Some(Err(line)) =
+            self.council.current().map(|record| wish.spec_after(&record.payload, self.council.has_etcd()))
+        {
             return is_informed.then_some(Order::Refused(line));
         }
         let members = match wish.applied_to(self.director.roster(), self.spec()) {

@@ -52,7 +52,7 @@ pub use scheme::{
     Stream, chain,
 };
 pub use sizes::{SizeProfile, SizeProfileBuilder};
-pub use validation::validation_part;
+pub use validation::{VALIDATION_IDS_WITH_READERS, validation_part};
 pub use xor::{Cast, MAX_BRAID_SAMPLES, solve};
 
 /// A worker's position in a [`Membership`].

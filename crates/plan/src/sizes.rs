@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NarrowId, RecordId, SAMPLE_ID_LIMIT, SampleId, search::first_where};
+use crate::{
+    NarrowId, RecordId, SAMPLE_ID_LIMIT, SampleId, VALIDATION_IDS_WITH_READERS, search::first_where,
+};
 
 /// The most runs in a valid profile. Each starts a sixteenth above the last, so under 1,024 of one source reach any size.
 const MAX_RUNS: usize = 16 * 1024;
@@ -129,9 +131,14 @@ impl SizeProfile {
         Self { validation: Vec::new(), ..self }
     }
 
-    /// The ids of the validation split.
+    /// The ids of the validation split in a manifest. For a job's, see [`JobSpec::validation_ids`](crate::JobSpec).
     pub fn validation_ids(&self) -> Range<SampleId> {
         self.samples()..self.samples().saturating_add(self.validation.last().map_or(0, |run| run.end))
+    }
+
+    /// A sample's id in a manifest of these sizes, given its id in any job.
+    pub fn in_manifest(&self, sample: SampleId) -> SampleId {
+        sample.checked_sub(VALIDATION_IDS_WITH_READERS).map_or(sample, |number| self.samples() + number)
     }
 
     pub fn validation_bytes(&self) -> u64 {
@@ -235,7 +242,9 @@ impl SizeProfile {
 
     /// The runs of the sample's split, and its number there.
     fn split_of(&self, sample: SampleId) -> (&[Run], SampleId) {
-        sample.checked_sub(self.samples()).map_or((&self.runs, sample), |number| (&self.validation, number))
+        self.in_manifest(sample)
+            .checked_sub(self.samples())
+            .map_or((&self.runs, sample), |number| (&self.validation, number))
     }
 
     pub fn estimate_range(&self, samples: Range<impl Into<SampleId>>) -> u64 {

@@ -3,15 +3,33 @@
 //! Neither the epoch nor the seed enters, so a sample stays with its worker until the membership changes, and then
 //! [most still do](crate::seats).
 
+use std::ops::Range;
+
 use crate::{
-    Membership, Permutation, RandomKey, SampleId, SizeProfile,
+    JobSpec, Membership, Permutation, RandomKey, SampleId,
+    grid::GridSpec,
     seats::{Seats, Stratum},
 };
 
+/// Where the split's ids begin in a job with readers. Those after its training samples are for any that are added.
+pub const VALIDATION_IDS_WITH_READERS: SampleId = GridSpec::MAX_SAMPLES.next_power_of_two();
+
+impl JobSpec {
+    pub fn validation_ids(&self) -> Range<SampleId> {
+        let Range { start, end } = self.sizes.validation_ids();
+        let first = if self.grid.is_some() { VALIDATION_IDS_WITH_READERS } else { start };
+        first..first + (end - start)
+    }
+
+    pub fn has_sample(&self, sample: SampleId) -> bool {
+        sample < self.sizes.samples() || self.validation_ids().contains(&sample)
+    }
+}
+
 /// The worker's part in reading order, which is a fixed shuffle, so that its first samples are a fair draw too.
 /// Parts differ in length by one at most. A worker that is no member has an empty one.
-pub fn validation_part(sizes: &SizeProfile, members: &Membership, worker: &str) -> Vec<SampleId> {
-    let ids = sizes.validation_ids();
+pub fn validation_part(spec: &JobSpec, members: &Membership, worker: &str) -> Vec<SampleId> {
+    let ids = spec.validation_ids();
     let Some(worker) = members.index_of(worker).filter(|_| !ids.is_empty()) else { return Vec::new() };
     let samples = (ids.end - ids.start) as u32;
     let mut seats = Vec::from_iter(Seats::new(0, members, [Stratum::uncut(0..samples, 1)]).of(worker));
@@ -25,11 +43,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::{SchemeKind, SizeProfile};
 
     fn parts(samples: u64, workers: usize) -> Vec<Vec<SampleId>> {
         let sizes = SizeProfile::of(7, |_| 1).with_validation(SizeProfile::of(samples, |_| 1));
+        let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes);
         let part =
-            |number| validation_part(&sizes, &Membership::numbered(workers).unwrap(), &format!("w{number}"));
+            |number| validation_part(&spec, &Membership::numbered(workers).unwrap(), &format!("w{number}"));
         (0..workers).map(part).collect()
     }
 

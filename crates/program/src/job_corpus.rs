@@ -120,14 +120,33 @@ impl JobManifests {
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
-        let beyond = sample.checked_sub(self.first.sizes().all_samples());
-        match beyond.and_then(|number| locate(self.added.iter().map(|it| it.manifest.sizes()), number)) {
-            None => self.first.label(sample),
-            Some((source, own_id)) => {
-                let AddedSource { name, manifest, .. } = &self.added[source];
+        let manifests = [&self.first].into_iter().chain(self.added.iter().map(|it| &it.manifest));
+        match locate(manifests.map(Manifest::sizes), sample).unwrap_or((0, sample)) {
+            (0, own_id) => self.first.label(own_id).map(|own| Label { sample, ..own }),
+            (source, own_id) => {
+                let AddedSource { name, manifest, .. } = &self.added[source - 1];
                 manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own })
             }
         }
+    }
+
+    /// The training sample that has each key, if any. It reads only the sources that the keys name.
+    pub fn find_keys(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<SampleId>>, CorpusError> {
+        let parts = self.first.parts().iter().map(|part| Some(&*part.name));
+        let names = parts.chain(self.first.parts().is_empty().then_some(None));
+        let names = names.chain(self.added.iter().map(|source| Some(&*source.name)));
+        let (mut found, mut first_id) = (vec![None; keys.len()], 0);
+        for (name, manifest) in names.zip(self.of_sources()) {
+            let prefix = name.map(|name| key_under(name, b"")).unwrap_or_default();
+            let own = keys.iter().enumerate().filter(|&(at, _)| found[at].is_none());
+            let (places, own): (Vec<_>, Vec<_>) =
+                own.filter_map(|(at, key)| Some((at, key.strip_prefix(&prefix[..])?))).unzip();
+            for (at, own_id) in places.into_iter().zip(manifest.find_keys(&own)?) {
+                found[at] = own_id.map(|id| first_id + id);
+            }
+            first_id += manifest.sizes().samples();
+        }
+        Ok(found)
     }
 }
 

@@ -114,7 +114,7 @@ impl FetchServer {
             && let Some(fetch) = self.backlog.pop()
         {
             self.backlog_bytes -= fetch.memory_bytes();
-            let batch = fetch.into_batch(|sample| sample < sizes.all_samples() && !is_withheld(sample));
+            let batch = fetch.into_batch(|sample| !is_withheld(sample));
             self.queue.add([Batch { is_lossless, ..batch }]);
             self.queue.submit(pool, sizes);
         }

@@ -88,8 +88,8 @@ pub struct SenderConfig {
     pub memory: Memory,
 }
 
-/// Is told the settings with each new goal, and the serial of the release that the goal is for.
-pub type OnGoal = Box<dyn Fn(&JobSpec, u64)>;
+/// Is told the settings before any read by them, and with each new goal, which names the serial of its release.
+pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 
 pub struct Sender {
     incarnation: Incarnation,
@@ -217,6 +217,7 @@ impl Sender {
                 self.transport.welcomed(now, &link);
                 self.last_report.address = None;
                 self.sizes.clone_from(&spec.sizes);
+                (self.on_goal)(&spec, None);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
@@ -228,7 +229,7 @@ impl Sender {
             }
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
-                (self.on_goal)(spec, serial);
+                (self.on_goal)(spec, Some(serial));
                 let spec = &*spec.as_of(serial);
                 let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
                 if let Err(line) = self.memory.admit(needed_bytes) {
@@ -362,7 +363,10 @@ impl Sender {
         if self.read_errors.is_paused(now) {
             return;
         }
-        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| self.read_errors.withholds(sample));
+        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| {
+            self.spec.as_ref().is_none_or(|spec| !spec.has_sample(sample))
+                || self.read_errors.withholds(sample)
+        });
         if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
         }

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
-use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_plan::{Label, SampleId, SizeProfile, VALIDATION_IDS_WITH_READERS};
 use reshuffle_samples::{Corpus, ReadError, Recovery};
 use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 
@@ -90,7 +90,11 @@ impl MemoryCorpus {
             [only] => only.clone(),
             several => SizeProfile::joined(several),
         };
-        training.with_validation(profile(&self.labels[self.training_samples as usize..]))
+        training.with_validation(self.sizes_of_the_split())
+    }
+
+    pub fn sizes_of_the_split(&self) -> SizeProfile {
+        profile(&self.labels[self.training_samples as usize..])
     }
 
     pub fn sizes_of(&self, source: usize) -> SizeProfile {
@@ -99,11 +103,16 @@ impl MemoryCorpus {
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {
-        &self.labels[sample as usize]
+        &self.labels[self.index_of(sample)]
     }
 
     pub fn content(&self, sample: SampleId) -> &[u8] {
-        &self.contents[sample as usize]
+        &self.contents[self.index_of(sample)]
+    }
+
+    fn index_of(&self, sample: SampleId) -> usize {
+        let in_split = sample.checked_sub(VALIDATION_IDS_WITH_READERS);
+        in_split.map_or(sample, |number| u64::from(self.training_samples) + number) as usize
     }
 
     pub fn bytes_of<'a>(&self, samples: impl IntoIterator<Item = &'a SampleId>) -> u64 {
@@ -134,7 +143,7 @@ impl Corpus for MemoryCorpus {
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         self.attempt()?;
         let unknown = || ReadError::new(Recovery::Impossible, format!("sample {sample} has no label"));
-        self.labels.get(sample as usize).cloned().ok_or_else(unknown)
+        self.labels.get(self.index_of(sample)).map(|it| Label { sample, ..it.clone() }).ok_or_else(unknown)
     }
 
     fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {

@@ -76,16 +76,16 @@ impl Scenario {
         self.spec.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.is_empty())
     }
 
-    /// The job begins with half of the corpus. One with a validation split cannot grow.
+    /// The job begins with half of the corpus.
     fn plan_changes(&mut self) {
         if self.fault_mix != FaultMix::Random || self.long_pass.is_some() {
             return;
         }
         self.faults.extend(vec![Fault::ChangeCorpus; 1 + self.faults.len() / 4]);
-        let may_grow = self.spec.sizes.validation_ids().is_empty() && self.spec.sizes.samples() > 1;
+        let may_grow = self.spec.sizes.samples() > 1;
         self.corpus = Arc::new(self.corpus.in_sources(1 + u64::from(may_grow)));
         if may_grow {
-            self.spec.sizes = self.corpus.sizes_of(0);
+            self.spec.sizes = self.corpus.sizes_of(0).with_validation(self.corpus.sizes_of_the_split());
         }
     }
 

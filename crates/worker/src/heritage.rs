@@ -19,15 +19,23 @@ pub struct Heritage {
 /// Gives the samples of a worker that does not run to `job`, whose manifest has the digest `corpus`. All else that the
 /// worker knew is deleted. Returns false, and changes nothing, unless they are samples of that corpus.
 pub fn bequeath(disk: &dyn Disk, job: JobId, corpus: [u8; 32]) -> Result<bool, OpenError> {
-    let Some(WorkerRecord { holder, heritage, .. }) = WorkerRecord::read(disk)? else { return Ok(false) };
-    let decided = holder.record().map(|record| record.payload.clone());
-    if decided.as_ref().is_some_and(|it| it.spec.has_changed_corpus()) {
-        return Ok(false);
-    }
-    let own = decided.and_then(|it| Some(Heritage { release: it.release?, spec: it.spec }));
-    let heritage = own.or(heritage).filter(|heritage| heritage.spec.corpus == corpus);
+    let heritage = heritage_on(disk)?.filter(|heritage| heritage.spec.corpus == corpus);
     if heritage.is_none() {
         return Ok(false);
     }
     Store::give_to(disk, job, WorkerRecord { heritage, ..WorkerRecord::default() }.encode()).map(|()| true)
+}
+
+/// The settings of the job whose samples [`bequeath`] would hand on, if it can.
+pub fn settings_to_bequeath(disk: &dyn Disk) -> Result<Option<JobSpec>, OpenError> {
+    Ok(heritage_on(disk)?.map(|heritage| heritage.spec))
+}
+
+fn heritage_on(disk: &dyn Disk) -> Result<Option<Heritage>, OpenError> {
+    let Some(WorkerRecord { holder, heritage, .. }) = WorkerRecord::read(disk)? else { return Ok(None) };
+    let decided = holder.record().map(|record| record.payload.clone());
+    if decided.as_ref().is_some_and(|it| it.spec.has_changed_corpus()) {
+        return Ok(None);
+    }
+    Ok(decided.and_then(|it| Some(Heritage { release: it.release?, spec: it.spec })).or(heritage))
 }

@@ -55,4 +55,4 @@ pub use self::{
     job_record::WorkerRecord,
     tasks::{DiskPool, Done, InlinePool, MOST_WIDTH, Task},
 };
-pub use heritage::bequeath;
+pub use heritage::{bequeath, settings_to_bequeath};

@@ -5,7 +5,7 @@
 //! ```
 
 use std::{
-    fs::{self, DirEntry},
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -125,15 +125,18 @@ impl RunFolder {
 
     /// What the nodes' folders hold, the masters' first. A record that cannot be read is for its node to report.
     pub fn records(&self) -> impl Iterator<Item = Decisions> {
-        let of_worker = |dir: DirEntry| {
-            let stored = WorkerRecord::read(&FolderDisk::open(&dir.path()).ok()?).ok()??;
+        let of_worker = |dir: PathBuf| {
+            let stored = WorkerRecord::read(&FolderDisk::open(&dir).ok()?).ok()??;
             Some(stored.holder.record()?.payload.clone())
         };
-        let workers = fs::read_dir(self.path.join("workers")).into_iter().flatten().flatten();
-        self.masters_records().chain(workers.filter_map(of_worker))
+        self.masters_records().chain(self.worker_dirs().filter_map(of_worker))
     }
 
-    fn masters_records(&self) -> impl Iterator<Item = Decisions> {
+    pub fn worker_dirs(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(self.path.join("workers")).into_iter().flatten().flatten().map(|entry| entry.path())
+    }
+
+    pub fn masters_records(&self) -> impl Iterator<Item = Decisions> {
         let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
         Self::master_dirs(&self.path).into_iter().filter_map(record_in)
     }
@@ -220,6 +223,11 @@ impl RunFolder {
         keys_of(&name)?.at_any_member(|etcd| etcd.claim_for(&us, None)).map_err(unreachable)?;
         self.save(ETCD_JOB, &name)?;
         Ok(name)
+    }
+
+    /// The next job in the folder gets keys of its own.
+    pub fn forget_name_in_etcd(&self) -> Result<()> {
+        if self.path.join(ETCD_JOB).exists() { self.save(ETCD_JOB, "") } else { Ok(()) }
     }
 
     /// Where the folder was when a master last ran in it.

@@ -36,6 +36,11 @@ pub fn job_name(nodes: &NodeFlags, folder: &RunFolder, stored: Option<&JobName>)
     }
 }
 
+/// Whether [`job_name`] gave it.
+pub fn is_made_up(name: &JobName) -> bool {
+    name.as_str().strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
 pub fn election_args(nodes: &NodeFlags, folder: &RunFolder) -> Result<Vec<String>> {
     let urls = nodes.etcd.urls()?;
     if urls.is_empty() {

@@ -2,6 +2,7 @@
 
 mod folder;
 mod masters;
+mod second_job;
 mod shared_disk;
 
 use std::{
@@ -89,8 +90,14 @@ impl Cluster {
         let folder = RunFolder::claim(dir)?;
         let described = workers_described(&folder)?;
         let workers_before = folder.worker_count().or(described);
-        let stored_name = folder.records().find_map(|record| record.name);
-        let name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
+        let mut stored_name = folder.records().find_map(|record| record.name);
+        // A job that was given a name ends only for a line that gives another.
+        let may_take_over = job.transport == Transport::Peers
+            && folder.records().next().is_none_or(|record| record.spec.seed != job.seed)
+            && stored_name.as_ref().is_none_or(|stored| {
+                nodes.job_name.name().map_or(masters::is_made_up(stored), |given| given != stored)
+            });
+        let mut name = masters::job_name(nodes, &folder, stored_name.as_ref().filter(|_| !may_take_over))?;
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         if let Some(place) = given_manifest.filter(|_| job.grid.key().is_some()) {
@@ -109,6 +116,12 @@ impl Cluster {
         indexing::note_as_chosen(&folder.manifest());
         indexing::stage_all(corpus, &manifest)?;
         check_disk(&job.spec(&manifest), nodes)?;
+        if may_take_over {
+            if second_job::take_over(&folder, job, &manifest)? {
+                stored_name = None;
+            }
+            name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
+        }
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {
             None => job_of_workers_folders(&folder, job, &manifest, nodes)?,

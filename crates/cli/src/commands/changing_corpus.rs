@@ -14,14 +14,14 @@ use std::{
 
 use anyhow::Result;
 use reshuffle_corpus::{Joined, Member};
-use reshuffle_plan::{JobSpec, Label, SampleId};
+use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
 use reshuffle_program::job_corpus::JobManifests;
 use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct ChangingCorpus {
-    /// The one that the job began with. Until it `has_changed`, reads take no lock.
+    /// The one that the job began with. Until it `has_changed`, reads by its own ids take no lock.
     first: Arc<dyn Corpus>,
     first_samples: u64,
     has_changed: AtomicBool,
@@ -31,7 +31,7 @@ pub struct ChangingCorpus {
 #[derive(Clone)]
 struct State {
     corpus: Arc<dyn Corpus>,
-    /// The ids from here on are of sources that are not open yet.
+    /// The training samples from here on are of sources that are not open yet.
     samples: u64,
     /// Why they are not, if an attempt has failed.
     problem: Option<String>,
@@ -39,28 +39,37 @@ struct State {
     erased: Vec<SampleId>,
 }
 
+impl State {
+    fn is_open(&self, sample: SampleId) -> bool {
+        !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample)
+    }
+}
+
 /// The job's settings, and the serial of the release that the link works towards.
 type Goal = (JobSpec, u64);
 
 impl ChangingCorpus {
-    /// Also returns what to call with each new goal.
+    /// Also returns what to call with the job's settings before any read, and again with each new goal.
     pub fn start(
         first: Arc<dyn Corpus>,
         manifests: JobManifests,
         staging_root: Option<PathBuf>,
-    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, u64)) {
-        let samples = manifests.first().sizes().all_samples();
-        let state = State { corpus: first.clone(), samples, problem: None, erased: Vec::new() };
+    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, Option<u64>)) {
+        let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
+        let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
+        let state = State { corpus: Arc::new(corpus), samples, problem: None, erased: Vec::new() };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let follower = Follower { shared: shared.clone(), manifests, staging_root, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
         let corpus = shared.clone();
-        let on_goal = move |spec: &JobSpec, serial| {
+        let on_goal = move |spec: &JobSpec, serial: Option<u64>| {
             if spec.has_changed_corpus() || corpus.has_changed.load(Ordering::Acquire) {
                 corpus.has_changed.store(true, Ordering::Release);
-                _ = tell.send((spec.clone(), serial));
+                if let Some(serial) = serial {
+                    _ = tell.send((spec.clone(), serial));
+                }
             }
         };
         (shared, on_goal)
@@ -75,19 +84,20 @@ impl ChangingCorpus {
             _ if state.erased.binary_search(&sample).is_ok() => {
                 (Recovery::Retry, "a trainer reads a sample that was dropped; ask for the next epoch")
             }
-            _ if sample < state.samples => return Ok(()),
+            _ if state.is_open(sample) => return Ok(()),
             Some(problem) => (Recovery::Operator, problem.as_str()),
             None => (Recovery::Retry, "a source that was added is being indexed; wait for that"),
         };
         Err(ReadError::new(recovery, line))
     }
 
-    fn with_the_corpus<T>(&self, work: impl FnOnce(&dyn Corpus) -> T) -> T {
-        if self.has_changed.load(Ordering::Acquire) {
-            work(&*self.state().corpus)
-        } else {
-            work(&*self.first)
-        }
+    /// Whether the first corpus has the sample under that id.
+    fn is_in_the_first(&self, sample: SampleId) -> bool {
+        sample < VALIDATION_IDS_WITH_READERS && !self.has_changed.load(Ordering::Acquire)
+    }
+
+    fn with_the_corpus<T>(&self, sample: SampleId, work: impl FnOnce(&dyn Corpus) -> T) -> T {
+        if self.is_in_the_first(sample) { work(&*self.first) } else { work(&*self.state().corpus) }
     }
 
     fn state(&self) -> Arc<State> {
@@ -106,25 +116,31 @@ impl Corpus for ChangingCorpus {
 
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         self.check(sample)?;
-        self.with_the_corpus(|corpus| corpus.label(sample))
+        self.with_the_corpus(sample, |corpus| corpus.label(sample))
     }
 
     fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
         self.check(sample)?;
-        self.with_the_corpus(|corpus| corpus.original_size(sample))
+        self.with_the_corpus(sample, |corpus| corpus.original_size(sample))
     }
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
-        if sample < self.first_samples { self.first.open(sample) } else { open_by_label(self, sample) }
+        if sample < self.first_samples || self.is_in_the_first(sample) {
+            self.first.open(sample)
+        } else {
+            open_by_label(self, sample)
+        }
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        self.with_the_corpus(|corpus| corpus.read_at(label, offset, into))
+        self.with_the_corpus(label.sample, |corpus| corpus.read_at(label, offset, into))
     }
 
     fn changed(&self, label: &Label) -> ReadError {
-        self.check(label.sample).err().unwrap_or_else(|| self.with_the_corpus(|corpus| corpus.changed(label)))
+        self.check(label.sample)
+            .err()
+            .unwrap_or_else(|| self.with_the_corpus(label.sample, |corpus| corpus.changed(label)))
     }
 
     fn useful_concurrency(&self) -> usize {
@@ -132,18 +148,22 @@ impl Corpus for ChangingCorpus {
     }
 
     fn is_on_disk(&self) -> bool {
-        self.with_the_corpus(|corpus| corpus.is_on_disk())
+        self.with_the_corpus(0, |corpus| corpus.is_on_disk())
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        self.with_the_corpus(|corpus| corpus.remote().is_some()).then_some(self)
+        self.with_the_corpus(0, |corpus| corpus.remote().is_some()).then_some(self)
     }
 }
 
 impl RemoteCorpus for ChangingCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let state = self.state();
-        match state.corpus.remote().filter(|_| samples.iter().all(|&sample| sample < state.samples)) {
+        let corpus = match samples.iter().all(|&sample| self.is_in_the_first(sample)) {
+            true => Some(&self.first),
+            false => samples.iter().all(|&sample| state.is_open(sample)).then_some(&state.corpus),
+        };
+        match corpus.and_then(|corpus| corpus.remote()) {
             Some(remote) => remote.read_ahead(samples, done),
             None => {
                 let later =
@@ -196,7 +216,7 @@ impl Follower {
             let corpus = reshuffle_corpus::open(&source.corpus.location, manifest.clone(), &staging)?;
             members.push(Member { name: Some(source.name.clone()), sizes: manifest.sizes().clone(), corpus });
         }
-        let samples = members.iter().map(|member| member.sizes.all_samples()).sum();
+        let samples = members.iter().map(|member| member.sizes.samples()).sum();
         let corpus = Arc::new(Joined::new(first.digest(), members));
         self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
         self.open = wanted;

@@ -1,7 +1,6 @@
 //! Adds samples to a running job that has readers, or takes some out. Each change is a ballot.
 
 use std::{
-    collections::HashMap,
     fs,
     io::{Write, stdout},
     path::{Path, PathBuf},
@@ -11,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, NamedSource, Selection, Sources};
 use reshuffle_plan::{
-    Epoch, JobSpec, SampleId,
-    grid::{Addition, CorpusChange, GridError, GridSpec, Weight},
+    Epoch, JobSpec,
+    grid::{Addition, CorpusChange, GridError, GridSpec, SampleSet, Weight},
 };
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
@@ -167,23 +166,18 @@ impl Args {
         let text = fs::read(path).with_context(|| format!("cannot read --keys {}", path.display()))?;
         let listed = keys::parse_lines(&text).with_context(|| format!("--keys {}", path.display()))?;
         ensure!(!listed.is_empty(), "{} has no keys; write one on each line", path.display());
-        let (mut found, mut samples) = (HashMap::new(), Vec::<SampleId>::new());
-        found.extend(listed.iter().map(|key| (&key[..], false)));
-        for sample in 0..job.spec.sizes.samples() {
-            if let Some(is_found) = found.get_mut(&job.manifests.label(sample)?.key[..]) {
-                *is_found = true;
-                samples.push(sample);
-            }
-        }
-        if let Some(unknown) = listed.iter().find(|key| !found[&key[..]]) {
+        let found = job.manifests.find_keys(&listed)?;
+        if let Some((unknown, _)) = listed.iter().zip(&found).find(|(_, id)| id.is_none()) {
             bail!(
                 "the job trains on no sample {}, so nothing was dropped; correct --keys",
                 keys::quoted(unknown)
             );
         }
+        let samples = SampleSet::from_iter(found.into_iter().flatten());
+        // A master could not even read a list that is far too long.
+        job.spec.changed(&CorpusChange::Drop(samples.clone()), None)?;
         let grid = self.put(CorpusChange::Drop(samples.clone()))?;
-        let last =
-            grid.removals.iter().rfind(|it| it.samples.iter().any(|id| samples.binary_search(id).is_ok()));
+        let last = grid.removals.iter().rfind(|it| it.samples.iter().any(|&id| samples.has(id)));
         let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
         Ok((from_epoch, format!("dropped {} samples", samples.len())))
     }

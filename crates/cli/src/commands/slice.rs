@@ -81,7 +81,7 @@ pub fn run(args: Args) -> Result<()> {
                 !spec.sizes.validation_ids().is_empty(),
                 "this job has no validation split; start one with --validation GLOB"
             );
-            reshuffle_plan::validation_part(&spec.sizes, &members, &args.worker)
+            reshuffle_plan::validation_part(spec, &members, &args.worker)
         }
         (Some(epoch), _) if spec.grid.is_some() => {
             spec.grid.iter().try_for_each(|grid| grid.check_workers(members.count()))?;

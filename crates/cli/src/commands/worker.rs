@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_folder::no_follow;
+use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
@@ -17,7 +18,7 @@ use reshuffle_program::{
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
 use reshuffle_wire::{access::Role, control::LaunchId, local::LeaseNote};
-use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord};
+use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord, bequeath, settings_to_bequeath};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
@@ -44,11 +45,32 @@ pub struct Args {
     /// Under peers, the TCP port on which other workers reach this one [default: a free one]
     #[arg(long, value_name = "PORT")]
     port_for_workers: Option<u16>,
+    /// If --dir has a job with another seed, end that, and keep its samples for the same job with this --seed
+    #[arg(long, value_name = "SEED")]
+    new_seed: Option<u64>,
     /// The launch that it is started for. `reshuffle run` gives this
     #[arg(long, value_name = "ID", hide = true)]
     launch: Option<LaunchId>,
     #[command(flatten)]
     node: node::FollowerFlags,
+}
+
+/// Does nothing if the disk is empty, or is that job's already.
+fn hand_samples_to(seed: u64, disk: &FolderDisk) -> Result<()> {
+    let Some(record) = WorkerRecord::read(disk)? else { return Ok(()) };
+    let own = record.holder.record().map(|it| it.payload.spec.seed);
+    if own == Some(seed) || own.is_none() && record.heritage.is_none() {
+        return Ok(());
+    }
+    let earlier = settings_to_bequeath(disk)?.context(
+        "the job in --dir has changed its corpus or released no epoch, so --new-seed cannot keep its samples; give an \
+         empty --dir",
+    )?;
+    let new = JobSpec { seed, ..earlier };
+    if Header::read(disk)?.is_some_and(|header| header.job != new.id()) {
+        bequeath(disk, new.id(), new.corpus)?;
+    }
+    Ok(())
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -61,6 +83,9 @@ pub fn run(args: Args) -> Result<()> {
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
         Ok(host::retry_while_busy(|| FolderDisk::open(&args.dir), is_busy)?)
     })?;
+    if let Some(seed) = args.new_seed {
+        hand_samples_to(seed, &disk)?;
+    }
     if disk.read_header(1).is_ok_and(|header| !header.is_empty()) {
         network.outlast_strangers();
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_folder::create_anew;
-use reshuffle_plan::{Classes, SampleId, SizeProfile};
+use reshuffle_plan::{Classes, SampleId, SizeProfile, VALIDATION_IDS_WITH_READERS};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -38,6 +38,9 @@ pub fn locate<'a>(
     profiles: impl Iterator<Item = &'a SizeProfile> + Clone,
     mut sample: SampleId,
 ) -> Option<(usize, SampleId)> {
+    if let Some(number) = sample.checked_sub(VALIDATION_IDS_WITH_READERS) {
+        sample = profiles.clone().map(SizeProfile::samples).sum::<u64>() + number;
+    }
     let training = profiles.clone().map(|sizes| 0..sizes.samples()).enumerate();
     for (source, ids) in training.chain(profiles.map(SizeProfile::validation_ids).enumerate()) {
         match sample.checked_sub(ids.end - ids.start) {

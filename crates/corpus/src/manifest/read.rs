@@ -11,6 +11,7 @@ use std::{
 
 use rayon::prelude::*;
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
+use rustc_hash::FxHashMap;
 
 use super::format::{
     Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
@@ -20,6 +21,7 @@ use super::parts::{Part, key_under, locate, shared_classes};
 use crate::{
     CorpusError, Selection,
     error::shown,
+    index::indexed_file::batches_of_ids,
     key::{evenly_spaced, printable},
     seal::unseal,
     source::open_without_blocking,
@@ -175,6 +177,28 @@ impl Manifest {
             return manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own });
         }
         self.entry(sample).map(|Entry { size, hash, key, .. }| Label { sample, size, hash, key })
+    }
+
+    /// The training sample that has each key, if any. Ids go by size, so this reads on until it has found them all.
+    /// It is not for a mixture, but for each of its parts.
+    pub fn find_keys(&self, keys: &[&[u8]]) -> Result<Vec<Option<SampleId>>, CorpusError> {
+        let mut found = FxHashMap::from_iter(keys.iter().map(|&key| (key, None)));
+        let (mut left, mut batches) = (found.len(), batches_of_ids(self.sizes().samples()));
+        while left > 0
+            && let Some(ids) = batches.next()
+        {
+            let entries = match self.origin().computed() {
+                Some(_) => ids.clone().into_par_iter().map(|id| self.entry(id)).collect(),
+                None => self.entries(ids.clone()),
+            }?;
+            let wanted = entries.into_par_iter().enumerate().filter_map(|(at, entry)| {
+                Some((*found.get_key_value(&entry.key[..])?.0, Some(ids.start + at as u64)))
+            });
+            let wanted: Vec<_> = wanted.collect();
+            left = left.saturating_sub(wanted.len());
+            found.extend(wanted);
+        }
+        Ok(keys.par_iter().map(|key| found[key]).collect())
     }
 
     pub(crate) fn origin(&self) -> &Origin {

@@ -90,7 +90,7 @@ impl Council {
         let of_another_job = |how| {
             format!(
                 "the folder of worker {name} belongs to another job ({how}); start that job's master, or give the \
-                 worker an empty --dir"
+                 worker an empty --dir or, for another seed, --new-seed"
             )
         };
         if let Some(how) = self.config.contradiction(label) {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GridError, GridSpec, Source, Weight};
+use super::{GridError, GridSpec, SampleSet, Source, Weight};
 use crate::{Epoch, JobSpec, SampleId, SizeProfile};
 
 /// How a sender comes by a source that was added.
@@ -27,8 +27,7 @@ pub struct Removal {
     pub after_serial: u64,
     /// The epoch after that release's.
     pub from_epoch: Epoch,
-    /// Sorted.
-    pub samples: Vec<SampleId>,
+    pub samples: SampleSet,
 }
 
 /// What an operator asks for.
@@ -42,7 +41,7 @@ pub enum CorpusChange {
         addition: Addition,
         sources_before: usize,
     },
-    Drop(Vec<SampleId>),
+    Drop(SampleSet),
 }
 
 /// `--order-seed` and `--epoch-offset`.
@@ -53,9 +52,6 @@ pub struct OrderKey {
 }
 
 impl GridSpec {
-    /// Every worker saves the list with each ballot.
-    pub const MAX_DROPPED: usize = 100_000;
-
     pub fn order_key(&self) -> OrderKey {
         OrderKey { order_seed: self.order_seed, epoch_offset: self.epoch_offset }
     }
@@ -64,16 +60,34 @@ impl GridSpec {
         self.removals.iter().flat_map(|removal| removal.samples.iter().copied())
     }
 
+    pub fn dropped_count(&self) -> u64 {
+        self.removals.iter().map(|removal| removal.samples.len() as u64).sum()
+    }
+
+    /// Fails if the list of dropped samples takes more in the job's record.
+    pub fn check_dropped_bytes(&self, most_bytes: usize) -> Result<(), GridError> {
+        const BYTES_A_REMOVAL: usize = 64;
+        let bytes = self.removals.iter().map(|it| it.samples.code_bytes() + BYTES_A_REMOVAL).sum();
+        if bytes <= most_bytes { Ok(()) } else { Err(GridError::TooManyDropped { bytes, most_bytes }) }
+    }
+
     /// The sources that were added, in order.
     pub fn added(&self) -> impl Iterator<Item = (&Source, &Addition)> {
         self.sources.iter().filter(|source| source.added_at.is_some()).zip(&self.additions)
     }
 
     /// Drops those of the samples that it has not dropped yet.
-    fn remove(&mut self, mut samples: Vec<SampleId>, after_serial: u64, from_epoch: Epoch) {
-        samples.sort_unstable();
-        samples.dedup();
-        samples.retain(|id| self.removals.iter().all(|it| it.samples.binary_search(id).is_err()));
+    fn remove(&mut self, samples: &SampleSet, after_serial: u64, from_epoch: Epoch) {
+        if self.removals.iter().any(|it| it.samples == *samples) {
+            return;
+        }
+        let mut earlier = Vec::from_iter(self.dropped());
+        earlier.sort();
+        let mut earlier = earlier.into_iter().peekable();
+        let samples = samples.retaining(|id| {
+            while earlier.next_if(|it| it < id).is_some() {}
+            earlier.peek() != Some(id)
+        });
         self.removals.extend((!samples.is_empty()).then_some(Removal { after_serial, from_epoch, samples }));
     }
 }
@@ -120,7 +134,7 @@ impl JobSpec {
     pub fn changed_samples(&self) -> u64 {
         let Some(grid) = &self.grid else { return 0 };
         let added = grid.sources.iter().filter(|it| it.added_at.is_some()).map(|it| it.samples);
-        added.chain(grid.removals.iter().map(|it| it.samples.len() as u64)).sum()
+        added.sum::<u64>() + grid.dropped_count()
     }
 
     /// With the changes of another copy of the job's settings too, as if they followed the release of this serial.
@@ -132,13 +146,13 @@ impl JobSpec {
             let common = grid.added().zip(theirs.added()).take_while(|(own, it)| own.1 == it.1).count();
             let lost = grid.added().skip(common).map(|(source, _)| source.samples).sum::<u64>();
             for removal in &mut grid.removals {
-                removal.samples.retain(|&id| id < self.sizes.samples() - lost);
+                removal.samples = removal.samples.retaining(|&id| id < self.sizes.samples() - lost);
             }
             (grid.sources, grid.additions) = (theirs.sources.clone(), theirs.additions.clone());
             spec.sizes = other.sizes.clone();
         }
         for Removal { from_epoch, samples, .. } in &theirs.removals {
-            grid.remove(samples.clone(), serial, *from_epoch);
+            grid.remove(samples, serial, *from_epoch);
         }
         spec
     }
@@ -168,7 +182,7 @@ impl JobSpec {
                 if grid.added().any(|(source, it)| source.name == name && it.digest == addition.digest) {
                     return Ok(spec);
                 }
-                if [&self.sizes, &sizes].iter().any(|sizes| !sizes.validation_ids().is_empty()) {
+                if !sizes.validation_ids().is_empty() {
                     return Err(GridError::GrowthWithValidation);
                 }
                 grid.sources = grid.sources_of(&self.sizes).into_iter().map(|(source, _)| source).collect();
@@ -184,7 +198,7 @@ impl JobSpec {
                 grid.additions.push(addition);
                 spec.sizes = SizeProfile::joined([&self.sizes, &sizes]);
             }
-            CorpusChange::Drop(samples) => grid.remove(samples, after_serial, from_epoch),
+            CorpusChange::Drop(samples) => grid.remove(&samples, after_serial, from_epoch),
         }
         if !spec.sizes.is_valid() {
             return Err(GridError::Sources);

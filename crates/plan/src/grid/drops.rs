@@ -51,7 +51,7 @@ impl DroppedCells {
 fn by_removal(removals: &[Removal], cells: impl Iterator<Item = (u64, SampleId)>) -> Vec<Vec<u64>> {
     let mut lists = vec![Vec::new(); removals.len()];
     for (cell, sample) in cells {
-        if let Some(number) = removals.iter().position(|it| it.samples.binary_search(&sample).is_ok()) {
+        if let Some(number) = removals.iter().position(|it| it.samples.has(sample)) {
             lists[number].push(cell);
         }
     }

@@ -107,7 +107,8 @@ impl Lot {
     /// Makes holes of those that are its own.
     pub(super) fn drop_samples(&mut self, samples: impl Iterator<Item = SampleId>) {
         self.dropped.extend(samples.filter(|sample| self.content.ids.contains(sample)));
-        self.dropped.sort_unstable();
+        // They are a few sorted runs, which this sort merges.
+        self.dropped.sort();
     }
 
     pub fn has_dropped(&self, sample: SampleId) -> bool {

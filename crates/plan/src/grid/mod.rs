@@ -17,6 +17,7 @@ mod drops;
 mod lot;
 mod mix;
 mod order;
+mod sample_set;
 mod seat;
 mod shape;
 mod spec;
@@ -34,6 +35,7 @@ pub use self::{
     drops::DroppedCells,
     lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Columns, Drawn, Order},
+    sample_set::SampleSet,
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},

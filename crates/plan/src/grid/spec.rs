@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Addition, Removal};
+use super::{Addition, Removal, SampleSet};
 use crate::{Epoch, SampleId, SizeProfile};
 
 /// A source with more is cut into equal lots, so that a place within a lot has 32 bits.
@@ -62,12 +62,17 @@ pub enum GridError {
     Sources,
     #[error("only a job with --readers can change its corpus; begin a new job")]
     NoReaders,
-    #[error("samples cannot be added where there is a validation split; begin a new job")]
+    #[error("a job's validation split cannot grow; --exclude the new files that belong to it")]
     GrowthWithValidation,
     #[error("that source has just been added to; repeat this")]
     Overtaken,
-    #[error("a job can drop {} samples, and not all that it has; begin a new job", GridSpec::MAX_DROPPED)]
-    TooManyDropped,
+    #[error("a job can drop some of its samples, and not all that it has; begin a new job")]
+    AllDropped,
+    #[error(
+        "the list of dropped samples would take {bytes} bytes, and this job's record has room for {most_bytes}; \
+         begin a new job on the corpus without them"
+    )]
+    TooManyDropped { bytes: usize, most_bytes: usize },
     #[error(
         "each worker needs a reader, and --readers {readers} is fewer than {workers} workers; use fewer workers, or \
              begin a job with more readers"
@@ -122,9 +127,9 @@ impl GridSpec {
             && sources.iter().all(|(it, _)| (1..=sizes.samples()).contains(&it.samples))
             && total(&|it| it.samples) == sizes.samples();
         require(is_sound, GridError::Sources)?;
-        let dropped = self.dropped().count();
-        let may_drop = dropped <= Self::MAX_DROPPED && (dropped as u64) < sizes.samples();
-        require(may_drop && self.dropped().all(|id| id < sizes.samples()), GridError::TooManyDropped)?;
+        let are_ours = self.removals.iter().all(|it| it.samples.last() < Some(&sizes.samples()));
+        require(are_ours && self.dropped_count() < sizes.samples(), GridError::AllDropped)?;
+        self.check_dropped_bytes(SampleSet::MAX_CODE_BYTES)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;
         let is_always_read = |(source, ids): &(Source, Range<SampleId>)| {

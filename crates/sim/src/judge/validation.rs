@@ -28,16 +28,16 @@ impl ValidationWatch {
         [released, roster, current]: [&Membership; 3],
         slices: &Slices,
     ) -> Result<bool, String> {
-        let sizes = &slices.spec.sizes;
+        let spec = &slices.spec;
         self.current = Some(current.clone());
-        if sizes.validation_ids().is_empty() || self.parts.iter().map(|it| &it.0).eq([released, roster]) {
+        if spec.validation_ids().is_empty() || self.parts.iter().map(|it| &it.0).eq([released, roster]) {
             return Ok(false);
         }
-        let parts = Vec::from_iter(roster.names().iter().map(|name| validation_part(sizes, roster, name)));
+        let parts = Vec::from_iter(roster.names().iter().map(|name| validation_part(spec, roster, name)));
         let mut all = parts.concat();
         all.sort_unstable();
-        ensure!(all.into_iter().eq(sizes.validation_ids()), "validation: the parts are {parts:?}");
-        self.parts = [released, roster].map(|it| (it.clone(), validation_part(sizes, it, name))).into();
+        ensure!(all.into_iter().eq(spec.validation_ids()), "validation: the parts are {parts:?}");
+        self.parts = [released, roster].map(|it| (it.clone(), validation_part(spec, it, name))).into();
         Ok(true)
     }
 
@@ -64,7 +64,7 @@ impl ValidationWatch {
     ) -> Verdict {
         self.note_arrivals(disk);
         let (name, own) = (fetch.0.host, self.samples());
-        for sample in samples.iter().filter(|it| slices.spec.sizes.validation_ids().contains(it)) {
+        for sample in samples.iter().filter(|it| slices.spec.validation_ids().contains(it)) {
             let is_due = own.contains(sample) && !self.arrived.contains(sample);
             ensure!(is_due, "validation: {name} has sample {sample} cross the link again");
             let is_first = self.fetching.insert(*sample, fetch).is_none();

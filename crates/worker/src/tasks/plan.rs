@@ -232,7 +232,7 @@ impl PlanTask {
         let Target { release, members, .. } = &self.target;
         let released = release.as_ref().map(|release| &release.members).filter(|&it| it != members);
         let part = |members: &Membership| ValidationPart {
-            samples: reshuffle_plan::validation_part(&self.spec.sizes, members, &self.worker).into(),
+            samples: reshuffle_plan::validation_part(&self.spec, members, &self.worker).into(),
             members: members.clone(),
         };
         released.into_iter().chain([members]).map(part).collect()

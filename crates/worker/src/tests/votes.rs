@@ -70,7 +70,8 @@ fn a_trainer_that_asks_during_the_ballot_of_a_drop_waits_for_it() {
     stage.welcome();
     stage.release_epoch_7(to_epoch_8());
     stage.ask_to_promise(2);
-    stage.record.payload.spec = spec.changed(&CorpusChange::Drop(vec![2]), Some((1, 7))).unwrap();
+    stage.record.payload.spec =
+        spec.changed(&CorpusChange::Drop([2].into_iter().collect()), Some((1, 7))).unwrap();
     stage.record.payload.roster.version += 1;
     let proposal = JobRecord { number: ballot(2), is_committed: false, ..stage.record.clone() };
     stage.order(Order::Ballot(ToHolder::Propose(Patch::between(None, &proposal).into())));
