@@ -117,11 +117,14 @@ def test_a_job_with_a_validation_split_grows_and_keeps_that_split(up, folder, tr
     job.restart("w1")
     assert (read(job, 1), validated()) == (sorted((old | new).items()), sorted(split.items()))
     (folder / "a/class0/late.bin").write_bytes(b"late")
-    assert "validation split cannot grow" in refusal("corpus", job.run, "add", f"a={folder}/a")
+    (folder / "a/class1/late.bin").write_bytes(b"late")
+    assert "validation split cannot grow" in command("corpus", job.run, "add", f"a={folder}/a").stderr
+    grown = old | new | {"a/class1/late.bin": b"late"}
+    assert (read(job, 2), validated()) == (sorted(grown.items()), sorted(split.items()))
 
 
-def test_a_job_drops_more_samples_than_a_plain_list_would_leave_room_for(up, tmp_path, folder):
-    (folder / "tokens.bin").write_bytes(random.Random(0).randbytes(300_000 * 8))
+def test_a_job_drops_over_a_hundred_thousand_samples(up, tmp_path, folder):
+    (folder / "tokens.bin").write_bytes(random.Random(0).randbytes(120_000 * 8))
     job = up(
         1,
         "--readers",

@@ -70,8 +70,8 @@ fn index_after(
         fingerprint,
         mut findings,
     } = Listing::of(source, selection, meter)?;
-    files.retain(|file| !options.left_out.contains(&file.path));
     let validation = validation::filter(source.location(), selection, &files)?;
+    files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;
     let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
     let exclude = Filter::new("--exclude", &selection.exclude)?;

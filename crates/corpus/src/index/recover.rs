@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
+    filter::Filter,
     manifest::{Origin, beside},
     parallel::on_threads,
     progress::ProgressMeter,
@@ -46,8 +47,9 @@ pub fn index_the_oldest(
     super::files::index(&*source, Some(whole), manifest_path, &options, &meter)
 }
 
-/// Indexes the files that none of the `earlier` manifests has: all, or the oldest that hold so many `samples`. The
-/// manifest of all files stays at `whole_path`, and this one goes to the `place` for its digest.
+/// Indexes the files that none of the `earlier` manifests has, but for those of a validation split: all, or the
+/// oldest that hold so many `samples`. The manifest of all files stays at `whole_path`, and this one goes to the `place`
+/// for its digest.
 pub fn index_new_files(
     location: &Location,
     whole_path: &Path,
@@ -70,6 +72,15 @@ pub fn index_new_files(
                 }
             }
             new.retain(|path, _| !options.left_out.contains(path));
+            let validation = Filter::new("--validation", &options.selection.validation)?;
+            let held_out = Vec::from_iter(new.extract_if(|path, _| validation.matches(path)).map(|it| it.0));
+            if let Some(first) = held_out.iter().min().filter(|_| samples.is_none()) {
+                tracing::warn!(
+                    "a job's validation split cannot grow, so files such as {} are left out",
+                    source.name(first)
+                );
+            }
+            options.left_out.extend(held_out);
             if let Some(samples) = samples {
                 options.left_out.extend(all_but_the_oldest(&*source, new, samples)?);
             }

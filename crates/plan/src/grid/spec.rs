@@ -62,7 +62,7 @@ pub enum GridError {
     Sources,
     #[error("only a job with --readers can change its corpus; begin a new job")]
     NoReaders,
-    #[error("a job's validation split cannot grow; --exclude the new files that belong to it")]
+    #[error("a job's validation split cannot grow; leave out --validation")]
     GrowthWithValidation,
     #[error("that source has just been added to; repeat this")]
     Overtaken,
