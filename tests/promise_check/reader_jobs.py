@@ -56,7 +56,6 @@ class Curator:
 
     def change(self, masters=None):
         may_grow = self.additions < 4 and not self.job.settings["validation"]
-        self.began = min(self.began, time.monotonic())
         change = self.addition() if may_grow and self.job.rng.random() < 0.4 else self.removal()
         if not self.put(*change, masters):
             self.unconfirmed.append(change)
@@ -85,6 +84,7 @@ class Curator:
 
     def put(self, what, words, masters=None):
         job, began = self.job, time.monotonic()
+        self.began = min(self.began, began)
         code, out, text = job.command(
             "corpus", job.addresses(masters), what["verb"], *words, "--json", timeout=20
         )

@@ -778,6 +778,22 @@ def corpus_then_restart(job):
     time.sleep(2)
 
 
+def bad_files_dropped(job):
+    """Files of the corpus change or go missing, and disks are wiped. The operator drops those samples, and
+    restarts the trainers, which may be reading one.
+    """
+    what, words = job.curator.removal()
+    fault(job, "bad files")
+    for path in [job.curator.paths[key] for key in what["keys"]]:
+        path.unlink() if job.rng.random() < 0.5 else path.write_bytes(b"changed")
+    for name in job.rng.sample(job.members, job.rng.randint(0, len(job.members))):
+        bounce(job, name, "wiped")
+    time.sleep(job.rng.uniform(0, 3))
+    if not until(lambda: job.curator.put(what, words), 30):
+        job.note("refused")
+    restart_trainers(job, "all restart")
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -833,12 +849,13 @@ ROUNDS = {
     corpus_changes: 14,
     corpus_then_die: 10,
     corpus_then_restart: 4,
+    bad_files_dropped: 4,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 
 
 def suits(play, settings):
-    if play in (corpus_changes, corpus_then_die, corpus_then_restart):
+    if play in (corpus_changes, corpus_then_die, corpus_then_restart, bad_files_dropped):
         return settings["changes"]
     return play is not alone or settings["rounds"] == 1  # With rounds, no slice is ever whole on its disk.
 
