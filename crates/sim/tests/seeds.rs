@@ -300,19 +300,16 @@ fn a_read_in_an_early_start_does_not_wait_long_after_a_reset_that_only_the_relay
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_for_a_fetch_that_is_made_twice() {
     faults_of_passing(95_014_765..95_014_766);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_in_an_early_start_does_not_wait_long_behind_two_relays() {
     faults_of_passing(95_028_348..95_028_349);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_that_resumes_early_in_a_repeated_source_does_not_wait_long() {
     faults_of_passing(200_000_000_197..200_000_000_198);
 }
@@ -356,4 +353,24 @@ fn a_seed_replays_exactly() {
         assert_eq!(first, std::thread::spawn(move || run(seed)).join().unwrap());
         assert_ne!(first, run(seed + 1));
     }
+}
+
+#[test]
+fn a_healthy_owner_at_its_cap_is_not_given_up_and_receipts_are_for_durable_samples() {
+    for seed in [102_390_000_047, 102_390_000_158] {
+        faults_of_passing(seed..seed + 1);
+    }
+}
+
+#[test]
+fn a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source() {
+    for seed in [200_000_013_088, 200_000_015_800] {
+        faults_of_passing(seed..seed + 1);
+    }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_of_a_repeated_source_does_not_wait_long_after_a_wipe_in_an_early_start() {
+    faults_of_passing(200_000_014_574..200_000_014_575);
 }
