@@ -73,6 +73,8 @@ use self::{
 /// While both want the link, fetches get one byte for this many of the stream's. So a worker that is
 /// catching up hardly delays the rest, and a trainer's repair does not wait for the stream to end.
 const STREAM_BYTES_PER_FETCH_BYTE: usize = 16;
+/// A read waits for every byte of an urgent fetch, and only for some of the stream's.
+const URGENT_BYTES_PER_STREAM_BYTE: usize = 2;
 /// The parts' timers are checked this often, so that none has to say when it is due.
 const POLL_EVERY: Duration = ms(50);
 
@@ -88,8 +90,8 @@ pub struct SenderConfig {
     pub memory: Memory,
 }
 
-/// Is told the settings with each new goal, and the serial of the release that the goal is for.
-pub type OnGoal = Box<dyn Fn(&JobSpec, u64)>;
+/// Is told the settings before any read by them, and with each new goal, which names the serial of its release.
+pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 
 pub struct Sender {
     incarnation: Incarnation,
@@ -217,6 +219,7 @@ impl Sender {
                 self.transport.welcomed(now, &link);
                 self.last_report.address = None;
                 self.sizes.clone_from(&spec.sizes);
+                (self.on_goal)(&spec, None);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
@@ -228,7 +231,7 @@ impl Sender {
             }
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
-                (self.on_goal)(spec, serial);
+                (self.on_goal)(spec, Some(serial));
                 let spec = &*spec.as_of(serial);
                 self.read_errors.set_dropped(spec.grid.iter().flat_map(|grid| grid.dropped()));
                 let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
@@ -279,6 +282,7 @@ impl Sender {
                 Event::Fetch { id, from, wanted } => {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
+                Event::Hurry(id) => self.fetches.hurry(id),
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
                 Event::CheckLabels { id, claims } => self.labels.accept(id, claims, transport, out),
             }
@@ -297,7 +301,7 @@ impl Sender {
     }
 
     fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
-        if let BatchKind::Stream(_) | BatchKind::Fetch { .. } = batch.kind
+        if let BatchKind::Stream(_) | BatchKind::Fetch(_) = batch.kind
             && let Err(error) = self.read_errors.record(now, &mut batch)
         {
             if error.recovery == Recovery::NewManifest {
@@ -307,9 +311,7 @@ impl Sender {
         }
         match batch.kind {
             BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
-            BatchKind::Fetch { id, is_urgent } => {
-                self.fetches.encoded(id, is_urgent, *batch, &mut self.repairs, &*self.transport)
-            }
+            BatchKind::Fetch(id) => self.fetches.encoded(id, *batch, &mut self.repairs, &*self.transport),
             BatchKind::Reencode { number, .. } => {
                 self.repairs.reencoded(number, *batch, &mut *self.transport, out)
             }
@@ -344,6 +346,7 @@ impl Sender {
                 || self.streamed_since_bytes >= stream_share * self.fetched_bytes
                 || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
+                let bytes = if is_urgent { bytes / URGENT_BYTES_PER_STREAM_BYTE } else { bytes };
                 (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
                     (bytes, is_urgent, 0);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
@@ -363,7 +366,10 @@ impl Sender {
         if self.read_errors.is_paused(now) {
             return;
         }
-        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| self.read_errors.withholds(sample));
+        self.fetches.submit(pool, &self.sizes, self.is_lossless, |sample| {
+            self.spec.as_ref().is_none_or(|spec| !spec.has_sample(sample))
+                || self.read_errors.withholds(sample)
+        });
         if !self.read_errors.holds_stream() {
             self.stream.submit(pool, &self.sizes);
         }
