@@ -32,7 +32,7 @@ pub struct SizeProfile {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Run {
     /// One past the run's last sample.
-    end: SampleId,
+    end: u64,
     /// The bytes of all samples before `end`.
     bytes_to_end: u64,
     smallest: u64,
@@ -68,14 +68,14 @@ impl SizeProfileBuilder {
 
 impl SizeProfile {
     /// `size` must not decrease as the id grows.
-    pub fn of(samples: u64, size: impl Fn(SampleId) -> u64) -> Self {
+    pub fn of(samples: u64, size: impl Fn(u64) -> u64) -> Self {
         let mut builder = SizeProfileBuilder::default();
         (0..samples).map(size).for_each(|size| builder.push(size, size));
         builder.finish()
     }
 
     /// As [`of`](Self::of), in a time that does not grow with the samples. A long run's bytes are estimated.
-    pub fn of_rising(samples: u64, size: impl Fn(SampleId) -> u64) -> Self {
+    pub fn of_rising(samples: u64, size: impl Fn(u64) -> u64) -> Self {
         const PROBES: u64 = 4096;
         let (mut runs, mut before) = (Vec::new(), Run::default());
         while before.end < samples {
@@ -138,7 +138,8 @@ impl SizeProfile {
 
     /// A sample's id in a manifest of these sizes, given its id in any job.
     pub fn in_manifest(&self, sample: SampleId) -> SampleId {
-        sample.checked_sub(VALIDATION_IDS_WITH_READERS).map_or(sample, |number| self.samples() + number)
+        let in_split = sample.0.checked_sub(VALIDATION_IDS_WITH_READERS);
+        in_split.map_or(sample, |number| SampleId(self.samples() + number))
     }
 
     pub fn validation_bytes(&self) -> u64 {
@@ -156,7 +157,7 @@ impl SizeProfile {
     }
 
     /// The profile of these samples once each is compressed to its `stored_size`.
-    pub fn compressed(self, stored_size: impl Fn(SampleId) -> u64) -> Self {
+    pub fn compressed(self, stored_size: impl Fn(u64) -> u64) -> Self {
         let (mut runs, mut before) = (Vec::new(), Run::default());
         for &Run { end, .. } in &self.runs {
             let mut run = Run { end, bytes_to_end: before.bytes_to_end, smallest: u64::MAX, largest: 0 };
@@ -241,13 +242,12 @@ impl SizeProfile {
     }
 
     /// The runs of the sample's split, and its number there.
-    fn split_of(&self, sample: SampleId) -> (&[Run], SampleId) {
-        self.in_manifest(sample)
-            .checked_sub(self.samples())
-            .map_or((&self.runs, sample), |number| (&self.validation, number))
+    fn split_of(&self, sample: SampleId) -> (&[Run], u64) {
+        let SampleId(sample) = self.in_manifest(sample);
+        sample.checked_sub(self.samples()).map_or((&self.runs, sample), |number| (&self.validation, number))
     }
 
-    pub fn estimate_range(&self, samples: Range<impl Into<SampleId>>) -> u64 {
+    pub fn estimate_range(&self, samples: Range<impl Into<u64>>) -> u64 {
         bytes_before(&self.runs, samples.end.into()) - bytes_before(&self.runs, samples.start.into())
     }
 
@@ -317,7 +317,7 @@ fn run_before(runs: &[Run], index: usize) -> Run {
     index.checked_sub(1).map_or(Run::default(), |index| runs[index])
 }
 
-fn bytes_before(runs: &[Run], sample: SampleId) -> u64 {
+fn bytes_before(runs: &[Run], sample: u64) -> u64 {
     let index = runs.partition_point(|run| run.end <= sample);
     let before = run_before(runs, index);
     let Some(run) = runs.get(index) else { return before.bytes_to_end };

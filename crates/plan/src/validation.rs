@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Where the split's ids begin in a job with readers. Those after its training samples are for any that are added.
-pub const VALIDATION_IDS_WITH_READERS: SampleId = GridSpec::MAX_SAMPLES.next_power_of_two();
+pub const VALIDATION_IDS_WITH_READERS: u64 = GridSpec::MAX_SAMPLES.next_power_of_two();
 
 impl JobSpec {
     pub fn validation_ids(&self) -> Range<u64> {
@@ -21,7 +21,7 @@ impl JobSpec {
         first..first + (end - start)
     }
 
-    pub fn has_sample(&self, sample: SampleId) -> bool {
+    pub fn has_sample(&self, SampleId(sample): SampleId) -> bool {
         sample < self.sizes.samples() || self.validation_ids().contains(&sample)
     }
 }

@@ -78,7 +78,7 @@ impl MemoryCorpus {
                 .fill(&mut bytes);
             bytes
         };
-        let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
+        let contents: Vec<_> = (0..).map(SampleId).zip(sizes).map(content).collect();
         let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
         let sources = vec![training_samples.into()];
         Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
@@ -111,7 +111,7 @@ impl MemoryCorpus {
     }
 
     fn index_of(&self, sample: SampleId) -> usize {
-        let in_split = sample.checked_sub(VALIDATION_IDS_WITH_READERS);
+        let in_split = sample.0.checked_sub(VALIDATION_IDS_WITH_READERS);
         in_split.map_or(sample, |number| u64::from(self.training_samples) + number) as usize
     }
 

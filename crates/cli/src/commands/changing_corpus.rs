@@ -41,7 +41,7 @@ struct State {
 
 impl State {
     fn is_open(&self, sample: SampleId) -> bool {
-        !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample)
+        !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample.0)
     }
 }
 
@@ -93,7 +93,7 @@ impl ChangingCorpus {
 
     /// Whether the first corpus has the sample under that id.
     fn is_in_the_first(&self, sample: SampleId) -> bool {
-        sample < VALIDATION_IDS_WITH_READERS && !self.has_changed.load(Ordering::Acquire)
+        sample.0 < VALIDATION_IDS_WITH_READERS && !self.has_changed.load(Ordering::Acquire)
     }
 
     fn with_the_corpus<T>(&self, sample: SampleId, work: impl FnOnce(&dyn Corpus) -> T) -> T {

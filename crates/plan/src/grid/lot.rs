@@ -106,7 +106,7 @@ impl Lot {
 
     /// Makes holes of those that are its own.
     pub(super) fn drop_samples(&mut self, samples: impl Iterator<Item = SampleId>) {
-        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(sample)));
+        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(&sample.0)));
         // They are a few sorted runs, which this sort merges.
         self.dropped.sort();
     }
@@ -145,7 +145,7 @@ impl Lot {
         let rank = self.scatter(tick).map_or(place, |scatter| scatter.forward(place));
         let from_the_end = self.of_places.size() - rank;
         let sample = self.content.ids.end.checked_sub(from_the_end.into());
-        sample.filter(|id| self.content.ids.contains(id) && !self.has_dropped(*id))
+        sample.filter(|id| self.content.ids.contains(id)).map(SampleId).filter(|&id| !self.has_dropped(id))
     }
 
     /// Where one of its samples is in a pass.
@@ -156,7 +156,7 @@ impl Lot {
     }
 
     fn place_of(&self, tick: Tick, sample: SampleId) -> Place {
-        let rank = self.of_places.size() - (self.content.ids.end - sample) as u32;
+        let rank = self.of_places.size() - (self.content.ids.end - sample.0) as u32;
         Place(self.scatter(tick).map_or(rank, |scatter| scatter.inverse(rank)))
     }
 

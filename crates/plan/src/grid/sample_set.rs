@@ -41,7 +41,7 @@ impl SampleSet {
         while let Some(high) = bits.position(|bit| bit == 1) {
             let low = (0..low_bits).try_fold(0, |low, bit| Some(low | bits.next()? << bit))?;
             let id = (high as u64).checked_mul(1 << low_bits)?.checked_add(low)?.checked_add(least)?;
-            ids.push(Some(id).filter(|&id| id < SAMPLE_ID_LIMIT)?);
+            ids.push(Some(id).filter(|&id| id < SAMPLE_ID_LIMIT).map(SampleId)?);
             least = id + 1;
         }
         Some(Self { ids: ids.into(), code: code.into() })
@@ -144,7 +144,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_set_is_read_back_from_its_code(ids in prop::collection::vec(0..1_u64 << 34, 0..60), shift in 0..34) {
-            let set = SampleSet::from_iter(ids.iter().map(|id| id >> shift));
+            let set = SampleSet::from_iter(ids.iter().map(|id| SampleId(id >> shift)));
             prop_assert_eq!(&*SampleSet::decode(&set.code).unwrap(), &*set);
         }
 

@@ -127,7 +127,7 @@ impl GridSpec {
             && sources.iter().all(|(it, _)| (1..=sizes.samples()).contains(&it.samples))
             && total(&|it| it.samples) == sizes.samples();
         require(is_sound, GridError::Sources)?;
-        let are_ours = self.removals.iter().all(|it| it.samples.last() < Some(&sizes.samples()));
+        let are_ours = self.removals.iter().all(|it| it.samples.last() < Some(&SampleId(sizes.samples())));
         require(are_ours && self.dropped_count() < sizes.samples(), GridError::AllDropped)?;
         self.check_dropped_bytes(SampleSet::MAX_CODE_BYTES)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);

@@ -36,7 +36,7 @@ impl ValidationWatch {
         let parts = Vec::from_iter(roster.names().iter().map(|name| validation_part(spec, roster, name)));
         let mut all = parts.concat();
         all.sort_unstable();
-        ensure!(all.into_iter().eq(spec.validation_ids()), "validation: the parts are {parts:?}");
+        ensure!(all.into_iter().eq(spec.validation_ids().map(SampleId)), "validation: the parts are {parts:?}");
         self.parts = [released, roster].map(|it| (it.clone(), validation_part(spec, it, name))).into();
         Ok(true)
     }
@@ -64,7 +64,7 @@ impl ValidationWatch {
     ) -> Verdict {
         self.note_arrivals(disk);
         let (name, own) = (fetch.0.host, self.samples());
-        for sample in samples.iter().filter(|it| slices.spec.validation_ids().contains(it)) {
+        for sample in samples.iter().filter(|it| slices.spec.validation_ids().contains(&it.0)) {
             let is_due = own.contains(sample) && !self.arrived.contains(sample);
             ensure!(is_due, "validation: {name} has sample {sample} cross the link again");
             let is_first = self.fetching.insert(*sample, fetch).is_none();
