@@ -142,7 +142,7 @@ impl JobManifests {
             let (places, own): (Vec<_>, Vec<_>) =
                 own.filter_map(|(at, key)| Some((at, key.strip_prefix(&prefix[..])?))).unzip();
             for (at, own_id) in places.into_iter().zip(manifest.find_keys(&own)?) {
-                found[at] = own_id.map(|id| first_id + id);
+                found[at] = own_id.map(|id| SampleId(first_id + id.0));
             }
             first_id += manifest.sizes().samples();
         }

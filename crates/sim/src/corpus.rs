@@ -73,13 +73,16 @@ impl MemoryCorpus {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
             blake3::Hasher::new()
-                .update(&(sample as u32 % variants).to_le_bytes())
+                .update(&(sample.0 as u32 % variants).to_le_bytes())
                 .finalize_xof()
                 .fill(&mut bytes);
             bytes
         };
         let contents: Vec<_> = (0..).map(SampleId).zip(sizes).map(content).collect();
-        let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
+        let labels = (0..)
+            .zip(&contents)
+            .map(|(id, bytes)| Label::of(SampleId(id), format!("s{id}"), bytes))
+            .collect();
         let sources = vec![training_samples.into()];
         Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
     }
@@ -112,7 +115,7 @@ impl MemoryCorpus {
 
     fn index_of(&self, sample: SampleId) -> usize {
         let in_split = sample.0.checked_sub(VALIDATION_IDS_WITH_READERS);
-        in_split.map_or(sample, |number| u64::from(self.training_samples) + number) as usize
+        in_split.map_or(sample, |number| SampleId(u64::from(self.training_samples) + number)).0 as usize
     }
 
     pub fn bytes_of<'a>(&self, samples: impl IntoIterator<Item = &'a SampleId>) -> u64 {

@@ -126,7 +126,7 @@ impl Corpus for ChangingCorpus {
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
-        if sample < self.first_samples || self.is_in_the_first(sample) {
+        if sample.0 < self.first_samples || self.is_in_the_first(sample) {
             self.first.open(sample)
         } else {
             open_by_label(self, sample)
@@ -148,11 +148,11 @@ impl Corpus for ChangingCorpus {
     }
 
     fn is_on_disk(&self) -> bool {
-        self.with_the_corpus(0, |corpus| corpus.is_on_disk())
+        self.with_the_corpus(SampleId(0), |corpus| corpus.is_on_disk())
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        self.with_the_corpus(0, |corpus| corpus.remote().is_some()).then_some(self)
+        self.with_the_corpus(SampleId(0), |corpus| corpus.remote().is_some()).then_some(self)
     }
 }
 
@@ -236,7 +236,7 @@ impl Follower {
         erased.sort_unstable();
         self.shared.update(|state| state.erased = erased);
         let state = self.shared.state();
-        let mut open = state.erased.iter().filter(|&&sample| sample < state.samples);
+        let mut open = state.erased.iter().filter(|&&sample| sample.0 < state.samples);
         Ok(open.try_for_each(|&sample| state.corpus.erase_copy(sample))?)
     }
 }

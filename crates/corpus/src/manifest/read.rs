@@ -203,7 +203,7 @@ impl Manifest {
             && let Some(ids) = batches.next()
         {
             let entries = match self.origin().computed() {
-                Some(_) => ids.clone().into_par_iter().map(|id| self.entry(id)).collect(),
+                Some(_) => ids.clone().into_par_iter().map(|id| self.entry(SampleId(id))).collect(),
                 None => self.entries(ids.clone()),
             }?;
             let wanted = entries.into_par_iter().enumerate().filter_map(|(at, entry)| {
@@ -213,7 +213,7 @@ impl Manifest {
             left = left.saturating_sub(wanted.len());
             found.extend(wanted);
         }
-        Ok(keys.par_iter().map(|key| found[key]).collect())
+        Ok(keys.par_iter().map(|key| found[key].map(SampleId)).collect())
     }
 
     pub(crate) fn origin(&self) -> &Origin {

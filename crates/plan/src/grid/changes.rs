@@ -146,7 +146,7 @@ impl JobSpec {
             let common = grid.added().zip(theirs.added()).take_while(|(own, it)| own.1 == it.1).count();
             let lost = grid.added().skip(common).map(|(source, _)| source.samples).sum::<u64>();
             for removal in &mut grid.removals {
-                removal.samples = removal.samples.retaining(|&id| id < self.sizes.samples() - lost);
+                removal.samples = removal.samples.retaining(|&id| id.0 < self.sizes.samples() - lost);
             }
             (grid.sources, grid.additions) = (theirs.sources.clone(), theirs.additions.clone());
             spec.sizes = other.sizes.clone();

@@ -55,10 +55,10 @@ impl FromIterator<SampleId> for SampleSet {
         ids.dedup();
         let Some(&last) = ids.last() else { return Self::default() };
         let gaps =
-            || (0..ids.len()).map(|at| ids[at] - at.checked_sub(1).map_or(0, |before| ids[before] + 1));
+            || (0..ids.len()).map(|at| ids[at].0 - at.checked_sub(1).map_or(0, |before| ids[before].0 + 1));
         let bits_with =
             |low_bits: u32| gaps().map(|gap| (gap >> low_bits) + u64::from(1 + low_bits)).sum::<u64>();
-        let of_the_mean = (last / ids.len() as u64).max(1).ilog2();
+        let of_the_mean = (last.0 / ids.len() as u64).max(1).ilog2();
         let low_bits = (of_the_mean.saturating_sub(1)..=of_the_mean).min_by_key(|&it| bits_with(it));
         let low_bits = low_bits.expect("that range is not empty");
         let (mut code, mut at) = (vec![0_u8; 1 + bits_with(low_bits).div_ceil(8) as usize], 8);

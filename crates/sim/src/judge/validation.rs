@@ -36,7 +36,10 @@ impl ValidationWatch {
         let parts = Vec::from_iter(roster.names().iter().map(|name| validation_part(spec, roster, name)));
         let mut all = parts.concat();
         all.sort_unstable();
-        ensure!(all.into_iter().eq(spec.validation_ids().map(SampleId)), "validation: the parts are {parts:?}");
+        ensure!(
+            all.into_iter().eq(spec.validation_ids().map(SampleId)),
+            "validation: the parts are {parts:?}"
+        );
         self.parts = [released, roster].map(|it| (it.clone(), validation_part(spec, it, name))).into();
         Ok(true)
     }

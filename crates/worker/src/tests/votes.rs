@@ -1,5 +1,6 @@
 //! The worker as a holder in ballots.
 
+use reshuffle_plan::SampleId;
 use reshuffle_plan::grid::{CorpusChange, GridSpec};
 use reshuffle_wire::ballot::{FromHolder, ToHolder};
 
@@ -71,7 +72,7 @@ fn a_trainer_that_asks_during_the_ballot_of_a_drop_waits_for_it() {
     stage.release_epoch_7(to_epoch_8());
     stage.ask_to_promise(2);
     stage.record.payload.spec =
-        spec.changed(&CorpusChange::Drop([2].into_iter().collect()), Some((1, 7))).unwrap();
+        spec.changed(&CorpusChange::Drop([SampleId(2)].into_iter().collect()), Some((1, 7))).unwrap();
     stage.record.payload.roster.version += 1;
     let proposal = JobRecord { number: ballot(2), is_committed: false, ..stage.record.clone() };
     stage.order(Order::Ballot(ToHolder::Propose(Patch::between(None, &proposal).into())));
