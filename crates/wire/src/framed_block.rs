@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::{Mask, SampleId, bits};
+use reshuffle_plan::{Mask, bits};
 use smallvec::SmallVec;
 
 use crate::{
@@ -133,6 +133,8 @@ impl Frames<'_> {
 
 #[cfg(test)]
 mod tests {
+    use reshuffle_plan::SampleId;
+
     use std::convert::Infallible;
 
     use proptest::{prelude::*, test_runner::RngSeed};

@@ -6,7 +6,7 @@ use std::{
     ops::{Index, IndexMut, Range},
 };
 
-use crate::{RecordId, SampleId};
+use crate::RecordId;
 
 /// Finds a value with no search, for as long as its map lives.
 #[derive(Clone, Copy)]
@@ -137,7 +137,7 @@ mod tests {
             (0..300)
                 .chain([1 << 31, (1 << 34) - 1, 1 << 34])
                 .map(RecordId::from)
-                .chain(RecordId::of([3, 7].map(SampleId)))
+                .chain(RecordId::of([3, 7].map(crate::SampleId)))
         };
         let squares = (0..16).map(|root| root * root).collect();
         for first in [vec![], vec![0], vec![1 << 34], vec![7, 3, 7, 1 << 31], (5..200).collect(), squares] {

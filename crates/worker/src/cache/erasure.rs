@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use reshuffle_plan::{JobSpec, RecordId, SampleId, grid::Addition};
+use reshuffle_plan::{JobSpec, RecordId, grid::Addition};
 
 use super::SampleCache;
 

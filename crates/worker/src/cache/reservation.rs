@@ -13,7 +13,6 @@
 //! Side information also gives way to an index that outgrows its [allowance](super::allowance), and leaves headroom
 //! in a file whose samples are much cut up.
 
-use reshuffle_plan::SampleId;
 use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
