@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
-use reshuffle_plan::{Label, SampleId, SizeProfile};
+use reshuffle_plan::{Label, SampleId, SizeProfile, VALIDATION_IDS_WITH_READERS};
 use reshuffle_samples::{Corpus, ReadError, Recovery};
 use reshuffle_sender::{Encoder, Sender, SenderConfig, Task, TaskPool};
 
@@ -73,13 +73,16 @@ impl MemoryCorpus {
         let content = |(sample, size): (SampleId, u64)| {
             let mut bytes = vec![0; size as usize];
             blake3::Hasher::new()
-                .update(&(sample as u32 % variants).to_le_bytes())
+                .update(&(sample.0 as u32 % variants).to_le_bytes())
                 .finalize_xof()
                 .fill(&mut bytes);
             bytes
         };
-        let contents: Vec<_> = (0..).zip(sizes).map(content).collect();
-        let labels = (0..).zip(&contents).map(|(id, bytes)| Label::of(id, format!("s{id}"), bytes)).collect();
+        let contents: Vec<_> = (0..).map(SampleId).zip(sizes).map(content).collect();
+        let labels = (0..)
+            .zip(&contents)
+            .map(|(id, bytes)| Label::of(SampleId(id), format!("s{id}"), bytes))
+            .collect();
         let sources = vec![training_samples.into()];
         Self { labels, contents, training_samples, sources, fail_every: 0.into(), reads: 0.into() }
     }
@@ -90,7 +93,11 @@ impl MemoryCorpus {
             [only] => only.clone(),
             several => SizeProfile::joined(several),
         };
-        training.with_validation(profile(&self.labels[self.training_samples as usize..]))
+        training.with_validation(self.sizes_of_the_split())
+    }
+
+    pub fn sizes_of_the_split(&self) -> SizeProfile {
+        profile(&self.labels[self.training_samples as usize..])
     }
 
     pub fn sizes_of(&self, source: usize) -> SizeProfile {
@@ -99,11 +106,16 @@ impl MemoryCorpus {
     }
 
     pub fn label_of(&self, sample: SampleId) -> &Label {
-        &self.labels[sample as usize]
+        &self.labels[self.index_of(sample)]
     }
 
     pub fn content(&self, sample: SampleId) -> &[u8] {
-        &self.contents[sample as usize]
+        &self.contents[self.index_of(sample)]
+    }
+
+    fn index_of(&self, sample: SampleId) -> usize {
+        let in_split = sample.0.checked_sub(VALIDATION_IDS_WITH_READERS);
+        in_split.map_or(sample, |number| SampleId(u64::from(self.training_samples) + number)).0 as usize
     }
 
     pub fn bytes_of<'a>(&self, samples: impl IntoIterator<Item = &'a SampleId>) -> u64 {
@@ -134,7 +146,7 @@ impl Corpus for MemoryCorpus {
     fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
         self.attempt()?;
         let unknown = || ReadError::new(Recovery::Impossible, format!("sample {sample} has no label"));
-        self.labels.get(sample as usize).cloned().ok_or_else(unknown)
+        self.labels.get(self.index_of(sample)).map(|it| Label { sample, ..it.clone() }).ok_or_else(unknown)
     }
 
     fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {

@@ -11,6 +11,7 @@ use std::{
 
 use rayon::prelude::*;
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
+use rustc_hash::FxHashMap;
 
 use super::format::{
     Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
@@ -20,6 +21,7 @@ use super::parts::{Part, key_under, locate, shared_classes};
 use crate::{
     CorpusError, Selection,
     error::shown,
+    index::indexed_file::batches_of_ids,
     key::{evenly_spaced, printable},
     seal::unseal,
     source::open_without_blocking,
@@ -159,14 +161,14 @@ impl Manifest {
     /// For forecasts: where [`label`](Self::label) would fail, this gives the profile's estimate.
     pub fn size(&self, sample: SampleId) -> u64 {
         match self.origin() {
-            Origin::Synthetic(synthetic) if sample < synthetic.samples => synthetic.size(sample),
+            Origin::Synthetic(synthetic) if sample.0 < synthetic.samples => synthetic.size(sample),
             _ => self.label(sample).map_or_else(|_| self.sizes().estimate(sample), |label| label.size),
         }
     }
 
     /// For forecasts: a few keys, spread over the corpus.
     pub fn some_keys(&self) -> Result<Vec<Vec<u8>>, CorpusError> {
-        evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(sample)?.key)).collect()
+        evenly_spaced(self.sizes().samples()).map(|sample| Ok(self.label(SampleId(sample))?.key)).collect()
     }
 
     /// Whether any key lies in a top folder with this name.
@@ -178,7 +180,7 @@ impl Manifest {
                 Ok(files.tallies.iter().any(|(file, tally)| tally.count > 0 && file.path.starts_with(&start)))
             }
             _ => (0..self.sizes().all_samples())
-                .map(|sample| Ok(self.label(sample)?.key.starts_with(&start)))
+                .map(|sample| Ok(self.label(SampleId(sample))?.key.starts_with(&start)))
                 .find(|found| !matches!(found, Ok(false)))
                 .unwrap_or(Ok(false)),
         }
@@ -192,30 +194,52 @@ impl Manifest {
         self.entry(sample).map(|Entry { size, hash, key, .. }| Label { sample, size, hash, key })
     }
 
+    /// The training sample that has each key, if any. Ids go by size, so this reads on until it has found them all.
+    /// It is not for a mixture, but for each of its parts.
+    pub fn find_keys(&self, keys: &[&[u8]]) -> Result<Vec<Option<SampleId>>, CorpusError> {
+        let mut found = FxHashMap::from_iter(keys.iter().map(|&key| (key, None)));
+        let (mut left, mut batches) = (found.len(), batches_of_ids(self.sizes().samples()));
+        while left > 0
+            && let Some(ids) = batches.next()
+        {
+            let entries = match self.origin().computed() {
+                Some(_) => ids.clone().into_par_iter().map(|id| self.entry(SampleId(id))).collect(),
+                None => self.entries(ids.clone()),
+            }?;
+            let wanted = entries.into_par_iter().enumerate().filter_map(|(at, entry)| {
+                Some((*found.get_key_value(&entry.key[..])?.0, Some(ids.start + at as u64)))
+            });
+            let wanted: Vec<_> = wanted.collect();
+            left = left.saturating_sub(wanted.len());
+            found.extend(wanted);
+        }
+        Ok(keys.par_iter().map(|key| found[key].map(SampleId)).collect())
+    }
+
     pub(crate) fn origin(&self) -> &Origin {
         &self.0.summary.origin
     }
 
     pub(crate) fn entry(&self, sample: SampleId) -> Result<Entry, CorpusError> {
-        if sample >= self.sizes().all_samples() {
+        if sample.0 >= self.sizes().all_samples() {
             return Err(CorpusError::OutOfRange { sample, part: "entry in the manifest".into() });
         }
         match self.origin().computed() {
-            Some(synthetic) => Ok(Entry::generated(synthetic, sample)),
-            None => self.entry_in(&self.slots(sample..sample + 1)?, sample),
+            Some(synthetic) => Ok(Entry::generated(synthetic, sample.0)),
+            None => self.entry_in(&self.slots(sample.0..sample.0 + 1)?, sample),
         }
     }
 
     /// Takes one read for all of them. They must have slots.
-    pub(crate) fn entries(&self, ids: Range<SampleId>) -> Result<Vec<Entry>, CorpusError> {
+    pub(crate) fn entries(&self, ids: Range<u64>) -> Result<Vec<Entry>, CorpusError> {
         let slots = self.slots(ids.clone())?;
         let slots = slots.par_chunks(self.0.summary.slot_bytes).enumerate();
-        slots.map(|(index, slot)| self.entry_in(slot, ids.start + index as u64)).collect()
+        slots.map(|(index, slot)| self.entry_in(slot, SampleId(ids.start + index as u64))).collect()
     }
 
-    fn slots(&self, Range { start, end }: Range<SampleId>) -> Result<Vec<u8>, CorpusError> {
+    fn slots(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>, CorpusError> {
         let slot_bytes = self.0.summary.slot_bytes;
-        self.read(start, slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
+        self.read(SampleId(start), slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
     }
 
     fn entry_in(&self, slot: &[u8], sample: SampleId) -> Result<Entry, CorpusError> {

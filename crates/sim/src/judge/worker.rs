@@ -132,7 +132,7 @@ impl WorkerWatch {
             setup: scenario.workers[worker],
             fault_mix: scenario.fault_mix,
             has_room_for_its_records: scenario.fault_mix != FaultMix::Random
-                && scenario.corpus.label_of(0).size == scenario.spec.sizes.largest(),
+                && scenario.corpus.label_of(SampleId(0)).size == scenario.spec.sizes.largest(),
             has_rounds: scenario.spec.rounds() > 1,
             is_one_pass: scenario.is_one_pass(),
             disk,
@@ -367,7 +367,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that has been left to the senders.
+    /// Under faults, or where peers cannot keep all, a receipt may also stand for a sample that its owner's answer did not bring.
     pub fn told_peer(&mut self, message: &ToPeer) -> Verdict {
         match message {
             ToPeer::Receipt(samples) if self.fault_mix == FaultMix::None && self.is_one_pass => {
