@@ -51,3 +51,18 @@ Older records end in zeros, which read as unknown, and only then is the sample r
 | 16,000 B | 20.0 | 13.2 | 9.8 | the same |
 
 So 4 KB misses its aim. There the native read and hash took 4.0 µs, and 1.1 at 100 B. The rest is Python's, much of it once a batch. Mapping the data file would save a system call and a copy, but a file that shrinks would kill its trainers.
+
+### Discards
+
+A profile showed the largest other cost: a message of discards opens a connection, and one went with every run of 16 samples. These figures are from a shared EPYC at a load of 140 to 330, with the worker
+in a debug build. Each is ours over LitData's at 4,000 B, in three alternating runs, so they only show a direction.
+
+| change | before | after |
+|---|---|---|
+| discards of small samples wait for 4 MiB, or 1/128 of the slice | 2.2, one run with 50,000 samples | 1.23, 1.36, 1.12 |
+| then 256 KiB to a native call | those | 1.09, 1.06, 1.28, which is within the noise |
+| both, with 100,000 samples | 1.43, 1.47, 1.39 | 1.08, 1.00, 1.02, or 9.0 to 10.3 µs |
+
+So it is about level, and not below. The native read and hash take about 5.5 µs of that. With no discards it is 0.8 to 1.05 times LitData's.
+
+The first try gathered all discards. With no spare, the last few then stayed unsent, and the next epoch never fitted. Now only runs of indices gather, and not in the epoch's last eighth, nor with rounds.

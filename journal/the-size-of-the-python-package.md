@@ -27,6 +27,8 @@ The rule for a redesign was that every existing test stays as strict.
 
 The first rows still hold some lines for readers and drops. **The aim is missed by about 2,000 lines.**
 
+The prototype's 46 programs that commit were run once against the result, and every resume was exact. With their commits taken out, only a packer under Accelerate was wrong, whose steps make a false statement.
+
 ## What was weighed, and not built
 
 | design | why not |

@@ -260,6 +260,14 @@ def test_a_loop_that_has_read_next_epoch_starts_there_unless_it_names_another(so
         assert train(silent) == ORDER[96:101]
 
 
+@pytest.mark.filterwarnings("ignore:this pass has only")
+def test_a_loop_with_its_own_count_of_epochs_may_log_next_epoch(socket):
+    train(saver := new_loader(socket), every=4)
+    loader = new_loader(socket, saver.state_dict())
+    print(loader.next_epoch)
+    assert [place for _ in range(1, EPOCHS) for place in train(loader)] == ORDER[96:]
+
+
 def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):
     loader = new_loader(socket, resumed_after(socket, 12).state_dict(), collate_fn=raising_at(100))
     assert [places_in(passing_over_errors(loader)) for _ in range(2)] == [[], ORDER[101:]]

@@ -24,7 +24,7 @@ import_exception!(reshuffle.errors, Unreachable);
 import_exception!(reshuffle.errors, Unreadable);
 
 /// Samples are read together up to this much, which stays in the processor's cache and with the allocator.
-const BATCH_BYTES: usize = 64 << 10;
+const BATCH_BYTES: usize = 256 << 10;
 
 #[pymodule]
 mod _native {
@@ -210,7 +210,7 @@ impl Slice {
     /// (key, sample) for the first of the positions: as many as are small and ready, and at least one.
     fn read_some<'py>(&self, py: Python<'py>, positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
         let Some(&first) = positions.first() else { return Ok(Vec::new()) };
-        if self.0.peek(first).is_some_and(|(_, size)| size <= BATCH_BYTES / 4) {
+        if self.0.peek(first).is_some_and(|(_, size)| size <= BATCH_BYTES / 16) {
             let mut buffer = Vec::with_capacity(BATCH_BYTES);
             let buffer = &mut buffer;
             let ready = py.detach(move || self.0.read_ready(&positions, buffer, BATCH_BYTES));

@@ -94,6 +94,7 @@ class Dataset(WorkerDataset[T]):
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
         self._last_view: View | None = None
+        self._has_rounds = False
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from, and whether other ranks may not share its count.
         self._resumed_from: dict[str, Any] | None = None
@@ -301,6 +302,8 @@ class Dataset(WorkerDataset[T]):
         if late:
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
+        if part._table and not self._cursor.get().has_epoch:
+            self._has_rounds = self._job_in_time().rounds > 1
         if saved:
             _state.check_epoch(saved, part)
         self._resume(part, state)
@@ -429,16 +432,19 @@ class Dataset(WorkerDataset[T]):
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
         view = self._view(cursor)
         indices, positions = view.locate(indices)
-        self._last_read = cursor.place
-        self._checks.add_read(fetch, indices, cursor, len(view.remaining))
+        self._last_read, length = cursor.place, len(view.remaining)
+        self._checks.add_read(fetch, indices, cursor, length)
         # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
         items: list[T] = []
+        # Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end.
+        may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
         for pairs in view.part._read_in_runs(positions):
             items += self._checked_items(pairs)
-            if self._discards:  # at once, since with rounds a batch may be larger than the disk
-                read = positions[len(items) - len(pairs) : len(items)]
-                self._discards.add(view.part, view.positions.read_once(read))
+            if self._discards:  # after each run, since with rounds a batch may be larger than the disk
+                read = view.positions.read_once(positions[len(items) - len(pairs) : len(items)])
+                size = sum([len(sample) for _, sample in pairs]) if may_gather else None
+                self._discards.add(view.part, read, size)
         return items
 
     def _is_unread(self) -> bool:

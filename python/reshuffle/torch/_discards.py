@@ -7,6 +7,10 @@ from reshuffle import Slice
 
 # About how many times an epoch a machine's readers call on the worker, even if they read samples singly.
 MESSAGES_PER_EPOCH = 4096
+# A message costs as much as reading some dozen small samples. So those wait until they have so many bytes,
+# or are one in so many of the slice. See journal/one-list-for-all-trainers.md.
+GATHERED_BYTES = 4 * 2**20
+GATHERED_DIVISOR = 128
 # A resume discards most of a slice at once, which would be a long list.
 MOST_AT_ONCE = 16_384
 
@@ -15,7 +19,7 @@ class Discards:
     """Gathers one process's discards into messages. Losing a few costs only their room."""
 
     def __init__(self) -> None:
-        self._lease = 0
+        self._lease = self._unsent_bytes = 0
         self._unsent: list[int] = []
 
     def begin(self, part: Slice, unwanted: Iterable[int]) -> None:
@@ -23,12 +27,15 @@ class Discards:
         part._native.discard([])
         self.add(part, unwanted)
 
-    def add(self, part: Slice, positions: Iterable[int]) -> None:
-        unsent = self._unsent if part.lease == self._lease else []
-        rest = iter(positions)
+    def add(self, part: Slice, positions: Iterable[int], size: int | None = None) -> None:
+        """With their `size` in bytes, small samples wait for more."""
+        if part.lease != self._lease:
+            self._lease, self._unsent = part.lease, []
+        self._unsent_bytes += GATHERED_BYTES if size is None else size
+        is_small = self._unsent_bytes < GATHERED_BYTES
+        most, rest = len(part) // (GATHERED_DIVISOR if is_small else MESSAGES_PER_EPOCH), iter(positions)
         while some := list(islice(rest, MOST_AT_ONCE)):
-            unsent += some
-            if len(unsent) > len(part) // MESSAGES_PER_EPOCH:
+            self._unsent += some
+            if len(self._unsent) > most:
+                unsent, self._unsent, self._unsent_bytes = self._unsent, [], 0
                 part._native.discard(unsent)
-                unsent = []
-        self._lease, self._unsent = part.lease, unsent
