@@ -60,7 +60,8 @@ const DECIDE_EVERY: Duration = ms(2);
 const LATER_FOR_EACH_WORKER: Duration = Duration::from_micros(10);
 /// With no news it decides this often, or in a large job after so many of those pauses.
 const IDLE_TICK: Duration = ms(100);
-const IDLE_PAUSES: u32 = 12;
+const IDLE_PAUSES: u32 = 24;
+const LONGEST_IDLE_TICK: Duration = ms(1000);
 const HEARTBEAT_EVERY: Duration = ms(500);
 const YIELD_AFTER: Duration = ms(10_000);
 
@@ -292,7 +293,7 @@ impl Master {
     fn decide_at(&self) -> Time {
         let pause = DECIDE_EVERY.max(LATER_FOR_EACH_WORKER * self.director.roster().members.count());
         self.decided_at
-            + if self.has_news { pause } else { (IDLE_PAUSES * pause).clamp(IDLE_TICK, HEARTBEAT_EVERY) }
+            + if self.has_news { pause } else { (IDLE_PAUSES * pause).clamp(IDLE_TICK, LONGEST_IDLE_TICK) }
     }
 }
 

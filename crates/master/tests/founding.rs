@@ -3,7 +3,10 @@
 mod common;
 
 use common::{Job, change, config, named};
-use reshuffle_wire::{control::ToMaster, record::JobHolder};
+use reshuffle_wire::{
+    control::{RunId, ToMaster},
+    record::{JobHolder, JobRecord},
+};
 
 #[test]
 fn a_named_job_is_founded_only_by_init_and_only_once_all_its_workers_have_come() {
@@ -265,4 +268,21 @@ fn a_master_whose_founding_was_cut_short_can_take_over_the_job_that_another_has_
     job.restart_master(0);
     job.route(&[0, 1, 2], Some(0));
     assert!(job.releases(1));
+}
+
+#[test]
+fn a_named_record_that_never_arrived_turns_no_unnamed_job_away_for_good() {
+    let named_elsewhere = Job::running(1, 1).workers[0].holder.record().cloned().unwrap();
+    let mut job = Job::new(config(2), 1).begun();
+    job.route(&[0, 1], None);
+    job.config.job = "ours".parse().ok();
+    job.wipe_master(0);
+    let visitor = job.start_worker("w9");
+    let record = JobRecord { run: RunId(99), ..named_elsewhere };
+    job.workers[visitor].holder = JobHolder::new(record.number, record);
+    assert!(job.run_until(1, |job| job.status(0).workers.len() == 3));
+    job.route(&[visitor], None);
+    job.route(&[0, 1], Some(0));
+    job.run_for(12);
+    assert!(job.confirms(0, ToMaster::Init) && job.releases(1));
 }

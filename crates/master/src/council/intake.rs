@@ -97,7 +97,7 @@ impl Council {
             return Some(of_another_job(how));
         }
         if label.name.is_some() && label.name == self.config.job {
-            self.run_with_the_name = Some(label.run);
+            self.run_with_the_name = Some((label.run, now));
         }
         if self.is_outranked_by_name(label) {
             return Some(of_another_job("it has no --job".into()));
@@ -127,7 +127,7 @@ impl Council {
     /// Whether this is an unnamed run that a blank master must pass over, since another has shown its `--job`.
     fn is_outranked_by_name(&self, label: &RecordLabel) -> bool {
         let is_blank = !self.has_own_record() && self.config.launch.is_none();
-        is_blank && label.name.is_none() && self.run_with_the_name.is_some_and(|run| run != label.run)
+        is_blank && label.name.is_none() && self.run_with_the_name.is_some_and(|(run, _)| run != label.run)
     }
 
     /// Whether the ledger leaves the master free to follow that run. A founding that an earlier master left unfinished
@@ -218,6 +218,8 @@ impl Council {
 
     pub(super) fn examine_holders(&mut self, now: Time, out: &mut Outbox) {
         self.intake.doubt.take_if(|doubt| now >= doubt.offered_at + CALLS_AGAIN_WITHIN);
+        let followed = self.latest().map(|record| record.run);
+        self.run_with_the_name.take_if(|(run, at)| Some(*run) != followed && now >= *at + CALLS_AGAIN_WITHIN);
         if self.records.latest_label().is_some_and(|label| self.is_outranked_by_name(label)) {
             self.forget_records();
         }

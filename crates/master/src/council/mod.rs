@@ -65,8 +65,8 @@ pub struct Council {
     records: Records,
     intake: Intake,
     runs_seen: RunsSeen,
-    /// A worker has shown a record of it that has this master's `--job`.
-    run_with_the_name: Option<RunId>,
+    /// A worker has shown a record of it that has this master's `--job`, last at that time.
+    run_with_the_name: Option<(RunId, Time)>,
     numbering: Numbering,
     /// The workers that are present, against the latest record.
     attendance: Attendance,

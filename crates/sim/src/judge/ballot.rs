@@ -64,6 +64,8 @@ pub struct BallotWatch {
     silence: SilenceWatch,
     /// The true records that it has been shown, or has made.
     known: BTreeSet<BallotNumber>,
+    /// Those of them that another master has only proposed to it. It may have refused them.
+    unaccepted: BTreeSet<BallotNumber>,
     /// The last of those that a holder has sent it, if that was news.
     last_fetched: Option<BallotNumber>,
     /// The run that each worker's hello remembered.
@@ -88,6 +90,7 @@ impl BallotWatch {
             votes: Votes::new(if has_etcd { 0 } else { scenario.masters - 1 }, HolderSummary::of(found)),
             silence: SilenceWatch::new(scenario),
             known: found.record().map(|record| record.number).into_iter().collect(),
+            unaccepted: BTreeSet::new(),
             last_fetched: None,
             runs: BTreeMap::new(),
             changes: BTreeMap::new(),
@@ -135,7 +138,9 @@ impl BallotWatch {
             }
             ToMaster::Init => self.may_found = true,
             ToMaster::Vote(vote) => self.heard_vote(at, vote),
-            ToMaster::Ballot(ToHolder::Propose(patch)) => _ = self.known.insert(patch.number()),
+            ToMaster::Ballot(ToHolder::Propose(patch)) => {
+                self.unaccepted.extend(Some(patch.number()).filter(|&number| self.known.insert(number)))
+            }
             _ => {}
         }
     }
@@ -143,6 +148,7 @@ impl BallotWatch {
     pub fn heard_vote(&mut self, at: End, vote: &FromHolder) {
         self.votes.heard(at, vote);
         if let FromHolder::Record(patch) = vote {
+            self.unaccepted.remove(&patch.number());
             self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
         }
     }
@@ -195,7 +201,8 @@ impl BallotWatch {
         self.votes.requests(from, request)
     }
 
-    pub fn save_has_begun(&mut self) {
+    pub fn save_has_begun(&mut self, record: Option<&JobRecord>) {
+        self.unaccepted.retain(|&number| record.is_none_or(|saved| saved.number != number));
         self.silence.save_has_begun();
         self.changes.retain(|_, change| !change.is_answered);
     }
@@ -217,6 +224,7 @@ impl BallotWatch {
         };
         let bases = self.known(records).filter(|it| it.run == proposal.run && it.number < proposal.number);
         let outcome = bases
+            .filter(|it| !self.unaccepted.contains(&it.number))
             .take(3)
             .map(Some)
             .map(try_base)

@@ -65,7 +65,7 @@ impl Judge {
         }
         self.masters.save_has_begun(master);
         let watch = self.watch(master);
-        watch.save_has_begun();
+        watch.save_has_begun(holder.record());
         watch.votes.save_begins(master, HolderSummary::of(holder))
     }
 

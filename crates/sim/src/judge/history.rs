@@ -99,7 +99,8 @@ fn may_fork(ballots: &[&Entry], parted_at: BallotNumber) -> bool {
         Basis::Removal => ledger_forgot,
         Basis::Force | Basis::Beginning { is_forced: true, .. } => true,
         Basis::Beginning { had_every_ledger, leaves_some_out, .. } => {
-            (wiped_worker || outdated_worker || leaves_some_out) && (ledger_forgot || !had_every_ledger)
+            (wiped_worker || outdated_worker) && (ledger_forgot || !had_every_ledger)
+                || leaves_some_out && ledger_forgot
         }
     })
 }

@@ -9,6 +9,7 @@ use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_program::advice::Advice;
 use reshuffle_shell::ledger::etcd::LeaderLease;
 use reshuffle_wire::{
+    cadence::Cadence,
     control::{FromMaster, Order, Term, ToMaster},
     message,
 };
@@ -103,6 +104,8 @@ impl Machine for Running<'_> {
         if now >= self.advise_at {
             self.advise_at = now + ADVISE_EVERY;
             if let Some((spec, (members, disks))) = self.master.spec().zip(self.master.member_disks()) {
+                // To collect the disks takes a pass over all workers.
+                self.advise_at = now + Cadence::from(members.count()).repeat_every();
                 self.advice.update(spec, members, disks);
             }
         }
