@@ -72,6 +72,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [The size of agreement](the-size-of-agreement.md): why it did not shrink
+- [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
 - [Electing through etcd](electing-through-etcd.md): standby masters
 - [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for
@@ -240,6 +242,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
 - [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [Bugs of runs and launches](bugs-of-runs-and-launches.md), and a stricter judge of history
 - [A majority of replaced workers split the job](bug-a-majority-of-replaced-workers.md)
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)

@@ -33,8 +33,17 @@ Bytes were 1.001 times the usual in all six. Afterwards the period was up to 1.0
 
 ## The model
 
-`crates/agreement/tests/model` drives that crate through every order of messages and faults, for a few workers and ballots. It found no fork in 54 cases and 4 million states.
-It does find one under each of eight weakened rules, and beyond each [stated limit](../docs/promises.md#the-fault-model). It leaves out founding, launches and timing, which is where most later bugs were.
+`crates/agreement/tests/model` drives that crate through every order of messages and faults, for a few workers and ballots. `make model` found no fork in 110 cases and 192 million states.
+It does find one under each of nine weakened rules, and beyond each [stated limit](../docs/promises.md#the-fault-model). It leaves out founding, launches and timing, which is where most later bugs were.
+
+The rule that standbys must answer under etcd (279960a1) went in without the model, and was put through it afterwards. Each master now has a copy of what it last saved in etcd, and only a warm quorum
+goes without the other's. The master's side of that is restated in the model, since it lies outside the crate. Twenty of those cases, with 27 million states, have copies.
+
+| faults | without the rule | with it |
+|---|---|---|
+| those of the fault model | no fork | no fork, and the job still goes on by itself after faults of only workers, or of only etcd |
+| etcd and workers are put back or wiped together | a fork | no fork, while both masters keep their copies |
+| etcd is put back, and replaced workers still run | not searched | a fork: they are a warm quorum |
 
 ## What we got wrong
 
@@ -45,10 +54,10 @@ It does find one under each of eight weakened rules, and beyond each [stated lim
 - **Keeping `init` for ever.** A standby that had saved it founded the job a second time, once the workers were wiped and the first master was down. A limit of 20 s only moved the bug.
   Now `init` excuses silent masters only while the command runs.
 - **Counting folders under one name.** Machines that had missed a `--new-job` outvoted the new job, and it was deleted. Such a launch is now refused.
-- **The size.** We expected half the code. Without tests, the files that agree on, keep and find the record had about 2,800 lines in 0.2.0, and have about 3,900.
-  The rules are 690 of those. The rest is links between masters, saves beside the event loop, fetching and patching records, and deciding which holders belong.
+- **The size.** We expected half the code, and have [more than before](the-size-of-agreement.md).
 
 ## Sweeps
 
 At ac9e63f8, 4 of 140,000 new seeds failed (from 7100000000): two early evictions, and two terms claimed with no quorum. b9342d84 mended them. At 225570b7, none of 40,000 failed (from 7200000000).
+**Both sweeps were of the forgery family alone,** which this entry at first did not say. They show nothing of launches, upgrades or lost ledgers. Sweeps of those found [more](bugs-of-runs-and-launches.md).
 Seed 102000000364 was the judge's mistake: under etcd it wanted no answer at all from other masters, who are now asked after a power cut.
