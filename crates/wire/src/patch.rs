@@ -1,22 +1,68 @@
 //! A job record as its difference from one that the receiver holds. A record lists every worker and every worker
 //! holds it, so whole records would make each release cost the square of their number.
 
-use reshuffle_agreement::{BallotNumber, Term};
-use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound, get_frame_content_size};
-
-use crate::{
-    message::{MAX_MESSAGE_BYTES, read_compact, write_compact},
-    record::JobRecord,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Not,
+    sync::Arc,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+use reshuffle_agreement::{BallotNumber, RunId, Seal, Seat, Term, Voters};
+use reshuffle_plan::{JobSpec, Membership, Portion};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    job_state::{EffectiveLaunch, JoiningId, Release, Roster},
+    record::{Decisions, JobName, JobRecord},
+};
+
+/// Every part that is absent is as in the base.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Patch {
     /// The number of the record that it applies to. Absent if it needs none.
     base: Option<BallotNumber>,
     number: BallotNumber,
-    /// The record, compressed with its base as the dictionary.
-    delta: Vec<u8>,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_committed: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seal: Option<Seal>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    job: Option<Box<(RunId, Option<JobName>, JobSpec)>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    roster: Option<Box<RosterChange>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    release: Option<ReleaseChange>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    voters: Entries<Seat>,
+    /// Each against the new voters.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_voters: Vec<Entries<Seat>>,
+}
+
+/// This lets an `Arc` of it be compared by its address. A job's settings have no NaN.
+impl Eq for Patch {}
+
+/// The entries of a map that are new or different, and without a value those that are gone.
+type Entries<V> = Vec<(String, Option<V>)>;
+
+/// The names that one membership has and the other lacks.
+type NameChanges = Vec<String>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct RosterChange {
+    version: u64,
+    members: NameChanges,
+    removed: Vec<String>,
+    evicted: Vec<String>,
+    launch: EffectiveLaunch,
+    joinings: Entries<JoiningId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum ReleaseChange {
+    Unset,
+    /// The serial, the portion, its members against the new roster's, and whether it is early.
+    Set(u64, Portion, NameChanges, bool),
 }
 
 impl Patch {
@@ -24,14 +70,36 @@ impl Patch {
     pub fn between(base: Option<&JobRecord>, record: &JobRecord) -> Self {
         // No ballot made a record of term 0. It was converted from an earlier format, and its copies may differ.
         let base = base.filter(|base| base.run == record.run && base.number.term > Term(0));
-        let (dictionary, mut bytes) = (dictionary(base), Vec::new());
-        write_compact(record, &mut bytes);
-        let (mut context, mut delta) = (CCtx::create(), Vec::with_capacity(compress_bound(bytes.len())));
-        (context.set_parameter(CParameter::EnableLongDistanceMatching(true)))
-            .and_then(|_| context.ref_prefix(&dictionary))
-            .and_then(|_| context.compress2(&mut delta, &bytes))
-            .expect("there is room for it");
-        Self { base: base.map(|base| base.number), number: record.number, delta }
+        let (old, new) = (base.map(|base| &base.payload), &record.payload);
+        let roster = old.is_none_or(|old| old.roster != new.roster).then(|| {
+            let Roster { version, members, removed, evicted, launch, joinings } = new.roster.clone();
+            let members = name_changes(old.map(|old| &old.roster.members), &members);
+            let joinings = entries(old.map(|old| &old.roster.joinings), &joinings);
+            Box::new(RosterChange { version, members, removed, evicted, launch, joinings })
+        });
+        let release =
+            old.is_none_or(|old| (&old.release, old.is_early) != (&new.release, new.is_early)).then(|| {
+                new.release.as_ref().map_or(ReleaseChange::Unset, |release| {
+                    let members = name_changes(Some(&new.roster.members), &release.members);
+                    ReleaseChange::Set(release.serial, release.portion(), members, new.is_early)
+                })
+            });
+        let is_same_job = old.is_some_and(|old| (&old.name, &old.spec) == (&new.name, &new.spec));
+        Self {
+            base: base.map(|base| base.number),
+            number: record.number,
+            is_committed: record.is_committed,
+            seal: record.seal,
+            job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
+            roster,
+            release,
+            voters: entries(base.map(|base| &*base.voters), &record.voters),
+            earlier_voters: record
+                .earlier_voters
+                .iter()
+                .map(|list| entries(Some(&record.voters), list))
+                .collect(),
+        }
     }
 
     /// Of the record that it yields.
@@ -41,40 +109,100 @@ impl Patch {
 
     /// Absent if it is for another record than `held`, or makes no sense.
     pub fn apply(&self, held: Option<&JobRecord>) -> Option<JobRecord> {
-        let dictionary = dictionary(match self.base {
+        let base = match self.base {
             Some(number) => Some(held.filter(|held| held.number == number)?),
             None => None,
-        });
-        let length = get_frame_content_size(&self.delta).ok()??.min(MAX_MESSAGE_BYTES as u64);
-        let (mut context, mut bytes) = (DCtx::create(), Vec::with_capacity(length as usize));
-        context.ref_prefix(&dictionary).and_then(|_| context.decompress(&mut bytes, &self.delta)).ok()?;
-        let (record, _): (JobRecord, _) = read_compact(&bytes).ok()?;
-        let makes_sense = record.payload.spec.is_valid() && record.payload.serial() < u64::MAX / 2;
-        (makes_sense && record.number == self.number).then_some(record)
+        };
+        let old = base.map(|base| &base.payload);
+        let (run, name, spec) = match &self.job {
+            Some(job) => Some((**job).clone()).filter(|(.., spec)| spec.is_valid())?,
+            None => (base?.run, old?.name.clone(), old?.spec.clone()),
+        };
+        let roster = match self.roster.as_deref().cloned() {
+            Some(RosterChange { version, members, removed, evicted, launch, joinings }) => {
+                let members = with_names(old.map(|old| &old.roster.members), &members)?;
+                let joinings = with_entries(old.map(|old| &old.roster.joinings), &joinings);
+                Roster { version, members, removed, evicted, launch, joinings }
+            }
+            None => old?.roster.clone(),
+        };
+        let (release, is_early) = match self.release.clone() {
+            Some(ReleaseChange::Set(serial, Portion { epoch, checkpoint }, members, is_early)) => {
+                let members = with_names(Some(&roster.members), &members)?;
+                (
+                    Some(Release {
+                        serial: Some(serial).filter(|&it| it < u64::MAX / 2)?,
+                        epoch,
+                        checkpoint,
+                        members,
+                    }),
+                    is_early,
+                )
+            }
+            Some(ReleaseChange::Unset) => (None, false),
+            None => (old?.release.clone(), old?.is_early),
+        };
+        let voters: Voters = match base {
+            Some(base) if self.voters.is_empty() => base.voters.clone(),
+            _ => Arc::new(with_entries(base.map(|base| &*base.voters), &self.voters)),
+        };
+        let earlier_voters =
+            self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
+        let (payload, Self { number, is_committed, seal, .. }) =
+            (Decisions { name, spec, roster, release, is_early }, self);
+        Some(JobRecord {
+            run,
+            number: *number,
+            voters,
+            earlier_voters,
+            is_committed: *is_committed,
+            payload,
+            seal: *seal,
+        })
     }
 }
 
-/// What all copies of a record share, whether or not they are known to be committed.
-fn dictionary(base: Option<&JobRecord>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    base.into_iter().for_each(|base| write_compact(&base.clone().committed(), &mut bytes));
-    bytes
+fn entries<V: Copy + PartialEq>(old: Option<&BTreeMap<String, V>>, new: &BTreeMap<String, V>) -> Entries<V> {
+    let changed = new.iter().filter(|&(name, value)| old.and_then(|old| old.get(name)) != Some(value));
+    let gone = old.into_iter().flat_map(BTreeMap::keys).filter(|name| !new.contains_key(*name));
+    changed
+        .map(|(name, &value)| (name.clone(), Some(value)))
+        .chain(gone.map(|name| (name.clone(), None)))
+        .collect()
+}
+
+fn with_entries<V: Copy>(old: Option<&BTreeMap<String, V>>, entries: &Entries<V>) -> BTreeMap<String, V> {
+    let mut map = old.cloned().unwrap_or_default();
+    for (name, value) in entries {
+        match value {
+            Some(value) => map.insert(name.clone(), *value),
+            None => map.remove(name),
+        };
+    }
+    map
+}
+
+fn name_changes(old: Option<&Membership>, new: &Membership) -> NameChanges {
+    if old == Some(new) { Vec::new() } else { in_only_one(old, new.names()) }
+}
+
+fn with_names(old: Option<&Membership>, changes: &[String]) -> Option<Membership> {
+    if changes.is_empty() { old.cloned() } else { Membership::new(in_only_one(old, changes)).ok() }
+}
+
+fn in_only_one(one: Option<&Membership>, other: &[String]) -> Vec<String> {
+    let one = BTreeSet::from_iter(one.into_iter().flat_map(Membership::names));
+    one.symmetric_difference(&other.iter().collect()).map(|&name| name.clone()).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use proptest::prelude::*;
-    use reshuffle_agreement::{FolderMark, ProcessMark, RunId, Seat};
-    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+    use reshuffle_agreement::{FolderMark, ProcessMark};
+    use reshuffle_plan::{SchemeKind, SizeProfile};
 
     use super::*;
-    use crate::{
-        job_state::Release,
-        message::{read_control, write_control},
-        record::Decisions,
-    };
+    use crate::message::{read_control, write_control};
 
     fn record(count: u64, members: Membership, released: Option<Membership>, process: u32) -> JobRecord {
         let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
