@@ -17,7 +17,8 @@
 //! | `manifest` | the record of all samples |
 //! | `staging` | the folder of staged files, and of mirrors of a store's objects |
 //! | `index`, `reader` | making a manifest, and reading by it |
-//! | `mixture` | several named `sources` as one corpus. It and the modules that it does that for call each other |
+//! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
+//! | `mixture` | several named `sources` as one corpus. It, `sharing` and the modules that they serve call each other |
 
 mod doubt;
 mod error;
@@ -36,6 +37,7 @@ mod progress;
 mod reader;
 mod seal;
 mod selection;
+mod sharing;
 mod source;
 mod sources;
 mod staging;
@@ -54,9 +56,10 @@ pub use manifest::{Manifest, SharedManifest, key_under, locate};
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
-pub use reader::open;
+pub use reader::{open, open_among};
 pub use selection::{Format, Selection, TokenWindow};
+pub use sharing::{Duplex, Guard, ShareServer, Sharing};
 pub use source::{Patience, store_bytes, store_requests};
 pub use sources::{NamedSource, Sources};
-pub use staging::stage;
+pub use staging::{stage, stage_share};
 pub use synthetic::Synthetic;

@@ -1,6 +1,11 @@
 //! Works through a list of files on several threads.
 
-use std::{panic::resume_unwind, sync::Mutex, thread};
+use std::{
+    hash::{BuildHasher, RandomState},
+    panic::resume_unwind,
+    sync::Mutex,
+    thread,
+};
 
 /// Starts the items in order, which suits disks, and returns the results in no order. After an error no more are
 /// started. The threads are its own, and not rayon's, since they mostly wait and may use rayon themselves.
@@ -22,4 +27,9 @@ pub fn on_threads<T: Send, R: Send, E: Send>(
         }
         Ok(all)
     })
+}
+
+/// For the name of a file that threads, processes and machines may write side by side.
+pub fn unique_number() -> u64 {
+    RandomState::new().hash_one(())
 }

@@ -15,18 +15,19 @@ use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
 
 use crate::{
-    Change, CorpusError, Location, Manifest, Synthetic,
+    Change, CorpusError, Location, Manifest, Sharing, Synthetic,
     error::shown,
+    formats::Input,
     key::evenly_spaced,
     manifest::{Entry, Files, Origin, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
     source::{self, File, Patience, Source, Stamp, Storage},
-    staging::{StagingFolder, restore},
+    staging::{LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, restore},
 };
 
 /// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
-fn local_concurrency() -> usize {
+pub fn local_concurrency() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get).clamp(4, 32)
 }
 
@@ -34,6 +35,16 @@ fn local_concurrency() -> usize {
 /// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`](crate::stage) makes
 /// them all beforehand.
 pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
+    open_among(None, location, manifest, staging)
+}
+
+/// As [`open`], for a sender that may share the copies with others.
+pub fn open_among(
+    sharing: Option<&Sharing>,
+    location: &Location,
+    manifest: Manifest,
+    staging: &Path,
+) -> Result<Arc<dyn Corpus>, CorpusError> {
     let storage = match (source::connect(location, Patience::Reports), location) {
         (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
             let Entry { key, place, .. } = manifest.entry(0)?;
@@ -42,26 +53,24 @@ pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<A
         (outcome, _) => outcome?,
     };
     match (storage, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => Ok(Arc::new(
-            FileCorpus {
-                source,
-                files: files.clone(),
-                staging: StagingFolder::new(staging),
-                open_files: OpenFiles::new(),
-                manifest,
-                has_mirrors: false,
-            }
-            .with_any_mirrors(),
-        )),
+        (Storage::Files(source), Origin::Files(files)) => {
+            let (files, staging, open_files) = (files.clone(), StagingFolder::new(staging), OpenFiles::new());
+            let corpus = FileCorpus { source, files, staging, open_files, manifest, has_mirrors: false };
+            let corpus = Arc::new(corpus.with_any_mirrors());
+            Ok(match sharing {
+                Some(sharing) => sharing.read_through(corpus),
+                None => corpus,
+            })
+        }
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
             Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
         }
-        (Storage::Mixture(sources), _) => crate::mixture::open(sources, &manifest, staging),
+        (Storage::Mixture(sources), _) => crate::mixture::open(sharing, sources, &manifest, staging),
         _ => Err(manifest.of_another_corpus()),
     }
 }
 
-struct FileCorpus {
+pub struct FileCorpus {
     source: Box<dyn Source>,
     manifest: Manifest,
     files: Files,
@@ -70,7 +79,7 @@ struct FileCorpus {
     has_mirrors: bool,
 }
 
-struct FileSample<'a> {
+pub struct FileSample<'a> {
     corpus: &'a FileCorpus,
     sample: SampleId,
     file: File,
@@ -92,7 +101,7 @@ impl FileCorpus {
     }
 
     /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
-    fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
+    pub fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
         let Entry { size, hash, key, place, .. } = self.manifest.entry(sample)?;
         let place = place.ok_or_else(|| self.manifest.damaged_at(sample))?;
         let file =
@@ -131,6 +140,28 @@ impl FileCorpus {
         read().map_err(|cause| CorpusError::reading(&path, cause))
     }
 
+    pub fn files(&self) -> &Files {
+        &self.files
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.manifest.sizes().all_bytes()
+    }
+
+    pub fn is_in_a_store(&self) -> bool {
+        self.source.remote().is_some()
+    }
+
+    pub fn is_worth_mirrors(&self) -> bool {
+        self.is_in_a_store() && self.bytes() >= LEAST_MIRRORED_BYTES
+    }
+
+    /// Whether the staging folder has all that it could have.
+    pub fn needs_no_other_copies(&self) -> bool {
+        self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))
+            && (self.has_mirrors || !self.is_worth_mirrors() || self.is_all_staged())
+    }
+
     fn is_all_staged(&self) -> bool {
         self.files.staged.iter().map(|staged| staged.copy.bytes).sum::<u64>()
             >= self.manifest.sizes().all_bytes()
@@ -138,29 +169,129 @@ impl FileCorpus {
 }
 
 impl FileSample<'_> {
+    fn as_indexed(&self) -> File {
+        File {
+            path: self.file.path.clone(),
+            stamp: Stamp { version: self.version.clone(), ..self.file.stamp },
+        }
+    }
+
     fn mirror(&self) -> PathBuf {
-        let stamp = Stamp { version: self.version.clone(), ..self.file.stamp };
-        self.corpus.staging.mirror_of(&File { path: self.file.path.clone(), stamp })
+        self.corpus.staging.mirror_of(&self.as_indexed())
+    }
+
+    pub fn path(&self) -> &[u8] {
+        &self.file.path
+    }
+
+    /// Of its file, for a message.
+    pub fn name(&self) -> String {
+        self.corpus.source.name(&self.file.path)
+    }
+
+    pub fn is_staged(&self) -> bool {
+        self.staged().is_some()
+    }
+
+    pub fn is_whole_file(&self) -> bool {
+        self.range == (0..self.file.stamp.bytes)
+    }
+
+    fn staged(&self) -> Option<&StagedFile> {
+        self.corpus.files.staged_file(&self.file.path)
+    }
+
+    /// Its *copy* is the staged one, or else the mirror.
+    fn copy_path(&self) -> PathBuf {
+        self.staged().map_or_else(|| self.mirror(), |staged| self.corpus.staging.path_of(&staged.copy))
+    }
+
+    fn copy(&self) -> Option<Arc<fs::File>> {
+        (self.is_staged() || self.corpus.is_worth_mirrors()).then(|| self.open_on_disk(true)).flatten()
+    }
+
+    pub fn has_copy(&self) -> bool {
+        self.copy().is_some()
+    }
+
+    pub fn prefetch_copy(&self, bytes: Range<u64>) {
+        if let Some(file) = self.copy() {
+            prefetch(
+                &file,
+                self.range.start.saturating_add(bytes.start)..self.range.start.saturating_add(bytes.end),
+            );
+        }
+    }
+
+    /// Returns whether this machine has the copy, and could read these bytes of the sample there.
+    pub fn read_copy(&self, offset: u64, into: &mut [u8]) -> bool {
+        if into.is_empty() {
+            return true;
+        }
+        let Some(file) = self.check_range(offset, into.len()).ok().and_then(|()| self.copy()) else {
+            return false;
+        };
+        let outcome = file.read_exact_at(into, self.range.start + offset);
+        outcome.inspect_err(|_| self.corpus.open_files.forget(&self.file.path)).is_ok()
+    }
+
+    /// A mirror is made only while the disk has so much free.
+    pub fn make_copy(&self, room_for_mirrors: u64, meter: &ProgressMeter) -> Result<(), CorpusError> {
+        let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
+        let locked = staging.lock_shared(source.location())?;
+        if let Some(staged) = self.staged() {
+            restore(&**source, files, vec![staged], &locked, meter)?;
+        } else {
+            locked.check_room(room_for_mirrors)?;
+            download_mirror(Input::new(&**source, &self.as_indexed(), meter), &locked)?;
+        }
+        open_files.forget(&self.file.path);
+        Ok(())
+    }
+
+    pub fn delete_copy(&self) {
+        _ = fs::remove_file(self.copy_path());
+        self.corpus.open_files.forget(&self.file.path);
+    }
+
+    /// The hash of the whole sample as `read` gives it, unless that fails.
+    pub fn hash_by(&self, read: impl Fn(u64, &mut [u8]) -> bool) -> Option<[u8; 32]> {
+        const PIECE_BYTES: usize = 4 << 20;
+        let (size, mut hasher) = (self.range.end - self.range.start, blake3::Hasher::new());
+        for offset in (0..size).step_by(PIECE_BYTES) {
+            let mut piece = vec![0; PIECE_BYTES.min((size - offset) as usize)];
+            read(offset, &mut piece).then(|| hasher.update(&piece))?;
+        }
+        Some(hasher.finalize().into())
+    }
+
+    pub fn check_range(&self, offset: u64, bytes: usize) -> Result<(), CorpusError> {
+        check_range(self.sample, self.range.end - self.range.start, offset, bytes)
     }
 
     /// The file, or its staged copy, if that is on a disk and nothing is wrong with it.
     fn on_disk(&self) -> Option<Arc<fs::File>> {
+        self.open_on_disk(self.corpus.has_mirrors)
+    }
+
+    fn open_on_disk(&self, may_be_mirrored: bool) -> Option<Arc<fs::File>> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
         let open = || match files.staged_file(&self.file.path) {
             Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
-            None if self.corpus.has_mirrors => fs::File::open(self.mirror()).ok(),
+            None if may_be_mirrored => fs::File::open(self.mirror()).ok(),
             None => source.open(&self.file),
         };
-        if self.range == (0..self.file.stamp.bytes) {
+        // A copy that is missing now may be there at the next read.
+        if self.is_whole_file() && !(may_be_mirrored && self.is_staged()) {
             return Some(self.own_file.get_or_init(|| open_files.open_unshared(open)).as_ref()?.file.clone());
         }
         open_files.get_or_open(&self.file.path, open)
     }
 
     /// It mends a staged copy, and says what is wrong with any other file.
-    fn read_by_name(&self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        let Self { corpus, sample, file, range, .. } = self;
-        check_range(*sample, range.end - range.start, offset, into.len())?;
+    pub fn read_by_name(&self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        let Self { corpus, file, range, .. } = self;
+        self.check_range(offset, into.len())?;
         match corpus.files.staged_file(&file.path) {
             Some(staged) => corpus.read_staged(staged, range.start + offset, into),
             None => corpus.source.read_at(file, range.start + offset, into).map(drop),
@@ -170,7 +301,7 @@ impl FileSample<'_> {
 
 impl SampleReader for FileSample<'_> {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        check_range(self.sample, self.range.end - self.range.start, offset, into.len())?;
+        self.check_range(offset, into.len())?;
         if self.on_disk().is_some_and(|file| file.read_exact_at(into, self.range.start + offset).is_ok()) {
             return Ok(());
         }
@@ -244,8 +375,7 @@ impl Corpus for FileCorpus {
 
     fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
         let (_, found) = self.find(sample)?;
-        let staged = self.files.staged_file(&found.file.path).map(|it| self.staging.path_of(&it.copy));
-        Ok(StagingFolder::erase(&staged.unwrap_or_else(|| found.mirror()), found.range)?)
+        Ok(StagingFolder::erase(&found.copy_path(), found.range)?)
     }
 
     fn useful_concurrency(&self) -> usize {

@@ -103,6 +103,7 @@ impl Launch {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
         let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
+            meeting.share = None;
             let record = self.record_of(&start);
             self.folder.begin(
                 &record,
@@ -127,7 +128,7 @@ impl Launch {
             self.name_the_offset(|_, _| matches!(outcome, Ok(0)));
             outcome
         });
-        let Meeting { mut attendee, head } = meeting;
+        let Meeting { mut attendee, head, .. } = meeting;
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
         );

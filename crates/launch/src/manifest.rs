@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
-    CorpusError, IndexOptions, Location, Manifest, Selection, Strays, default_staging_root,
+    CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
 };
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
@@ -52,8 +52,13 @@ impl Recipe {
 
 impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
-    pub(super) fn index(&self, roles: &Roles, earlier_jobs: &[EarlierJob]) -> Result<Manifest> {
-        let mut corpus = self.corpus();
+    pub(super) fn index(
+        &self,
+        roles: &Roles,
+        earlier_jobs: &[EarlierJob],
+        sharing: Option<Sharing>,
+    ) -> Result<Manifest> {
+        let mut corpus = CorpusSpec { sharing, ..self.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
@@ -326,7 +331,7 @@ impl Launch {
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
         let running = self.record_of(start).as_earlier_job(1);
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[running]));
+        let index = move || _ = send.send(launch.index(&Roles::default(), &[running], None));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use reshuffle_program::{flags::Transport, host};
+use reshuffle_corpus::{Location, ShareServer};
+use reshuffle_program::{flags::Transport, host, ports::free_ports, sharing};
 use reshuffle_shell::{
     Network,
     multicast::{Interface, address_towards},
@@ -34,6 +35,8 @@ pub struct Meeting {
     pub attendee: Attendee,
     /// Present if this machine is the head.
     pub head: Option<JoinHandle<()>>,
+    /// Indexes this machine's share for the others, until its sender takes the port over.
+    pub share: Option<ShareServer>,
 }
 
 impl Launch {
@@ -63,7 +66,8 @@ impl Launch {
     }
 
     fn attend_at(&self, mut head: SocketAddr, listener: Option<(Network, u16)>) -> Result<Meeting> {
-        let arrival = self.arrival(head.ip())?;
+        let mut arrival = self.arrival(head.ip())?;
+        let share = self.offer_a_share(&mut arrival)?;
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
@@ -72,7 +76,23 @@ impl Launch {
             Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
         });
         let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;
-        Ok(Meeting { attendee, head: thread })
+        Ok(Meeting { attendee, head: thread, share })
+    }
+
+    /// It listens from now on, since other machines may be ready to index before this one is.
+    fn offer_a_share(&self, arrival: &mut Arrival) -> Result<Option<ShareServer>> {
+        let (corpus, head) = (self.corpus(), arrival.head_address);
+        let may_share = self.args.senders > 1 && arrival.may_run.contains(&NodeKind::Sender);
+        if !may_share || matches!(corpus.location, Location::Synthetic(_)) {
+            return Ok(None);
+        }
+        let ip = if self.stays_local(head) { arrival.address } else { any_address_like(head) };
+        let security = self.args.security.load(&[Role::Sender])?;
+        // Without one, each sender reads all of the corpus.
+        let serve = |port| Some((port, sharing::serve(SocketAddr::new(ip, port), &corpus, &security).ok()?));
+        let (port, server) = Signals::kept_from_threads(|| free_ports().next().and_then(serve)).unzip();
+        arrival.share_port = port;
+        Ok(server)
     }
 
     fn look_up_head(&self) -> Option<SocketAddr> {
@@ -143,6 +163,7 @@ impl Launch {
             vote: self.folder.vote(),
             rivals: self.folder.rivals(),
             released: self.folder.released(),
+            share_port: None,
         })
     }
 

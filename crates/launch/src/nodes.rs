@@ -153,7 +153,14 @@ impl Launch {
                     job.to_args(),
                     args.master_args()?,
                 ],
-                NodeKind::Sender => vec![masters.clone(), corpus.clone(), interface.clone()],
+                NodeKind::Sender => {
+                    let all = Vec::from_iter(start.senders.iter().map(SocketAddr::to_string));
+                    let share = |own: &String| {
+                        [flag("--senders-at", all.join(",")), flag("--answer-at", own.clone())]
+                    };
+                    let share = all.get(number).map(share).unwrap_or_default().concat();
+                    vec![masters.clone(), corpus.clone(), interface.clone(), share]
+                }
                 NodeKind::Relay => {
                     vec![masters.clone(), listen(0), flag("--advertise", host_of(start.address))]
                 }

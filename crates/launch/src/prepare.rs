@@ -9,9 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::Manifest;
+use reshuffle_corpus::{Manifest, Sharing};
 use reshuffle_plan::{DiskLimit, Membership};
-use reshuffle_program::{advice::Adviser, host, logging, ports::claim_port};
+use reshuffle_program::{advice::Adviser, host, logging, ports::claim_port, sharing};
 use reshuffle_wire::access::Role;
 
 use super::{
@@ -127,7 +127,7 @@ impl Launch {
                 None => {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
-                        match self.prepare(preparation, found, meeting.head.is_some())? {
+                        match self.prepare(preparation, found, meeting)? {
                             Readiness::Indexing => {}
                             Readiness::Awaits(line) => awaited = Some(line),
                             Readiness::Reached(stage) => {
@@ -170,8 +170,9 @@ impl Launch {
         self: &Arc<Self>,
         preparation: &Preparation,
         found: &mut Findings,
-        is_head: bool,
+        meeting: &Meeting,
     ) -> Result<Readiness> {
+        let is_head = meeting.head.is_some();
         let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
@@ -200,7 +201,8 @@ impl Launch {
                 return Ok(Readiness::Awaits(awaited));
             }
             request.check_settings(&earlier_jobs)?;
-            let index = move || launch.index(&roles, &earlier_jobs);
+            let sharing = self.sharing(preparation, meeting)?;
+            let index = move || launch.index(&roles, &earlier_jobs, sharing);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
@@ -255,6 +257,23 @@ impl Launch {
             recorded,
             recipe: Some(Recipe::of(manifest)),
         }))
+    }
+
+    /// The senders among which this machine's indexing is divided, if there are several.
+    fn sharing(
+        &self,
+        Preparation { roles, senders, .. }: &Preparation,
+        meeting: &Meeting,
+    ) -> Result<Option<Sharing>> {
+        let own = roles
+            .number_of(NodeKind::Sender)
+            .filter(|&number| number < senders.len())
+            .zip(meeting.share.as_ref());
+        if senders.is_empty() || roles.has(NodeKind::Sender) && own.is_none() {
+            return Ok(None);
+        }
+        let security = self.args.security.load(&[if own.is_some() { Role::Sender } else { Role::Master }])?;
+        Ok(Some(sharing::among(&Vec::from_iter(senders.iter().map(ToString::to_string)), own, &security)))
     }
 
     fn wait_while(

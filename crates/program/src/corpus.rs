@@ -13,7 +13,7 @@ use clap::{
     builder::{OsStringValueParser, TypedValueParser},
 };
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sources, TokenWindow, Waiver,
+    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow, Waiver,
     default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
@@ -119,6 +119,7 @@ impl SelectionFlags {
             selection,
             waiver: if self.allow_missing_shards { Waiver::MissingShards } else { Waiver::Nothing },
             staging_root: self.staging.clone(),
+            sharing: None,
         }
     }
 }
@@ -141,6 +142,8 @@ pub struct CorpusSpec {
     pub waiver: Waiver,
     /// `--staging`. Without it, indexing stages nothing.
     pub staging_root: Option<PathBuf>,
+    /// The senders among which indexing and staging are divided.
+    pub sharing: Option<Sharing>,
 }
 
 impl CorpusSpec {
@@ -171,7 +174,8 @@ impl CorpusSpec {
     /// For a job, which refuses a corpus that has changed since it was indexed.
     pub fn index_options(&self) -> IndexOptions {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
-        IndexOptions { selection: self.selection.clone(), waiver: self.waiver, staging, ..Default::default() }
+        let (selection, sharing) = (self.selection.clone(), self.sharing.clone());
+        IndexOptions { selection, waiver: self.waiver, staging, sharing, ..Default::default() }
     }
 
     /// The same flags again, for a node's command line.

@@ -14,6 +14,7 @@ pub mod process;
 pub mod readers;
 pub mod security;
 pub mod settings;
+pub mod sharing;
 pub mod units;
 
 /// The exit code for bad input, which restarting would not cure.

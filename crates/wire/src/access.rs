@@ -69,6 +69,8 @@ const READ_STATUS: Permission = Permission { act: "read the status", roles: Role
 pub const READ_METRICS: Permission = Permission { act: "read the metrics", roles: Role::READERS };
 pub const CHECK_NETWORK: Permission =
     Permission { act: "join a test of the network", roles: &[Role::Worker] };
+pub const READ_A_SHARE: Permission =
+    Permission { act: "read a sender's share of the corpus", roles: &[Role::Sender, Role::Master] };
 const SAY_SO_MUCH: &str = "send so long a message";
 const CALL_OTHERS: Permission = Permission { act: "call an operator or a monitor", roles: &[] };
 

@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     let training =
         Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false, rounds: 1 };
     let corpus = CorpusSpec {
+        sharing: None,
         waiver: Default::default(),
         location: Location::Folder(folder.path().into()),
         selection: Selection::default(),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use reshuffle_corpus::Location;
+use reshuffle_corpus::{Location, Sharing};
 use reshuffle_node::{Identity, Machine};
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
@@ -11,6 +11,7 @@ use reshuffle_program::{
     host, indexing, logging,
     pinning::ManifestPlace,
     security::SecurityFlags,
+    sharing::SendersFlag,
 };
 use reshuffle_shell::{Network, security::SecurityError};
 use reshuffle_wire::{access::Role, frame::Incarnation};
@@ -61,6 +62,8 @@ pub struct CorpusFlags {
     corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
+    #[command(flatten)]
+    pub senders: SendersFlag,
     /// Where the corpus's manifest is, or is to be made: a path or a URL [default: where `reshuffle index` puts it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
@@ -77,8 +80,13 @@ impl CorpusFlags {
         self.manifest.is_some()
     }
 
-    pub fn resolve(&self) -> Result<(CorpusSpec, PathBuf)> {
-        let corpus = self.selection.of(&self.location()?.context("give --corpus")?);
+    pub fn spec(&self) -> Result<CorpusSpec> {
+        Ok(self.selection.of(&self.location()?.context("give --corpus")?))
+    }
+
+    /// Also returns the path of its manifest.
+    pub fn resolve(&self, sharing: Option<Sharing>) -> Result<(CorpusSpec, PathBuf)> {
+        let corpus = CorpusSpec { sharing, ..self.spec()? };
         let usual = corpus.default_manifest_path();
         let manifest = match &self.manifest {
             None => usual,

@@ -1,6 +1,6 @@
 use std::num::NonZeroU16;
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
 use reshuffle_program::{flags, host, indexing};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
@@ -16,6 +16,9 @@ pub struct Args {
     name: String,
     #[command(flatten)]
     corpus: node::CorpusFlags,
+    /// With --senders-at: the one of those addresses that is this sender's
+    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "senders_at")]
+    answer_at: Option<String>,
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU16>,
@@ -34,7 +37,13 @@ pub fn run(args: Args) -> Result<()> {
     let (identity, mut network, masters) = args.node.begin(Role::Sender, args.name)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
-    let (corpus, path) = args.corpus.resolve()?;
+    let join = |address| args.corpus.senders.for_sender(address, &args.corpus.spec()?, network.security());
+    let (sharing, _server) = args.answer_at.as_deref().map(join).transpose()?.unzip();
+    ensure!(
+        sharing.is_some() || args.corpus.senders.for_asking(network.security()).is_none(),
+        "--senders-at does not say which is this sender; give its address as --answer-at"
+    );
+    let (corpus, path) = args.corpus.resolve(sharing)?;
     let corpus = corpus.staged_by_default_in(default_staging_root());
     let search = ManifestSearch {
         corpus: corpus.clone(),
@@ -46,6 +55,10 @@ pub fn run(args: Args) -> Result<()> {
         security: network.security().clone(),
     };
     let manifest = search.first()?;
+    // Before staging, so that the other senders wait for that, and do not take this one for lost.
+    let (sharing, staging) = (corpus.sharing.as_ref(), corpus.staging_path());
+    let open = || reshuffle_corpus::open_among(sharing, &corpus.location, manifest.clone(), &staging);
+    let shared = sharing.and_then(|_| open().ok());
     match indexing::stage(&corpus, &manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
         // Reads stage what is missing, or say why they cannot.
@@ -64,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();
-    let reader = reshuffle_corpus::open(&corpus.location, manifest.clone(), &corpus.staging_path())?;
+    let reader = shared.map_or_else(open, Ok)?;
     let (reader, on_goal) = ChangingCorpus::start(reader, manifest, corpus.staging_root.clone());
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());

@@ -1,7 +1,7 @@
 //! The columns that a partitioned dataset keeps in its folders' names, as in `label=cat/0.parquet`.
 
 use percent_encoding::percent_decode;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Encoding;
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Each column's name, and whether all its values are 32-bit integers. So pyarrow infers them.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Partitioning(Vec<(String, bool)>);
 
 #[derive(Serialize)]

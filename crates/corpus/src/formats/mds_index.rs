@@ -35,7 +35,7 @@ impl ListedShard {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ListedFile {
     /// Relative to the index's folder.
     pub basename: String,

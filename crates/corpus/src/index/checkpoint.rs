@@ -13,13 +13,14 @@ use std::{
     sync::Mutex,
 };
 
-use reshuffle_folder::{no_follow, refuse_planted};
+use reshuffle_folder::{create_parents, no_follow, refuse_planted};
 
 use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Selection,
     formats::{Extent, OnSample},
     manifest::{self, beside},
+    parallel::unique_number,
     seal::{seal, unseal},
 };
 
@@ -38,6 +39,31 @@ pub struct Checkpoint {
     end: Mutex<u64>,
     /// Keys the checksums, so that records made under other settings or by another compressor fail them.
     seed: u64,
+}
+
+/// The samples of one file, as they are logged.
+pub struct Recording<'a> {
+    log: &'a Checkpoint,
+    /// Those since the last part.
+    samples: Vec<Extent>,
+    parts: Vec<Range<u64>>,
+}
+
+impl Recording<'_> {
+    pub fn add(&mut self, sample: Extent) -> Result<(), CorpusError> {
+        self.samples.push(sample);
+        if self.samples.len() == PART_SAMPLES {
+            self.parts.push(self.log.append(&mem::take(&mut self.samples), None)?);
+        }
+        Ok(())
+    }
+
+    pub fn end(self, mut indexed: IndexedFile) -> Result<IndexedFile, CorpusError> {
+        indexed.parts = self.parts;
+        let last = self.log.append(&self.samples, Some(&indexed))?;
+        indexed.parts.push(last);
+        Ok(indexed)
+    }
 }
 
 impl Checkpoint {
@@ -83,18 +109,22 @@ impl Checkpoint {
         &self,
         read: impl FnOnce(OnSample) -> Result<IndexedFile, CorpusError>,
     ) -> Result<IndexedFile, CorpusError> {
-        let (mut samples, mut parts) = (Vec::new(), Vec::with_capacity(1));
-        let mut indexed = read(&mut |sample| {
-            samples.push(sample);
-            if samples.len() == PART_SAMPLES {
-                parts.push(self.append(&mem::take(&mut samples), None)?);
-            }
-            Ok(())
-        })?;
-        indexed.parts = parts;
-        let last = self.append(&samples, Some(&indexed))?;
-        indexed.parts.push(last);
-        Ok(indexed)
+        let mut recording = self.begin();
+        let indexed = read(&mut |sample| recording.add(sample))?;
+        recording.end(indexed)
+    }
+
+    /// The samples of a recording that is not ended count for nothing.
+    pub fn begin(&self) -> Recording<'_> {
+        Recording { log: self, samples: Vec::new(), parts: Vec::with_capacity(1) }
+    }
+
+    /// One that only this process sees, on the disk of that manifest.
+    pub fn nameless(manifest_path: &Path, selection: &Selection) -> Result<Self, CorpusError> {
+        create_parents(manifest_path).map_err(CorpusError::writing(manifest_path))?;
+        let log = Self::open(&beside(manifest_path, &format!(".{:016x}", unique_number())), selection, drop)?;
+        _ = fs::remove_file(&log.path);
+        Ok(log)
     }
 
     fn append(&self, samples: &[Extent], file: Option<&IndexedFile>) -> Result<Range<u64>, CorpusError> {

@@ -22,12 +22,13 @@ use crate::{
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
+    sharing::{Deal, Gathering},
     source::{File, Source},
     staging::{FILES_AT_ONCE, StagingFolder, mirroring, room_for_mirrors},
 };
 
 /// Hundreds of threads can each hold a file of this size.
-const SMALL_FILE_BYTES: u64 = 256 << 10;
+pub const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
 const LEAST_SAMPLES_A_TALLY: u64 = 8;
 /// A smaller manifest is written again in no time.
@@ -125,14 +126,15 @@ fn index_after(
         encoding,
         is_indexed: false,
     };
+    let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
-    let folder = options.staging.as_deref().map(StagingFolder::new);
+    let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
     let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
     let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room(bytes)));
     let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
     let has_mirrors = staging.is_some();
-    let mut read_all = |files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
+    let mut read_all = |mut files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
         if staging.is_none()
             && files.iter().any(|file| FileKind::of(&file.path, selection.format).is_staged())
         {
@@ -155,6 +157,17 @@ fn index_after(
         };
         meter.begin(IndexStage::Hashing, files.len() as u64, files.iter().map(|file| file.stamp.bytes).sum());
         let mut indexed = Vec::new();
+        if let Some((sharing, deal)) = &shares {
+            let on_part = &|part: &IndexedFile| {
+                meter.add(1, part.file.stamp.bytes);
+                schema.map_or(Ok(()), |schema| schema.check(part))
+            };
+            let (context, checkpoint) =
+                (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
+            let gathering =
+                Gathering { sharing, deal, source, room_for_mirrors: room, context, checkpoint, on_part };
+            (indexed, files) = gathering.run(files)?;
+        }
         for (threads, files) in passes(source, files, selection) {
             indexed.extend(on_threads(threads, files, read)?);
         }
@@ -227,7 +240,9 @@ fn index_after(
         encoding,
         findings,
     };
-    if let Some(staging) = &staging {
+    let own_share =
+        options.staging.as_deref().filter(|it| shares.is_some() && it.exists()).map(StagingFolder::new);
+    if let Some(staging) = staging.or_else(|| own_share.as_ref()?.lock(source.location(), meter).ok()) {
         staging.keep_only(&files.staged);
         staging.keep_only_mirrors_of(indexed.iter().map(|it| &it.file));
     }

@@ -24,7 +24,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use checkpoint::Checkpoint;
+pub use files::{SMALL_FILE_BYTES, passes};
 pub use given::{Strays, check_files};
+pub use indexed_file::IndexedFile;
 pub use options::IndexOptions;
 pub use recover::{index_new_files, index_the_oldest};
 use reshuffle_folder::refuse_planted;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use crate::{
-    CorpusError, Format, Location, Selection,
+    CorpusError, Format, Location, Selection, Sharing,
     doubt::{Doubt, Waiver},
 };
 
@@ -20,6 +20,8 @@ pub struct IndexOptions {
     pub left_out: BTreeSet<Vec<u8>>,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
     pub staging: Option<PathBuf>,
+    /// The senders that read the files in this process's place. Each stages its share, and nothing else is staged.
+    pub sharing: Option<Sharing>,
 }
 
 impl IndexOptions {

@@ -11,8 +11,8 @@ use reshuffle_samples::Corpus;
 
 pub use self::joined::{Joined, Member};
 use crate::{
-    CorpusError, IndexOptions, IndexProgress, Manifest, NamedSource, Patience, Selection, Sources, Strays,
-    default_manifest_path,
+    CorpusError, IndexOptions, IndexProgress, Manifest, NamedSource, Patience, Selection, Sharing, Sources,
+    Strays, default_manifest_path,
     manifest::{Part, beside, write_mixture},
     staging_path,
 };
@@ -65,6 +65,7 @@ pub fn check_files(
 }
 
 pub fn stage(
+    sharing: Option<&Sharing>,
     sources: &Sources,
     manifest: &Manifest,
     folder: &Path,
@@ -72,7 +73,8 @@ pub fn stage(
     progress: OnProgress,
 ) -> Result<(), CorpusError> {
     with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
-        crate::stage(
+        crate::stage_share(
+            sharing,
             &source.location,
             part,
             &staging_of(source, &part.selection(), folder),
@@ -82,10 +84,19 @@ pub fn stage(
     })
 }
 
-pub fn open(sources: &Sources, manifest: &Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
+pub fn open(
+    sharing: Option<&Sharing>,
+    sources: &Sources,
+    manifest: &Manifest,
+    staging: &Path,
+) -> Result<Arc<dyn Corpus>, CorpusError> {
     let member = |(source, part): (&NamedSource, &Manifest)| {
-        let corpus =
-            crate::open(&source.location, part.clone(), &staging_of(source, &part.selection(), staging))?;
+        let corpus = crate::open_among(
+            sharing,
+            &source.location,
+            part.clone(),
+            &staging_of(source, &part.selection(), staging),
+        )?;
         Ok(Member { name: Some(source.name().into()), sizes: part.sizes().clone(), corpus })
     };
     let members = with_manifests(sources, manifest)?.map(member).collect::<Result<_, CorpusError>>()?;

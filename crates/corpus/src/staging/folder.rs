@@ -9,12 +9,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use reshuffle_folder::{belongs_to_another_user, create_folder, create_parents, refuse_planted, withhold};
+use reshuffle_folder::{
+    belongs_to_another_user, create_folder, create_parents, no_follow, refuse_planted, withhold,
+};
 use rustc_hash::FxHashSet;
 
 use crate::{
     CorpusError, Location,
     manifest::{StagedCopy, StagedFile},
+    parallel::unique_number,
     progress::ProgressMeter,
     source::File,
 };
@@ -25,7 +28,7 @@ const UNFINISHED_EXTENSION: &str = "unfinished";
 
 pub struct StagingFolder(PathBuf);
 
-/// Only one process or thread has this at a time.
+/// Only one process or thread has this at a time, unless all have it [shared](StagingFolder::lock_shared).
 pub struct LockedFolder<'a> {
     pub folder: &'a StagingFolder,
     lock: fs::File,
@@ -61,8 +64,7 @@ impl StagingFolder {
     pub fn erase(path: &Path, range: Range<u64>) -> Result<(), CorpusError> {
         let zeros = vec![0; (range.end - range.start).min(1 << 20) as usize];
         let erase = || {
-            let (file, mut found) =
-                (reshuffle_folder::no_follow().read(true).write(true).open(path)?, zeros.clone());
+            let (file, mut found) = (no_follow().read(true).write(true).open(path)?, zeros.clone());
             for offset in range.clone().step_by(zeros.len().max(1)) {
                 let bytes = zeros.len().min((range.end - offset) as usize);
                 if file.read_exact_at(&mut found[..bytes], offset).is_ok() && found[..bytes] != zeros[..bytes]
@@ -85,23 +87,36 @@ impl StagingFolder {
 
     /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
     pub fn lock(&self, corpus: &Location, meter: &ProgressMeter) -> Result<LockedFolder<'_>, CorpusError> {
+        self.create(corpus)?;
+        let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
+        let locked = LockedFolder { folder: self, lock };
+        locked.remove_files(UNFINISHED_EXTENSION, |_| true);
+        Ok(locked)
+    }
+
+    /// For making one copy, beside others who do so.
+    pub fn lock_shared(&self, corpus: &Location) -> Result<LockedFolder<'_>, CorpusError> {
+        self.create(corpus)?;
+        let lock = no_follow().read(true).write(true).create(true).truncate(false).open(self.0.join("lock"));
+        let lock = lock.and_then(|lock| lock.lock_shared().map(|()| lock));
+        Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.0))? })
+    }
+
+    fn create(&self, corpus: &Location) -> Result<(), CorpusError> {
         corpus.refuse_path_inside("the staging folder", &self.0)?;
         // Other users may keep their own folders beside this one.
         create_parents(&self.0)
             .and_then(|()| create_folder(&self.0, 0o700))
             .map_err(CorpusError::writing(&self.0))?;
         self.close();
-        let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
-        let locked = LockedFolder { folder: self, lock };
-        locked.remove_files(UNFINISHED_EXTENSION, |_| true);
-        Ok(locked)
+        Ok(())
     }
 }
 
 impl LockedFolder<'_> {
-    /// Where the copy of `file` is written, until its hash is known.
-    pub fn unfinished_path(&self, file: &File) -> PathBuf {
-        self.folder.0.join(format!("{:032x}.{UNFINISHED_EXTENSION}", file.fingerprint()))
+    /// A new place at which to write a copy, until it is whole.
+    pub fn unfinished_path(&self) -> PathBuf {
+        self.folder.0.join(format!("{:016x}.{UNFINISHED_EXTENSION}", unique_number()))
     }
 
     /// Frees the room of copies that were made of an earlier state of the corpus.

@@ -1,6 +1,7 @@
 //! *Mirrors*: plain copies of the objects that indexing has read from a store, so that senders here need not read them again.
 //!
-//! Nothing depends on a mirror. One that cannot be written is left out, and one that is lost or damaged is not made again.
+//! Nothing depends on a mirror. One that cannot be written is left out, and only senders that share a
+//! corpus make one again that is lost or damaged.
 
 use std::{
     fs,
@@ -11,22 +12,35 @@ use std::{
 use reshuffle_folder::create_anew;
 
 use super::LockedFolder;
-use crate::{CorpusError, Format, file_kind::FileKind, formats::Input, source::File};
+use crate::{
+    CorpusError, Format,
+    file_kind::FileKind,
+    formats::{Input, read_pieces},
+    source::File,
+};
 
 /// Workers may share the disk, and with the usual spare all of them take three times the corpus.
-const LEAST_FREE_CORPORA: u64 = 5;
+pub const LEAST_FREE_CORPORA: u64 = 5;
 /// A file takes at least a block, and ext4 has one inode for so many bytes.
 const LEAST_FILE_BYTES: u64 = 16 << 10;
 /// A smaller corpus is read again in no time.
-const LEAST_CORPUS_BYTES: u64 = 8 << 20;
+pub const LEAST_MIRRORED_BYTES: u64 = 8 << 20;
 
 /// How much of the disk must be free for mirrors of these objects. `None` if they are not worth any.
 pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
     let in_place = || files.iter().filter(|file| !FileKind::of(&file.path, format).is_staged());
     let is_worth_it =
-        in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_CORPUS_BYTES;
+        in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_MIRRORED_BYTES;
     let bytes = in_place().map(|file| file.stamp.bytes.max(LEAST_FILE_BYTES)).fold(0, u64::saturating_add);
     is_worth_it.then_some(bytes.saturating_mul(LEAST_FREE_CORPORA))
+}
+
+/// Reads the whole object, in large ranges.
+pub fn download_mirror(input: Input, folder: &LockedFolder) -> Result<(), CorpusError> {
+    mirroring(input, folder, |input| {
+        let outcome = read_pieces(&mut input.reader(), input.size(), |_| Ok(()));
+        outcome.map_err(|error| error.about(input.source.name(&input.file.path), FileKind::Whole))
+    })
 }
 
 /// Keeps what `read` reads of the input as its mirror.
@@ -35,7 +49,7 @@ pub fn mirroring<T>(
     folder: &LockedFolder,
     read: impl FnOnce(Input) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let (unfinished, is_whole) = (folder.unfinished_path(input.file), AtomicBool::new(true));
+    let (unfinished, is_whole) = (folder.unfinished_path(), AtomicBool::new(true));
     let Ok(mirror) = create_anew(&unfinished, 0o600) else { return read(input) };
     let keep =
         |offset, bytes: &[u8]| _ = is_whole.fetch_and(mirror.write_all_at(bytes, offset).is_ok(), Relaxed);

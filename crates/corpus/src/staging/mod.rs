@@ -9,6 +9,6 @@ mod restore;
 mod writer;
 
 pub use folder::{LockedFolder, StagingFolder};
-pub use mirror::{mirroring, room_for_mirrors};
-pub use restore::{restore, stage};
+pub use mirror::{LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
+pub use restore::{restore, stage, stage_share};
 pub use writer::{FILES_AT_ONCE, stage_file};

@@ -40,7 +40,7 @@ pub fn stage_file(
     on_sample: OnSample,
 ) -> Result<Staged, CorpusError> {
     let Some(folder) = folder else { return write_copy(input, context, &mut |_| Ok(()), on_sample) };
-    let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path(input.file));
+    let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path());
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let mut write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);

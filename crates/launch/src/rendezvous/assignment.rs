@@ -4,6 +4,7 @@
 use std::{
     cmp::{Reverse, max_by_key},
     collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
 };
 
 use reshuffle_node::names::some_of;
@@ -31,6 +32,28 @@ pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, S
         }
     }
     Ok(roles)
+}
+
+/// At which the others reach each machine. Many know their own name as a loopback address.
+pub fn addresses(machines: &[&Arrival]) -> Vec<IpAddr> {
+    let seen_by_others = machines.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
+    let address_of = |machine: &&Arrival| match machine.head_address.is_loopback() {
+        true => seen_by_others.unwrap_or(machine.address),
+        false => machine.address,
+    };
+    machines.iter().map(address_of).collect()
+}
+
+/// Where the senders answer each other, by their numbers. Empty unless there are several, and each has a port.
+pub fn senders(machines: &[&Arrival], roles: &[Roles]) -> Vec<SocketAddr> {
+    let each = machines.iter().zip(addresses(machines)).zip(roles);
+    let by_number = BTreeMap::from_iter(each.filter_map(|((machine, address), roles)| {
+        Some((
+            roles.number_of(NodeKind::Sender)?,
+            machine.share_port.map(|port| SocketAddr::new(address, port)),
+        ))
+    }));
+    by_number.into_values().collect::<Option<Vec<_>>>().filter(|all| all.len() > 1).unwrap_or_default()
 }
 
 fn lack_of(kind: NodeKind) -> String {

@@ -153,10 +153,12 @@ impl Head {
         assignment::check_one_job_has_the_name(&as_they_came)?;
         let earlier_jobs = assignment::earlier_jobs(&arrivals);
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
+        let senders = assignment::senders(&arrivals, &roles);
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
             let last_may_go_on =
                 caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
+            let is_a_reader = roles.reads_the_corpus();
             let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
@@ -174,6 +176,7 @@ impl Head {
                     disks,
                     known_launches,
                     last_may_go_on,
+                    senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
             ));
         }
@@ -253,13 +256,7 @@ fn participants(
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
     let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id));
 
-    // Many machines know their own name as a loopback address.
-    let seen_by_others = arrivals.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
-    let address_of = |machine: &&Arrival| match machine.head_address.is_loopback() {
-        true => seen_by_others.unwrap_or(machine.address),
-        false => machine.address,
-    };
-    let addresses: Vec<_> = arrivals.iter().map(address_of).collect();
+    let (addresses, senders) = (assignment::addresses(arrivals), assignment::senders(arrivals, &roles));
     let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
     let masters = (0..machines.len()).filter(has_master).filter_map(|at| match machines[at].1.stage {
         Stage::Prepared { master_port, .. } => Some(SocketAddr::new(addresses[at], master_port?)),
@@ -278,6 +275,7 @@ fn participants(
             recipe: recipe.cloned(),
             members,
             masters,
+            senders: if roles.has(NodeKind::Sender) { senders.clone() } else { Vec::new() },
             beside_masters: beside_masters.clone(),
             needs_the_head,
             head,

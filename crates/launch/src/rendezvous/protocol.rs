@@ -67,6 +67,9 @@ pub struct Preparation {
     /// The machine's last launch could release epochs without the machines that have come to this one.
     #[serde(default)]
     pub last_may_go_on: bool,
+    /// As in [`Start`].
+    #[serde(default)]
+    pub senders: Vec<SocketAddr>,
 }
 
 /// One `reshuffle run`.
@@ -97,6 +100,9 @@ pub struct Arrival {
     pub released: Option<Released>,
     #[serde(default)]
     pub rivals: Vec<Rival>,
+    /// Where it answers other senders, if it may become one of several.
+    #[serde(default)]
+    pub share_port: Option<u16>,
 }
 
 /// A launch of the job in another of a machine's folders, which ran beside the last one.
@@ -181,6 +187,10 @@ impl Roles {
         self.0.iter().any(|(own, _)| *own == kind)
     }
 
+    pub fn number_of(&self, kind: NodeKind) -> Option<usize> {
+        self.0.iter().find(|(own, _)| *own == kind).map(|(_, number)| *number)
+    }
+
     pub fn reads_the_corpus(&self) -> bool {
         self.has(NodeKind::Master) || self.has(NodeKind::Sender)
     }
@@ -228,6 +238,9 @@ pub struct Start {
     pub recipe: Option<Recipe>,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
+    /// Where the senders answer each other, by their numbers. Empty unless they share the corpus.
+    #[serde(default)]
+    pub senders: Vec<SocketAddr>,
     /// The workers of the masters' machines.
     #[serde(default)]
     pub beside_masters: Vec<String>,

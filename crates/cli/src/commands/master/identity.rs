@@ -11,6 +11,7 @@ use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
 use reshuffle_master::{Expected, Saved};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{corpus::CorpusSpec, flags::JobFlags, indexing, pinning};
+use reshuffle_shell::security::Security;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -72,8 +73,8 @@ pub struct GivenCorpus {
 }
 
 impl GivenCorpus {
-    pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
-        let (corpus, manifest_path) = flags.resolve()?;
+    pub fn new(flags: &CorpusFlags, security: &Security, trusts_the_manifest: bool) -> Result<Self> {
+        let (corpus, manifest_path) = flags.resolve(flags.senders.for_asking(security))?;
         Ok(Self { corpus, manifest_path, is_manifest_named: flags.names_a_manifest(), trusts_the_manifest })
     }
 

@@ -102,8 +102,11 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
-    let corpus =
-        args.corpus.location()?.map(|_| GivenCorpus::new(&args.corpus, args.launch.is_some())).transpose()?;
+    let corpus = args
+        .corpus
+        .location()?
+        .map(|_| GivenCorpus::new(&args.corpus, network.security(), args.launch.is_some()))
+        .transpose()?;
 
     let job = args.job.clone();
     let config = MasterConfig {

@@ -1,0 +1,139 @@
+//! A blocking connection to a sender, and what is said on it. Each message is a length and a sealed value.
+
+use std::{
+    io::{self, BufReader, ErrorKind, Read, Write},
+    net::{SocketAddr, TcpStream, ToSocketAddrs},
+    time::Duration,
+};
+
+use reshuffle_plan::SampleId;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::parts::{Method, Task};
+use crate::{
+    manifest,
+    seal::{seal, unseal},
+};
+
+/// Raise it when a message changes.
+const VERSION: u8 = 1;
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// How long a sender may keep a caller waiting for its next bytes.
+pub const SILENT_AFTER: Duration = Duration::from_secs(10);
+/// A server closes a link that is idle for so long, since its caller may be gone.
+const IDLE_FOR: Duration = Duration::from_secs(600);
+
+pub trait Duplex: Read + Write + Send {}
+impl<S: Read + Write + Send> Duplex for S {}
+
+/// Says whom a process may talk to, and proves who that is.
+pub trait Guard: Send + Sync {
+    fn permit(&self, address: SocketAddr) -> io::Result<()>;
+
+    /// Fails unless a sender of the job answers.
+    fn dialled(&self, socket: TcpStream, address: &str) -> io::Result<Box<dyn Duplex>>;
+
+    /// Fails unless the caller may read the corpus.
+    fn accepted(&self, socket: TcpStream) -> io::Result<Box<dyn Duplex>>;
+}
+
+/// The first message on a link. The answer is whether the sender takes it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Of these messages, of the manifest, and of the compressor.
+    versions: (u8, u8, String),
+    /// Of the manifest whose samples are wanted. `None` for indexing.
+    pub digest: Option<[u8; 32]>,
+}
+
+impl Hello {
+    pub fn new(digest: Option<[u8; 32]>) -> Self {
+        Self { versions: (VERSION, manifest::VERSION, reshuffle_compression::compressor()), digest }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by a stream of [`Progress`](super::parts::Progress).
+    Index { method: Box<Method>, room_for_mirrors: Option<u64>, tasks: Vec<Task> },
+    /// Answered by a [`Supply`] for each, and then the bytes of those that are held.
+    Read(Vec<Piece>),
+    /// The sample came with the wrong hash. Answered once a damaged copy is deleted.
+    Check(SampleId),
+}
+
+/// Some bytes of a sample.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Piece {
+    pub sample: SampleId,
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Supply {
+    Held,
+    /// The copy is being made.
+    Later,
+    /// The caller must go to the storage itself.
+    Absent,
+}
+
+pub struct Link(BufReader<Box<dyn Duplex>>);
+
+impl Link {
+    pub fn dial(address: &str, guard: &dyn Guard, hello: &Hello) -> io::Result<Self> {
+        let resolved =
+            address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound)?;
+        guard.permit(resolved)?;
+        let socket = TcpStream::connect_timeout(&resolved, SILENT_AFTER)?;
+        prepare(&socket)?;
+        let mut link = Self(BufReader::new(guard.dialled(socket, address)?));
+        link.send(hello)?;
+        match link.receive()? {
+            true => Ok(link),
+            false => Err(io::Error::other("it has not got this corpus, or is of another version")),
+        }
+    }
+
+    /// The caller's hello has yet to be answered.
+    pub fn accept(socket: TcpStream, guard: &dyn Guard) -> io::Result<(Self, Hello)> {
+        prepare(&socket)?;
+        let mut link = Self(BufReader::new(guard.accepted(socket.try_clone()?)?));
+        let hello = link.receive()?;
+        socket.set_read_timeout(Some(IDLE_FOR))?;
+        socket.set_write_timeout(Some(IDLE_FOR))?;
+        Ok((link, hello))
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.send_with(message, &[])
+    }
+
+    /// The `bytes` follow the message as they are.
+    pub fn send_with(&mut self, message: &impl Serialize, bytes: &[u8]) -> io::Result<()> {
+        let (sealed, stream) = (seal(message, 0), self.0.get_mut());
+        stream.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())?;
+        stream.write_all(bytes)?;
+        stream.flush()
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length)?;
+        let length = Some(u32::from_le_bytes(length) as usize).filter(|&it| it <= MAX_MESSAGE_BYTES);
+        let sealed = self.receive_bytes(length.ok_or(ErrorKind::InvalidData)?)?;
+        Ok(unseal(&sealed, 0).ok_or(ErrorKind::InvalidData)?)
+    }
+
+    pub fn receive_bytes(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.0.read_exact(&mut bytes).map(|()| bytes)
+    }
+}
+
+fn prepare(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(SILENT_AFTER))?;
+    socket.set_write_timeout(Some(SILENT_AFTER))
+}

@@ -1,0 +1,107 @@
+//! Calls the other senders, and keeps track of which are lost.
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use super::{
+    Guard, Sharing,
+    link::{Hello, Link, SILENT_AFTER},
+};
+
+/// Long enough for a sender to be started again, so that a crash costs no second copy of its share.
+const LOST_AFTER: Duration = SILENT_AFTER;
+const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Peer {
+    address: String,
+    guard: Arc<dyn Guard>,
+    hello: Hello,
+    idle: Mutex<Vec<Link>>,
+    is_lost: AtomicBool,
+}
+
+impl Sharing {
+    /// One for each sender, this one included.
+    pub(super) fn peers(&self, hello: &Hello) -> Vec<Arc<Peer>> {
+        let peer = |address: &String| {
+            let (address, guard, hello) = (address.clone(), self.guard.clone(), hello.clone());
+            Arc::new(Peer { address, guard, hello, idle: Mutex::default(), is_lost: false.into() })
+        };
+        self.senders.iter().map(peer).collect()
+    }
+}
+
+impl Peer {
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(Relaxed)
+    }
+
+    /// A link on which nothing is under way, if one is open.
+    pub fn take_idle(&self) -> Option<Link> {
+        self.idle.lock().unwrap().pop()
+    }
+
+    pub fn put_back(&self, link: Link) {
+        self.idle.lock().unwrap().push(link);
+    }
+
+    /// Repeats the exchange until it succeeds. `None` once the sender counts as lost.
+    pub fn call<T>(self: &Arc<Self>, mut exchange: impl FnMut(&mut Link) -> io::Result<T>) -> Option<T> {
+        let mut failing_since = None;
+        while !self.is_lost() {
+            let began = Instant::now();
+            let link = self.take_idle().map_or_else(|| self.dial(), Ok);
+            let error = match link.and_then(|mut link| Ok((exchange(&mut link)?, link))) {
+                Ok((answer, link)) => {
+                    self.put_back(link);
+                    return Some(answer);
+                }
+                Err(error) => error,
+            };
+            self.idle.lock().unwrap().clear();
+            // An exchange may rightly have taken long before it broke.
+            let is_silence = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut);
+            if failing_since.get_or_insert(if is_silence { began } else { Instant::now() }).elapsed()
+                >= LOST_AFTER
+            {
+                self.give_up(&error);
+            }
+            thread::sleep(CALL_AGAIN_AFTER);
+        }
+        None
+    }
+
+    fn dial(&self) -> io::Result<Link> {
+        Link::dial(&self.address, &*self.guard, &self.hello)
+    }
+
+    fn give_up(self: &Arc<Self>, error: &io::Error) {
+        if !self.is_lost.swap(true, Relaxed) {
+            tracing::warn!(
+                "the sender at {} is lost ({error}); the others take over its share",
+                self.address
+            );
+            let peer = Arc::downgrade(self);
+            thread::spawn(move || Self::await_return(&peer));
+        }
+    }
+
+    fn await_return(peer: &Weak<Self>) {
+        loop {
+            thread::sleep(PROBE_EVERY);
+            let Some(peer) = peer.upgrade() else { return };
+            if peer.dial().is_ok() {
+                tracing::info!("the sender at {} is back", peer.address);
+                return peer.is_lost.store(false, Relaxed);
+            }
+        }
+    }
+}

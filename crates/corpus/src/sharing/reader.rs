@@ -1,0 +1,305 @@
+//! Reads each sample from the nearest place that has it: this machine's staging folder, its file's holder, or the storage.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use reshuffle_plan::{Label, SampleId};
+use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
+
+use super::{
+    Deal, Sharing,
+    link::{Hello, Link, Piece, Request, Supply},
+    peers::Peer,
+    shelf::Shelf,
+};
+use crate::reader::{FileCorpus, FileSample, local_concurrency};
+
+/// A read that has waited so long for a copy fails for now, so that the job can say what it waits for.
+const REPORT_AFTER: Duration = Duration::from_secs(30);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A sender that had none of the mirrors that it was asked for is spared so long.
+const NO_MIRRORS_FOR: Duration = Duration::from_secs(5);
+
+impl Sharing {
+    /// Offers this sender's copies to the others, and reads from theirs what it lacks.
+    pub(crate) fn read_through(&self, corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
+        let Some((own, holder)) = &self.own else { return corpus };
+        let (digest, share_bytes) = (corpus.digest(), corpus.bytes() / self.senders.len() as u64);
+        let shelf = holder.offer(digest, |is_staging| Shelf::start(corpus.clone(), share_bytes, is_staging));
+        if corpus.needs_no_other_copies() {
+            return Arc::new(SharedCorpus { shelf, others: None });
+        }
+        let peers = self.peers(&Hello::new(Some(digest)));
+        let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
+        let others = Others { deal: Deal::of_indexed(corpus.files()), own: *own, peers, lacked_mirrors_at };
+        Arc::new(SharedCorpus { shelf, others: Some(others) })
+    }
+}
+
+struct SharedCorpus {
+    shelf: Arc<Shelf>,
+    /// Absent if this sender has all that it needs, and only serves.
+    others: Option<Others>,
+}
+
+struct Others {
+    deal: Deal,
+    own: usize,
+    peers: Vec<Arc<Peer>>,
+    lacked_mirrors_at: Mutex<Vec<Option<Instant>>>,
+}
+
+/// A piece on its way.
+struct Wanted<'a> {
+    piece: Piece,
+    sample: FileSample<'a>,
+    state: State,
+}
+
+enum State {
+    AskHolder,
+    /// Its holder cannot stage it.
+    StageHere,
+    ReadStorage,
+    Done(Result<Vec<u8>, ReadError>),
+}
+
+type Answer = Vec<(Supply, Vec<u8>)>;
+
+impl Others {
+    fn holder_of(&self, sample: &FileSample) -> usize {
+        let is_live = |sender: usize| !self.peers[sender].is_lost();
+        self.deal.holder(sample.path(), self.peers.len(), is_live).unwrap_or(self.own)
+    }
+
+    /// Leaves each piece done, or to be read from the storage.
+    fn read_copies(&self, shelf: &Shelf, wanted: &mut [Wanted]) {
+        let began = Instant::now();
+        for it in wanted.iter() {
+            it.sample.prefetch_copy(it.piece.offset..it.piece.offset + it.piece.bytes);
+        }
+        while wanted.iter().any(Wanted::is_open) {
+            let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+            for it in wanted.iter_mut().filter(|it| it.is_open()) {
+                if let Some(holder) = self.read_here(shelf, it) {
+                    by_holder.entry(holder).or_default().push(it);
+                }
+            }
+            self.ask(by_holder);
+            let mut open = wanted.iter_mut().filter(|it| it.is_open()).peekable();
+            if began.elapsed() >= REPORT_AFTER {
+                open.for_each(|it| {
+                    let line = format!("{} is still being staged; wait for that", it.sample.name());
+                    it.state = State::Done(Err(ReadError::new(Recovery::Retry, line)));
+                });
+            } else if open.peek().is_some() {
+                thread::sleep(ASK_AGAIN_AFTER);
+            }
+        }
+    }
+
+    /// Returns the sender to ask, if it is another's to supply.
+    fn read_here(&self, shelf: &Shelf, wanted: &mut Wanted) -> Option<usize> {
+        let Wanted { piece, sample, state } = wanted;
+        let holder = if matches!(state, State::StageHere) { self.own } else { self.holder_of(sample) };
+        let lacks_mirrors =
+            || self.lacked_mirrors_at.lock().unwrap()[holder].is_some_and(|at| at.elapsed() < NO_MIRRORS_FOR);
+        let held = sample.has_copy().then(|| vec![0; piece.bytes as usize]);
+        if let Some(bytes) =
+            held.and_then(|mut bytes| sample.read_copy(piece.offset, &mut bytes).then_some(bytes))
+        {
+            *state = State::Done(Ok(bytes));
+        } else if !sample.is_staged() && (!shelf.corpus.is_worth_mirrors() || lacks_mirrors()) {
+            *state = State::ReadStorage;
+        } else if holder != self.own {
+            return Some(holder);
+        } else {
+            match shelf.want(sample, *piece) {
+                Ok(Supply::Absent) => *state = State::ReadStorage,
+                Ok(_) => {}
+                Err(error) => *state = State::Done(Err(error)),
+            }
+        }
+        None
+    }
+
+    /// All requests leave before the first answer is awaited, so the holders read side by side.
+    fn ask(&self, by_holder: BTreeMap<usize, Vec<&mut Wanted>>) {
+        let send = |(holder, wanted): (usize, Vec<_>)| {
+            let pieces = Vec::from_iter(wanted.iter().map(|it: &&mut Wanted| it.piece));
+            let link = self.peers[holder].take_idle();
+            let link =
+                link.and_then(|mut link| link.send(&Request::Read(pieces.clone())).ok().map(|()| link));
+            (holder, wanted, pieces, link)
+        };
+        for (holder, wanted, pieces, link) in Vec::from_iter(by_holder.into_iter().map(send)) {
+            let peer = &self.peers[holder];
+            let answer =
+                link.and_then(|mut link| receive(&mut link, &pieces).ok().inspect(|_| peer.put_back(link)));
+            let anew = |link: &mut Link| {
+                link.send(&Request::Read(pieces.clone())).and_then(|()| receive(link, &pieces))
+            };
+            let Some(answer) = answer.or_else(|| peer.call(anew)) else { continue };
+            if answer.len() > 1 && answer.iter().all(|(supply, _)| *supply == Supply::Absent) {
+                self.lacked_mirrors_at.lock().unwrap()[holder] = Some(Instant::now());
+            }
+            for (wanted, (supply, bytes)) in wanted.into_iter().zip(answer) {
+                wanted.state = match supply {
+                    Supply::Held => State::Done(Ok(bytes)),
+                    Supply::Later => State::AskHolder,
+                    Supply::Absent if wanted.sample.is_staged() => State::StageHere,
+                    Supply::Absent => State::ReadStorage,
+                };
+            }
+        }
+    }
+}
+
+fn receive(link: &mut Link, pieces: &[Piece]) -> io::Result<Answer> {
+    let supplies: Vec<Supply> = link.receive()?;
+    if supplies.len() != pieces.len() {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let with_bytes = |(supply, piece): (Supply, &Piece)| {
+        Ok((supply, link.receive_bytes(if supply == Supply::Held { piece.bytes as usize } else { 0 })?))
+    };
+    supplies.into_iter().zip(pieces).map(with_bytes).collect()
+}
+
+impl Wanted<'_> {
+    fn is_open(&self) -> bool {
+        matches!(self.state, State::AskHolder | State::StageHere)
+    }
+}
+
+/// A sample whose bytes may have to come from another sender.
+struct SharedSample<'a> {
+    corpus: &'a SharedCorpus,
+    sample: SampleId,
+}
+
+impl SampleReader for SharedSample<'_> {
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        let (SharedCorpus { shelf, others }, piece) =
+            (self.corpus, Piece { sample: self.sample, offset, bytes: into.len() as u64 });
+        let sample = shelf.corpus.find(self.sample)?.1;
+        sample.check_range(offset, into.len())?;
+        let mut wanted = [Wanted { piece, sample, state: State::AskHolder }];
+        others.iter().for_each(|others| others.read_copies(shelf, &mut wanted));
+        match wanted {
+            [Wanted { state: State::Done(bytes), .. }] => bytes.map(|bytes| into.copy_from_slice(&bytes)),
+            [Wanted { sample, .. }] => Ok(sample.read_by_name(offset, into)?),
+        }
+    }
+}
+
+impl Corpus for SharedCorpus {
+    fn digest(&self) -> [u8; 32] {
+        self.shelf.corpus.digest()
+    }
+
+    fn label(&self, sample: SampleId) -> Result<Label, ReadError> {
+        self.shelf.corpus.label(sample)
+    }
+
+    fn original_size(&self, sample: SampleId) -> Result<u64, ReadError> {
+        self.shelf.corpus.original_size(sample)
+    }
+
+    fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
+        SharedSample { corpus: self, sample: label.sample }.read_at(offset, into)
+    }
+
+    fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
+        match self.others {
+            Some(_) => Ok((self.label(sample)?, Box::new(SharedSample { corpus: self, sample }))),
+            None => self.shelf.corpus.open(sample),
+        }
+    }
+
+    /// The wrong bytes may have come from any copy, so only the storage's own are blamed on the corpus.
+    fn changed(&self, label: &Label) -> ReadError {
+        let (Some(others), Ok((_, sample))) = (&self.others, self.shelf.corpus.find(label.sample)) else {
+            return self.shelf.corpus.changed(label);
+        };
+        self.shelf.check(label.sample);
+        let holder = others.holder_of(&sample);
+        if holder != others.own && (sample.is_staged() || self.shelf.corpus.is_worth_mirrors()) {
+            others.peers[holder]
+                .call(|link| link.send(&Request::Check(label.sample)).and_then(|()| link.receive::<()>()));
+        }
+        let in_storage = || sample.hash_by(|offset, into| sample.read_by_name(offset, into).is_ok());
+        if sample.is_staged() || in_storage() == Some(label.hash) {
+            let line = format!(
+                "a sender's copy of {} is damaged, and is being made again; check the senders' disks if this happens often",
+                sample.name()
+            );
+            return ReadError::new(Recovery::Retry, line);
+        }
+        self.shelf.corpus.changed(label)
+    }
+
+    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
+        self.shelf.erase(sample)
+    }
+
+    fn useful_concurrency(&self) -> usize {
+        self.shelf.corpus.useful_concurrency().max(local_concurrency())
+    }
+
+    fn is_on_disk(&self) -> bool {
+        self.others.is_none() && self.shelf.corpus.is_on_disk()
+    }
+
+    fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        if self.others.is_some() { Some(self) } else { self.shelf.corpus.remote() }
+    }
+}
+
+impl RemoteCorpus for SharedCorpus {
+    /// Waits for other senders, which are near, but not for a store.
+    fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
+        let (corpus, mut wanted, mut last) = (&self.shelf.corpus, Vec::new(), None);
+        for &id in samples {
+            match corpus.find(id) {
+                Ok((label, sample)) => {
+                    let piece = Piece { sample: id, offset: 0, bytes: label.size };
+                    wanted.push(Wanted { piece, sample, state: State::AskHolder });
+                }
+                Err(error) => {
+                    last = Some(Err(error.into()));
+                    break;
+                }
+            }
+        }
+        self.others.iter().for_each(|others| others.read_copies(&self.shelf, &mut wanted));
+        let mut from_store = Vec::new();
+        let read = |Wanted { piece, sample, state }| match state {
+            State::Done(read) => Some(read),
+            _ if corpus.is_in_a_store() => {
+                from_store.push(piece.sample);
+                None
+            }
+            _ => {
+                let mut bytes = vec![0; piece.bytes as usize];
+                Some(SampleReader::read_at(&sample, 0, &mut bytes).map(|()| bytes))
+            }
+        };
+        let reads = Vec::from_iter(wanted.into_iter().map(read).chain(last.map(Some)));
+        // The store's reads end at their first error.
+        let merge = move |stored: Reads| {
+            let mut stored = stored.into_iter();
+            done(reads.into_iter().map_while(|read| read.or_else(|| stored.next())).collect())
+        };
+        if from_store.is_empty() {
+            merge(Vec::new())
+        } else {
+            corpus.read_ahead(&from_store, Box::new(merge))
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Answers the other senders, with a thread for each link.
+
+use std::{
+    io,
+    net::{TcpListener, TcpStream},
+    path::Path,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
+use rustix::net::{Shutdown, shutdown};
+
+use super::{
+    Guard,
+    link::{Hello, Link, Request},
+    parts::PartMaker,
+    shelf::Shelf,
+};
+use crate::Location;
+
+/// Each of 255 senders may have 32.
+const MOST_LINKS: usize = 8192;
+const PAUSE_AFTER_AN_ERROR: Duration = Duration::from_millis(100);
+
+/// Frees its port when it is dropped.
+pub struct ShareServer {
+    holder: Arc<Holder>,
+    listener: Arc<TcpListener>,
+    accepting: Option<JoinHandle<()>>,
+}
+
+/// All that one sender does for the others.
+pub struct Holder {
+    pub parts: PartMaker,
+    /// By their manifests' digests.
+    shelves: Mutex<FxHashMap<[u8; 32], Arc<Shelf>>>,
+    is_staging: Arc<AtomicBool>,
+}
+
+impl ShareServer {
+    /// It reads no other corpus than this one, and keeps its copies under `staging_root`.
+    pub fn start(
+        listener: TcpListener,
+        guard: Arc<dyn Guard>,
+        corpus: &Location,
+        staging_root: &Path,
+    ) -> Self {
+        let parts = PartMaker::new(corpus, staging_root);
+        let holder = Arc::new(Holder { parts, shelves: Mutex::default(), is_staging: Arc::default() });
+        let listener = Arc::new(listener);
+        let accepting = thread::spawn({
+            let (holder, listener) = (holder.clone(), listener.clone());
+            move || accept(&listener, &holder, &guard)
+        });
+        Self { holder, listener, accepting: Some(accepting) }
+    }
+
+    pub(super) fn holder(&self) -> Arc<Holder> {
+        self.holder.clone()
+    }
+}
+
+impl Drop for ShareServer {
+    fn drop(&mut self) {
+        if shutdown(&*self.listener, Shutdown::Both).is_ok() {
+            _ = self.accepting.take().map(JoinHandle::join);
+        }
+    }
+}
+
+fn accept(listener: &TcpListener, holder: &Arc<Holder>, guard: &Arc<dyn Guard>) {
+    let links = Arc::new(());
+    loop {
+        match listener.accept() {
+            Ok((socket, _)) if Arc::strong_count(&links) <= MOST_LINKS => {
+                let (holder, guard, counted) = (holder.clone(), guard.clone(), links.clone());
+                _ = thread::Builder::new().name("share".into()).spawn(move || {
+                    // The caller finds the link closed, and says why if that lasts.
+                    _ = holder.serve(socket, &*guard);
+                    drop(counted);
+                });
+            }
+            Ok(_) => {}
+            // The listener has been shut down.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+            Err(_) => thread::sleep(PAUSE_AFTER_AN_ERROR),
+        }
+    }
+}
+
+impl Holder {
+    pub fn offer(&self, digest: [u8; 32], make: impl FnOnce(Arc<AtomicBool>) -> Arc<Shelf>) -> Arc<Shelf> {
+        let shelf = make(self.is_staging.clone());
+        self.shelves.lock().unwrap().insert(digest, shelf.clone());
+        shelf
+    }
+
+    pub fn while_staging<T>(&self, stage: impl FnOnce() -> T) -> T {
+        self.is_staging.store(true, Relaxed);
+        let outcome = stage();
+        self.is_staging.store(false, Relaxed);
+        outcome
+    }
+
+    fn serve(&self, socket: TcpStream, guard: &dyn Guard) -> io::Result<()> {
+        let (mut link, hello) = Link::accept(socket, guard)?;
+        let shelf = hello.digest.and_then(|digest| self.shelves.lock().unwrap().get(&digest).cloned());
+        let is_taken = hello == Hello::new(hello.digest) && shelf.is_some() == hello.digest.is_some();
+        link.send(&is_taken)?;
+        loop {
+            match (link.receive()?, &shelf) {
+                (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {
+                    self.parts.answer(&mut link, &method, room_for_mirrors, tasks)?
+                }
+                (Request::Read(pieces), Some(shelf)) if is_taken => shelf.answer(&mut link, &pieces)?,
+                (Request::Check(sample), Some(shelf)) if is_taken => {
+                    shelf.check(sample);
+                    link.send(&())?
+                }
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+"""Senders on several machines each index and stage a share of the files, and take over that of one that is lost."""
+
+import gzip
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+from collections import Counter
+
+import pytest
+
+from cluster import free_port, in_parallel, wait_until
+from launches import finish, train
+from web_store import serving
+
+SHARDS = 12
+SENDERS = ("--senders", 3, "--transport", "relay", "--scheme", "uncoded", "--spare", 0)
+WINDOWS, WINDOW_BYTES = 30, 24_000
+TOKENS = ("--format", "tokens", "--window", WINDOW_BYTES // 2, "--token-bytes", 2)
+
+
+def write_rows(folder):
+    folder.mkdir(exist_ok=True)
+    rng, samples = random.Random(0), {}
+    for shard in range(SHARDS):
+        rows = [json.dumps({"text": rng.randbytes(200).hex()}).encode() for _ in range(40)]
+        (folder / f"{shard}.jsonl.gz").write_bytes(gzip.compress(b"\n".join(rows)))
+        samples |= {f"{shard}.jsonl.gz#{number}": row for number, row in enumerate(rows)}
+    return samples
+
+
+def write_tokens(folder):
+    rng, samples = random.Random(0), {}
+    for shard in range(SHARDS):
+        windows = {f"{shard}.bin#{number}": rng.randbytes(WINDOW_BYTES) for number in range(WINDOWS)}
+        (folder / f"{shard}.bin").write_bytes(b"".join(windows.values()))
+        samples |= windows
+    return samples
+
+
+@pytest.fixture
+def store(folder):
+    """Its `reads` counts the requests for each file's bytes."""
+    with serving(folder) as server:
+        server.reads = Counter()
+        server.interfere = lambda request: server.reads.update([request.path] * ("Range" in request.headers))
+        yield server
+
+
+def url_of(store, ending):
+    return f"{store.url}/{{0..{SHARDS - 1}}}.{ending}"
+
+
+def launch(site, corpus, *flags, hosts="abc", cache=lambda host: f"cache-{host}"):
+    place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1"}
+    flags = (*SENDERS, "--corpus", corpus, *flags)
+    return [
+        site.start(host, *flags, NODE_RANK=rank, XDG_CACHE_HOME=site.folder / cache(host), **place)
+        for rank, host in enumerate(hosts)
+    ]
+
+
+def copies(folder, host):
+    staged = (folder / f"cache-{host}/reshuffle/staged").glob("*/*")
+    return [path for path in staged if path.suffix in (".samples", ".mirror")]
+
+
+def digest_in(cache):
+    """Of the manifest there. It starts the summary, after a checksum, and the summary's length ends the file."""
+    (manifest,) = (path.read_bytes() for path in cache.glob("reshuffle/manifests/*.manifest"))
+    return manifest[-8 - int.from_bytes(manifest[-8:], "little") :][8:40]
+
+
+def digest_of(tmp_path, *corpus):
+    cache = ["env", f"XDG_CACHE_HOME={tmp_path}/alone"]
+    subprocess.run([*cache, "reshuffle", "index", *map(str, corpus)], check=True)
+    return digest_in(tmp_path / "alone")
+
+
+@pytest.mark.parametrize("kind", ["rows", "tokens"])
+def test_each_file_is_read_once_and_kept_by_one_sender(site, folder, store, kind):
+    samples = write_rows(folder) if kind == "rows" else write_tokens(folder)
+    corpus = [url_of(store, "jsonl.gz")] if kind == "rows" else [url_of(store, "bin"), *TOKENS]
+    machines = launch(site, *corpus)
+    for epoch in range(2):
+        train(machines, epoch, samples)
+    machines[1].nodes()["sender"].send_signal(signal.SIGKILL)
+    for epoch in range(2, 5):
+        train(machines, epoch, samples)
+    finish(machines)
+    assert list(store.reads.values()) == [1] * SHARDS
+    assert [len(copies(site.folder, host)) for host in "abc"] == [SHARDS // 3] * 3
+    assert {digest_in(site.folder / f"cache-{host}") for host in "abc"} == {digest_of(site.folder, *corpus)}
+
+
+def test_a_paused_senders_share_is_taken_over(site, folder, store):
+    samples = write_rows(folder)
+    machines = launch(site, url_of(store, "jsonl.gz"))
+    train(machines, 0, samples)
+    sender = machines[2].nodes()["sender"]
+    sender.send_signal(signal.SIGSTOP)
+    for epoch in (3, 6):
+        train(machines, epoch, samples)
+    assert sum(len(copies(site.folder, host)) for host in "ab") == SHARDS
+    assert store.reads.total() == SHARDS + SHARDS // 3
+    sender.send_signal(signal.SIGCONT)
+    train(machines, 9, samples)
+    finish(machines)
+
+
+def test_a_lost_machines_share_is_taken_over(site, folder, store):
+    samples = write_tokens(folder)
+    machines = launch(site, url_of(store, "bin"), *TOKENS, "--masters", 3, "--evict-after", "2s")
+    train(machines, 0, samples)
+    machines.pop().cut_power()
+    for epoch in (3, 6):
+        train(machines, epoch, samples)
+    wait_until(lambda: sum(len(copies(site.folder, host)) for host in "ab") == SHARDS, "all is mirrored")
+    finish(machines)
+
+
+@pytest.mark.parametrize("kind", ["rows", "tokens"])
+def test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again(site, folder, store, kind):
+    samples = write_rows(folder) if kind == "rows" else write_tokens(folder)
+    machines = launch(
+        site, *([url_of(store, "jsonl.gz")] if kind == "rows" else [url_of(store, "bin"), *TOKENS])
+    )
+    train(machines, 0, samples)
+    zeroed, cut, lost, _ = copies(site.folder, "b")
+    sound = {path: path.read_bytes() for path in (zeroed, cut, lost)}
+    zeroed.write_bytes(bytes(len(sound[zeroed])))
+    cut.write_bytes(b"")
+    lost.unlink()
+    for epoch in (3, 6):
+        train(machines, epoch, samples)
+    wait_until(lambda: all(it.exists() and it.read_bytes() == sound[it] for it in sound), "they are mended")
+    finish(machines)
+
+
+def test_machines_that_share_a_home_folder_read_each_file_once(site, folder, store):
+    samples = write_rows(folder)
+    machines = launch(site, url_of(store, "jsonl.gz"), cache=lambda _: "cache-all")
+    train(machines, 0, samples)
+    finish(machines)
+    assert list(store.reads.values()) == [1] * SHARDS
+
+
+def test_with_a_manifest_from_elsewhere_each_object_is_read_in_one_range(site, folder, store):
+    samples, manifest = write_tokens(folder), site.folder / "manifest"
+    index = ["reshuffle", "index", url_of(store, "bin"), *TOKENS, "--no-staging", "--manifest", manifest]
+    subprocess.run([*map(str, index)], check=True)
+    store.reads.clear()
+    machines = launch(site, url_of(store, "bin"), *TOKENS, "--manifest", manifest)
+    for epoch in range(2):
+        train(machines, epoch, samples)
+    finish(machines)
+    assert list(store.reads.values()) == [1] * SHARDS
+
+
+@pytest.mark.parametrize("differs", [False, True])
+def test_machines_with_their_own_copies_under_credentials_are_still_compared(site, network, differs):
+    samples = write_rows(site.folder / "rows")
+    (site.folder / "mount").mkdir()
+    for host in "abc":
+        shutil.copytree(site.folder / "rows", site.folder / f"rows-{host}")
+    if differs:
+        for shard in range(SHARDS):
+            path = site.folder / f"rows-c/{shard}.jsonl.gz"
+            path.write_bytes(gzip.compress(gzip.decompress(path.read_bytes()).replace(b"text", b"txet")))
+    machines = []
+    for rank, host in enumerate("abc"):
+        network.sh(host, f"mount --bind rows-{host} mount")
+        place = {"NNODES": 3, "MASTER_ADDR": "a", "NODE_RANK": rank}
+        cache = site.folder / f"cache-{host}"
+        machines.append(network.start(host, *SENDERS, "--corpus", "mount", XDG_CACHE_HOME=cache, **place))
+    if differs:
+        assert [machine.exit_code() for machine in machines] == [2] * 3
+        assert "see different corpora" in machines[0].log.read_text()
+        return
+    for epoch in range(2):
+        train(machines, epoch, samples)
+    finish(machines)
+    assert [len(copies(site.folder, host)) for host in "abc"] == [SHARDS // 3] * 3
+
+
+def test_a_sender_that_is_killed_while_it_indexes_costs_only_time(site, folder, store):
+    """Nodes that are started by hand. The master reads nothing."""
+    write_rows(folder)
+    corpus, begun, may_end = url_of(store, "jsonl.gz"), threading.Semaphore(0), threading.Event()
+    count = store.interfere
+
+    def hold(request):
+        if "Range" in request.headers:
+            begun.release()
+            may_end.wait()
+        return count(request)
+
+    store.interfere = hold
+    master, *senders = (f"127.0.0.1:{free_port()}" for _ in range(4))
+
+    def start(name, role, *flags):
+        cache = ["env", f"XDG_CACHE_HOME={site.folder}/cache-{name}"]
+        shared = ["--name", name, "--corpus", corpus, "--senders-at", ",".join(senders)]
+        return subprocess.Popen([*cache, "reshuffle", role, *shared, *map(str, flags)])
+
+    nodes = [
+        start(name, "sender", "--master", master, "--answer-at", at)
+        for name, at in zip("abc", senders, strict=True)
+    ]
+    nodes.append(start("m", "master", "--listen", master, "--dir", site.folder / "m", "--workers", 1))
+    try:
+        in_parallel(lambda _: begun.acquire(timeout=60), range(SHARDS // 3 * 2 + 1))
+        nodes[1].kill()
+        may_end.set()
+        manifests = [site.folder / f"cache-{name}/reshuffle/manifests" for name in "acm"]
+        wait_until(lambda: all(list(it.glob("*.manifest")) for it in manifests), "all have the manifest")
+    finally:
+        may_end.set()
+        for node in nodes:
+            node.kill()
+            node.wait()
+    assert store.reads.total() <= SHARDS + SHARDS // 3
+    assert [len(copies(site.folder, name)) for name in "bm"] == [0, 0]
+    assert {digest_in(site.folder / f"cache-{name}") for name in "acm"} == {digest_of(site.folder, corpus)}
