@@ -64,7 +64,7 @@ def launch(arguments: argparse.Namespace, corpus: Path, senders: int) -> str:
         ]
         staged = max(sum(it.stat().st_size for it in own.rglob("*.samples")) for own in Path(name).iterdir())
     periods = " ".join(f"{period:.1f}" for period in epochs)
-    return f"{senders} senders: indexed in {indexed:.1f} s; at most {staged / 1e6:.0f} MB staged; epochs {periods}"
+    return f"{senders} senders: indexed in {indexed:.1f} s; {staged / 1e6:.0f} MB staged; epochs {periods}"
 
 
 def main() -> None:

@@ -1,4 +1,4 @@
-"""Senders on several machines each index and stage a share of the files, and take over that of one that is lost."""
+"""Senders each index and stage a share of the files, and take over that of one that is lost."""
 
 import gzip
 import json
@@ -68,7 +68,7 @@ def copies(folder, host):
 
 
 def digest_in(cache):
-    """Of the manifest there. It starts the summary, after a checksum, and the summary's length ends the file."""
+    """It starts the manifest's summary, after a checksum. The summary's length ends the file."""
     (manifest,) = (path.read_bytes() for path in cache.glob("reshuffle/manifests/*.manifest"))
     return manifest[-8 - int.from_bytes(manifest[-8:], "little") :][8:40]
 
