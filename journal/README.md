@@ -87,6 +87,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A manifest that is read on demand](a-manifest-read-on-demand.md): 18 million keys and hashes
 - [Indexing in bounded memory](indexing-in-bounded-memory.md): an external sort, a touched shard, and computed manifests
 - [Reading a store once](reading-a-store-once.md): mirrors of what indexing reads
+- [Shares for senders](shares-for-senders.md): each indexes and stages its files, and serves them to the others
 - [Reading tar shards and S3 in place](tar-shards-and-s3-in-place.md): WebDataset with no conversion
 - [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS

@@ -32,6 +32,5 @@ The digests were equal for the 6 million, which take two runs, and for 90,000 co
 - A shard that really changed moves all ids, so everything is sorted and written again. Only that shard is read.
 - `reshuffle index` no longer reads a large manifest's entries if nothing has changed, so it does not notice damage there. Senders do, and make it again.
 - The list of files is still in memory. A corpus of tens of millions of loose files takes over 4 GB.
-- One machine still reads everything, and every sender stages everything. Shares for senders were not tried. The master gives any segment to any sender, and ids go by size,
-  so a range of ids draws on every shard. A share would have to be a set of files, which changes the lots, and so the slices.
+- Reading the files is [divided among the senders](shares-for-senders.md). The sort is not.
 - `bench` with two billion samples went on adding up their labels for ten minutes after its workers had refused the job. It now stops.

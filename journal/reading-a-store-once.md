@@ -13,4 +13,4 @@ With four token files of 2.4 MB, two epochs read the store at most 1.05 times, a
 
 A mirror may take a fifth of the free disk, since workers may share it. It is never made again: a sample that fails its hash deletes its mirror, and the store stands in.
 
-**Missed:** a sender on another machine still reads its samples one by one, so with senders on many machines the store is read nearly twice. That needs [shares](indexing-in-bounded-memory.md#what-it-costs-and-what-is-left).
+Senders on several machines each mirror [their share](shares-for-senders.md).

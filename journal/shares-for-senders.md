@@ -1,0 +1,33 @@
+# Shares for senders
+
+## The problem
+
+Under `run --senders 8`, each of the eight machines read, hashed and staged the whole corpus. Eight senders indexed no faster than one, read the store eight times, and needed eight times the room.
+
+Ids go by size and a hash of the key, and a packet is the XOR of samples from any files. So no segment of the stream can be given to the sender that has its files.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Cut a source into lots by file, and give senders whole lots | no traffic between senders | only `grid` has lots, and they decide slices. The master would have to know who may send what, and fetches whom to ask. Not built |
+| Stage by ranges of ids | follows the stream | every range draws on every file, so each sender still reads all of them. Not built |
+| **A sender holds a share of the files, and serves them to the others** | every scheme and transport, the same ids and slices, and no change to the master | senders pass on what they read |
+
+## How it works
+
+- **Shards are dealt by size, back and forth.** By a hash alone, the fullest of eight senders would get about 13 of 64 shards, and eight could be only five times as fast as one.
+- **Nobody coordinates.** Each process asks each file's holder for its part of the manifest, and sorts all parts itself. A holder reads a file once, whoever asks first.
+- **A request says all that decides a file's samples.** The first plan had each machine index its share and then publish it. That deadlocks where machines share a home folder: one holds the manifest's lock, and waits for the shares of those that wait for the lock.
+- **A part counts only for the very version that the asker listed.** Machines with their own copies of a folder have other change times, so each reads its own, and `run` still finds out if they differ.
+- **A lost sender is one that has failed for 10 s,** which outlasts a restart. Each asker decides that alone, and picks the next holder by rendezvous hashing. Any sender makes any copy that it is asked for, so two that disagree only make a second copy.
+- **No copy is trusted.** The asker checks each sample against its manifest, as ever. After a wrong hash it has the holder check its copy, and blames the corpus only if the storage itself gives wrong bytes.
+- **A missing mirror holds reads up for 5 s at most.** The store then serves single samples until the download ends. A missing staged copy has to be waited for, and after 30 s the job says so.
+
+The addresses come from the launch's head and not from the master, which does not exist until there is a manifest.
+
+## What is left
+
+- Every machine sorts the whole manifest, and keeps all of it.
+- A machine that takes a lost one's place runs no sender, so the share stays with those that took it over.
+- Nodes that are started by hand share only if they are given each other's addresses.
