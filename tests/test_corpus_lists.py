@@ -314,6 +314,8 @@ def test_files_that_spark_has_not_committed_are_refused(folder, log):
         ("001 002 004", "003"),
         ("c4-0.utf8 c4-1.utf8 c4-3.utf8", "c4-2.utf8"),
         ("a_1_of_2", "a_0_of_2"),
+        ("part1of3 part3of3", "part2of3"),
+        ("T-0-OF-3 T-1-OF-3", "T-2-OF-3"),
     ],
 )
 def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, missing):

@@ -24,8 +24,10 @@ const MAX_NUMBER: u32 = 10_000_000;
 
 /// Older versions of `datasets` add a hash of each shard's contents.
 static WITH_TOTAL: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?s-u)^(?<prefix>.*?)(?<number>\d+)[-_]of[-_](?<total>\d+)(-[0-9a-f]{16})?(?<suffix>.*)$")
-        .unwrap()
+    Regex::new(
+        r"(?s-u)^(?<prefix>.*?)(?<number>\d+)[-_ ]?(?i:of)[-_ ]?(?<total>\d+)(-[0-9a-f]{16})?(?<suffix>.*)$",
+    )
+    .unwrap()
 });
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?-u)\d+").unwrap());
 /// A folder that is a shard, as in `shard_3/` and `local-shard_3_of_10/`.
