@@ -156,6 +156,14 @@ impl FileCorpus {
         self.is_in_a_store() && self.bytes() >= LEAST_MIRRORED_BYTES
     }
 
+    /// The paths of the shards of which the staging folder has a copy.
+    pub fn files_with_copies(&self) -> impl Iterator<Item = &[u8]> {
+        let staged = self.files.staged.iter().filter(|it| it.copy.bytes > 0 && self.staging.holds(&it.copy));
+        let is_mirrored = |file: &&File| self.is_worth_mirrors() && self.staging.mirror_of(file).exists();
+        let mirrored = self.files.tallies.iter().map(|(file, _)| file).filter(is_mirrored);
+        staged.map(|it| &it.file).chain(mirrored).map(|file| &file.path[..])
+    }
+
     /// Whether the staging folder has all that it could have.
     pub fn needs_no_other_copies(&self) -> bool {
         self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))

@@ -163,7 +163,9 @@ impl PartMaker {
             return Ok(bench.clone());
         }
         let unknown = || CorpusError::NoCorpus { corpus: method.corpus.clone() };
-        let location = self.corpora.iter().find(|it| it.to_string() == method.corpus).ok_or_else(unknown)?;
+        // A folder behind a link may have been mounted since the start.
+        let mut known = self.corpora.iter().flat_map(|it| [it.clone(), it.absolute()]);
+        let location = &known.find(|it| it.to_string() == method.corpus).ok_or_else(unknown)?;
         let Storage::Files(source) = source::connect(location, Patience::Waits)? else {
             return Err(unknown());
         };

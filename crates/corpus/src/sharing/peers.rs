@@ -49,29 +49,35 @@ impl Peer {
         self.idle.lock().unwrap().pop()
     }
 
-    pub fn put_back(&self, link: Link) {
-        self.idle.lock().unwrap().push(link);
+    /// Keeps the link for the next exchange, unless this one fails. Silence has lasted long enough for a loss.
+    pub fn finish<T>(
+        self: &Arc<Self>,
+        mut link: Link,
+        exchange: impl FnOnce(&mut Link) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let outcome = exchange(&mut link);
+        match &outcome {
+            Ok(_) => self.idle.lock().unwrap().push(link),
+            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => {
+                self.give_up(error)
+            }
+            Err(_) => self.idle.lock().unwrap().clear(),
+        }
+        outcome
     }
 
     /// Repeats the exchange until it succeeds. `None` once the sender counts as lost.
     pub fn call<T>(self: &Arc<Self>, mut exchange: impl FnMut(&mut Link) -> io::Result<T>) -> Option<T> {
         let mut failing_since = None;
         while !self.is_lost() {
-            let began = Instant::now();
-            let link = self.take_idle().map_or_else(|| self.dial(), Ok);
-            let error = match link.and_then(|mut link| Ok((exchange(&mut link)?, link))) {
-                Ok((answer, link)) => {
-                    self.put_back(link);
-                    return Some(answer);
-                }
-                Err(error) => error,
+            let (began, link) = (Instant::now(), self.take_idle().map_or_else(|| self.dial(), Ok));
+            let (error, failed_at) = match link.map(|link| self.finish(link, &mut exchange)) {
+                Ok(Ok(answer)) => return Some(answer),
+                // An exchange may rightly have taken long before it broke.
+                Ok(Err(error)) => (error, Instant::now()),
+                Err(error) => (error, began),
             };
-            self.idle.lock().unwrap().clear();
-            // An exchange may rightly have taken long before it broke.
-            let is_silence = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut);
-            if failing_since.get_or_insert(if is_silence { began } else { Instant::now() }).elapsed()
-                >= LOST_AFTER
-            {
+            if failing_since.get_or_insert(failed_at).elapsed() >= LOST_AFTER {
                 self.give_up(&error);
             }
             thread::sleep(CALL_AGAIN_AFTER);
@@ -89,6 +95,7 @@ impl Peer {
                 "the sender at {} is lost ({error}); the others take over its share",
                 self.address
             );
+            self.idle.lock().unwrap().clear();
             let peer = Arc::downgrade(self);
             thread::spawn(move || Self::await_return(&peer));
         }

@@ -36,7 +36,9 @@ impl Sharing {
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
-        let others = Others { deal: Deal::of_indexed(corpus.files()), own: *own, peers, lacked_mirrors_at };
+        let deal = Deal::of_indexed(corpus.files());
+        let has_others_copies = corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
+        let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
         Arc::new(SharedCorpus { shelf, others: Some(others) })
     }
 }
@@ -50,6 +52,8 @@ struct SharedCorpus {
 struct Others {
     deal: Deal,
     own: usize,
+    /// As in a folder that machines share, or one that was filled for another number of senders.
+    has_others_copies: bool,
     peers: Vec<Arc<Peer>>,
     lacked_mirrors_at: Mutex<Vec<Option<Instant>>>,
 }
@@ -77,10 +81,15 @@ impl Others {
         self.deal.holder(sample.path(), self.peers.len(), is_live).unwrap_or(self.own)
     }
 
+    fn may_be_here(&self, holder: usize) -> bool {
+        holder == self.own || self.has_others_copies
+    }
+
     /// Leaves each piece done, or to be read from the storage.
     fn read_copies(&self, shelf: &Shelf, wanted: &mut [Wanted]) {
-        let began = Instant::now();
-        for it in wanted.iter() {
+        // The second try needs no pause: this sender may have the copy that a holder lacks.
+        let (began, mut has_tried_twice) = (Instant::now(), false);
+        for it in wanted.iter().filter(|it| self.may_be_here(self.holder_of(&it.sample))) {
             it.sample.prefetch_copy(it.piece.offset..it.piece.offset + it.piece.bytes);
         }
         while wanted.iter().any(Wanted::is_open) {
@@ -97,7 +106,7 @@ impl Others {
                     let line = format!("{} is still being staged; wait for that", it.sample.name());
                     it.state = State::Done(Err(ReadError::new(Recovery::Retry, line)));
                 });
-            } else if open.peek().is_some() {
+            } else if open.peek().is_some() && std::mem::replace(&mut has_tried_twice, true) {
                 thread::sleep(ASK_AGAIN_AFTER);
             }
         }
@@ -109,7 +118,7 @@ impl Others {
         let holder = if matches!(state, State::StageHere) { self.own } else { self.holder_of(sample) };
         let lacks_mirrors =
             || self.lacked_mirrors_at.lock().unwrap()[holder].is_some_and(|at| at.elapsed() < NO_MIRRORS_FOR);
-        let held = sample.has_copy().then(|| vec![0; piece.bytes as usize]);
+        let held = (self.may_be_here(holder) && sample.has_copy()).then(|| vec![0; piece.bytes as usize]);
         if let Some(bytes) =
             held.and_then(|mut bytes| sample.read_copy(piece.offset, &mut bytes).then_some(bytes))
         {
@@ -139,8 +148,7 @@ impl Others {
         };
         for (holder, wanted, pieces, link) in Vec::from_iter(by_holder.into_iter().map(send)) {
             let peer = &self.peers[holder];
-            let answer =
-                link.and_then(|mut link| receive(&mut link, &pieces).ok().inspect(|_| peer.put_back(link)));
+            let answer = link.and_then(|link| peer.finish(link, |link| receive(link, &pieces)).ok());
             let anew = |link: &mut Link| {
                 link.send(&Request::Read(pieces.clone())).and_then(|()| receive(link, &pieces))
             };

@@ -39,8 +39,8 @@ pub struct Shelf {
     is_staging: Arc<AtomicBool>,
     work: Mutex<Work>,
     has_work: Condvar,
-    /// Dropped samples, which no new copy may keep.
-    erased: Mutex<FxHashSet<SampleId>>,
+    /// The dropped samples of each file, which no new copy may keep.
+    erased: Mutex<FxHashMap<Vec<u8>, FxHashSet<SampleId>>>,
 }
 
 struct Work {
@@ -135,7 +135,7 @@ impl Shelf {
     /// Deletes the copy that holds this sample, if it has the wrong hash there.
     pub fn check(&self, sample: SampleId) {
         if let Ok((label, found)) = self.corpus.find(sample)
-            && !self.erased.lock().unwrap().contains(&sample)
+            && !self.erased.lock().unwrap().get(found.path()).is_some_and(|erased| erased.contains(&sample))
             && found
                 .hash_by(|offset, into| found.read_copy(offset, into))
                 .is_some_and(|hash| hash != label.hash)
@@ -145,7 +145,8 @@ impl Shelf {
     }
 
     pub fn erase(&self, sample: SampleId) -> Result<(), ReadError> {
-        self.erased.lock().unwrap().insert(sample);
+        let path = self.corpus.find(sample)?.1.path().to_vec();
+        self.erased.lock().unwrap().entry(path).or_default().insert(sample);
         self.corpus.erase_copy(sample)
     }
 
@@ -186,7 +187,7 @@ impl Shelf {
             LEAST_FREE_CORPORA.saturating_mul(self.share_bytes),
             &ProgressMeter::new(&note_progress),
         )?;
-        let erased = self.erased.lock().unwrap().clone();
+        let erased = self.erased.lock().unwrap().get(sample.path()).cloned().unwrap_or_default();
         erased.into_iter().try_for_each(|sample| self.corpus.erase_copy(sample))?;
         if !sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             let cause = "its copy in the staging folder cannot be read".into();

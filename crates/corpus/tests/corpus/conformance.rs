@@ -214,6 +214,7 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         refresh: true,
         selection: Selection { format, ..Default::default() },
         staging: None,
+        sharing: None,
     };
     corpus.put("plain.json", "{\"a\":\n{\"b\": 1}\n}\n");
     for (path, start, what) in [
