@@ -9,3 +9,31 @@ It has shown each dimension alone: 1,000 workers with short slices, and a few wo
 senders that plan for 2 billion, a million connections that each carry 2,000 samples, and a master that waits for workers whose turns are long.
 
 The smallest cluster that holds it has about 50 machines of 32 GiB for the workers, and a few for the senders.
+
+## How slices are checked
+
+The usual checker lists every key, which cannot be done 6 billion times. With `--checksums` each trainer reads its whole slice, compares every byte with what numpy computes for that key,
+and records a sum of 128-bit hashes of the keys. The sums of an epoch must add up to that of the numbers below 2 billion. That shows each sample once. It does not show that the order is the planner's.
+
+## The run
+
+At 47445445, once. 68 virtual machines of 8 cores: a master, eight with three senders each, and 59 with 17 workers and their trainers each. Their network runs through user-space tunnels,
+and their speeds differ by up to a factor of two. `peers`, 8,000 readers, samples of 16 bytes, TLS. In each epoch one worker was killed, emptied and started again, 10 s after it could have asked.
+
+| epoch | period | on the link | between workers |
+|---|---|---|---|
+| 0 | 419 s | 171 GB | |
+| 1 | 162 s | 240 MB | 137 GB |
+| 2 | 153 s | 476 MB | 137 GB |
+
+6,000,000,000 samples were read in 3,000 slices, with no breach. A later period includes the trainers' reading and checking, which took 32 s at the median and 60 s at worst, on under half a core for each worker.
+The master peaked at 67 MB and a quarter of a core, a sender at 460 MB, and a worker at 1.1 GB. A trial with 34 workers on the same density had periods of 81 s.
+
+## What it found
+
+- **Senders set the first epoch's pace,** at 200,000 samples a second each, on about one core. In the trial one made 460,000, on 2.4 cores. Their machines were half idle, so more senders would have helped; why one stops there was not traced.
+- **Workers fell silent 392 times,** and in the trial peers gave some up for it. That cost time and a little of the link. In the trial, trainers also waited up to 40 s after a release for their list.
+- **A false alarm.** While it waited for that list, a trainer said that the job would hang because it had run out of batches. That is mended.
+- `--corpus synthetic:...` without `manifest=computed` begins to index all 2 billion, as documented. That was our first wrong start.
+
+Not run at this size: `grid`, whose first epoch sends three slices to each worker, and samples of a real size.
