@@ -9,6 +9,7 @@ Every slice is checked. The nodes run on this machine, with their folders in $TM
 import argparse
 import contextlib
 import itertools
+import multiprocessing.pool
 import random
 import resource
 import signal
@@ -22,12 +23,15 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from cluster import Cluster, assert_whole, peak_memory_bytes, wait_until, write_corpus
+import reshuffle
+from cluster import PATIENCE_S, Cluster, in_parallel, peak_memory_bytes, wait_until, write_corpus
 
 # Longer than a worker waits for a silent master, so that all dial again.
 PAUSE_S = 10
 STALL_S = 3
-# A process of its own, since beside thousands of trainers' threads a thread could not keep time.
+# Each waits for its share of the workers. With all of those threads, one process would only pass its GIL round.
+TRAINER_PROCESSES = 64
+# A process of its own, since a thread could not keep time beside the checks.
 THROTTLE = """
 import os, select, signal, sys, time
 master = os.pidfd_open(int(sys.argv[1]))
@@ -38,9 +42,19 @@ while not select.select([sys.stdin], [], [], 0.02)[0]:
 """
 
 
+def read_slices(epoch: int, sockets: list[str]) -> list[list[tuple[str, bytes]]]:
+    def read(socket: str) -> list[tuple[str, bytes]]:
+        part = reshuffle.connect(socket).epoch(epoch, PATIENCE_S, progress=False)
+        return list(zip(part.keys, part, strict=True))
+
+    return in_parallel(read, sockets) if sockets else []
+
+
 class Job:
-    def __init__(self, cluster: Cluster, corpus: dict[str, bytes]) -> None:
-        self._cluster, self._corpus = cluster, corpus
+    def __init__(
+        self, cluster: Cluster, corpus: dict[str, bytes], trainers: multiprocessing.pool.Pool
+    ) -> None:
+        self._cluster, self._corpus, self._trainers = cluster, corpus, trainers
         (self._master,) = cluster.named("master")
         self._epochs = itertools.count()
         self._rng = random.Random(0)
@@ -65,7 +79,11 @@ class Job:
         )
 
     def epoch(self) -> None:
-        assert_whole(self._cluster.epoch(next(self._epochs), progress=False), self._corpus)
+        epoch, sockets = next(self._epochs), [self._cluster.socket(it) for it in self._cluster.workers]
+        shares = [(epoch, sockets[first::TRAINER_PROCESSES]) for first in range(TRAINER_PROCESSES)]
+        parts = [part for share in self._trainers.starmap(read_slices, shares, 1) for part in share]
+        assert sorted(itertools.chain(*parts)) == sorted(self._corpus.items())
+        assert max(map(len, parts)) - min(map(len, parts)) <= 1
 
     def wait_for_workers(self) -> None:
         def are_live() -> bool:
@@ -144,13 +162,13 @@ def main() -> None:
     arguments, flags = parser.parse_known_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with tempfile.TemporaryDirectory() as name:
+    with multiprocessing.Pool(TRAINER_PROCESSES) as trainers, tempfile.TemporaryDirectory() as name:
         folder, workers = Path(name), arguments.workers
         corpus = write_corpus(folder / "corpus", samples=4 * workers, sample_bytes=500)
         with Cluster(
             folder / "corpus", folder / "run", workers, *flags, program=arguments.program
         ) as cluster:
-            run(Job(cluster, corpus))
+            run(Job(cluster, corpus, trainers))
 
 
 if __name__ == "__main__":
