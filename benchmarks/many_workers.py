@@ -29,7 +29,7 @@ from cluster import PATIENCE_S, Cluster, in_parallel, peak_memory_bytes, wait_un
 # Longer than a worker waits for a silent master, so that all dial again.
 PAUSE_S = 10
 STALL_S = 3
-# Each waits for its share of the workers. With all of those threads, one process would only pass its GIL round.
+# Each waits for its share of the workers. With a thread for each, one process would only pass its GIL round.
 TRAINER_PROCESSES = 64
 # A process of its own, since a thread could not keep time beside the checks.
 THROTTLE = """
