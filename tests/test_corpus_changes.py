@@ -122,7 +122,10 @@ def test_a_job_with_a_validation_split_grows_and_keeps_that_split(up, folder, tr
     assert (read(job, 1), validated()) == (sorted((old | new).items()), sorted(split.items()))
     (folder / "a/class0/late.bin").write_bytes(b"late")
     (folder / "a/class1/late.bin").write_bytes(b"late")
-    assert "validation split cannot grow" in command("corpus", job.run, "add", f"a={folder}/a").stderr
+    (folder / "a/class1/bad.bin").write_bytes(b"bad")
+    assert "cannot change" in refusal("corpus", job.run, "add", f"a={folder}/a", "--repeat", "b=2")
+    added = command("corpus", job.run, "add", f"a={folder}/a", "--exclude", "bad.bin")
+    assert "validation split cannot grow" in added.stderr
     grown = old | new | {"a/class1/late.bin": b"late"}
     assert (read(job, 2), validated()) == (sorted(grown.items()), sorted(split.items()))
 

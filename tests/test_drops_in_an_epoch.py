@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice, product
@@ -10,7 +11,7 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, write_corpus
+from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
 from grid_runs import read as read_in_order
 from recipes import TRANSPORTS, over
 from reshuffle._step_table import StepTable
@@ -78,6 +79,33 @@ def test_samples_that_are_left_out_of_rounds_do_not_fill_the_disk(up, tmp_path):
     kept = dict(list(corpus.items())[::4])
     drop(job, corpus.keys() - kept.keys())
     assert sorted(chain(*in_parallel(read_in_order, job.epoch(0).values()))) == sorted(kept.items())
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+@pytest.mark.parametrize("way", ["wiped", "early start", "rounds"])
+def test_dropping_files_that_have_gone_bad_frees_the_epoch_in_hand(up, tmp_path, transport, way):
+    corpus, rounds = (
+        write_corpus(tmp_path / "large", 480),
+        ["--rounds", 8, "--spare", 0.25] * (way == "rounds"),
+    )
+    job = up(2, "--readers", 4, *rounds, *over(transport), corpus=tmp_path / "large")
+    bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w1").splitlines()))[-40::8]
+    if way == "wiped":
+        job.epoch(0)
+    for key in bad:
+        (tmp_path / "large" / key).unlink()
+        del corpus[key]
+    if way == "wiped":
+        for name in job.workers:
+            job.kill(name)
+            shutil.rmtree(job.nodes[name]["dir"])
+            job.restart(name)
+            wait_until(lambda name=name: job.worker_status(name)["presence"] == "live", "it is back")
+    else:
+        job.epoch(0, early_start=True)
+    drop(job, bad)
+    for epoch in (0, 1):
+        assert sorted(chain(*in_parallel(read_in_order, job.epoch(epoch).values()))) == sorted(corpus.items())
 
 
 def open_dataset(job, worker, tail, local=(0, 1)):

@@ -96,6 +96,19 @@ def test_with_no_place_for_a_change_the_command_and_the_next_checkpoint_tell(up,
         resumed.set_epoch(0)
 
 
+def test_a_file_that_a_url_names_may_go_once_it_is_dropped(tmp_path, folder):
+    for number in range(3):
+        (folder / f"{number}.jsonl").write_text(f'{{"text": "{number}"}}\n')
+    (tmp_path / "keys").write_text("1.jsonl#0")
+    with serving(folder) as server:
+        flags = ["--corpus", f"{server.url}/{{0..2}}.jsonl", "--readers", 1]
+        launch(tmp_path, [0, f"corpus {tmp_path}/m0 drop --keys {tmp_path}/keys"], *flags, machines=1)
+        (folder / "1.jsonl").unlink()
+        assert sorted(launch(tmp_path, [0], *flags, machines=1)[0][0][0]) == ["0.jsonl#0", "2.jsonl#0"]
+        (folder / "2.jsonl").unlink()
+        assert "2.jsonl went missing" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+
+
 def test_a_start_after_a_change_excuses_just_the_files_that_hold_nothing_else(tmp_path, folder):
     for name in "abc":
         (folder / f"{name}.jsonl").write_text("".join(f'{{"text": "{name}{row}"}}\n' for row in range(3)))

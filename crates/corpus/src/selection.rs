@@ -55,6 +55,19 @@ impl Selection {
         self.flags().into_iter().map(|(flag, value)| format!("--{flag}={value}")).collect()
     }
 
+    /// For a corpus's new files: this on top of what selected its earlier ones.
+    pub fn on_top_of(mut self, earlier: Self) -> Self {
+        self.exclude.extend(earlier.exclude);
+        self.validation.extend(earlier.validation);
+        self.train_on.extend(earlier.train_on);
+        Self {
+            format: if self.format == Format::Auto { earlier.format } else { self.format },
+            columns: if self.columns.is_empty() { earlier.columns } else { self.columns },
+            window: self.window.or(earlier.window),
+            ..self
+        }
+    }
+
     /// Bytes that tell this selection from any other, for the digest and the cache. The default has none.
     pub(crate) fn identity(&self) -> Vec<u8> {
         if *self == Self::default() { Vec::new() } else { self.to_args().join("\0").into() }

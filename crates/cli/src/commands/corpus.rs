@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, NamedSource, Selection, Sources};
+use reshuffle_corpus::{CorpusError, Location, NamedSource, Sources};
 use reshuffle_plan::{
     Epoch, JobSpec,
     grid::{Addition, CorpusChange, GridError, GridSpec, SampleSet, Weight},
@@ -75,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     let manifests =
         JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, pinned, &spec)?;
     let job = Job { spec, grid, manifests, location: status.corpus.location };
+    args.check_weights(&job)?;
     let (from_epoch, what) = match args.change {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
@@ -101,6 +102,21 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    /// The job's own `--repeat` may come from the environment, but no weight that it has can change.
+    fn check_weights(&self, job: &Job) -> Result<()> {
+        let is_added = |name: &str| self.addition.as_ref().is_some_and(|it| it.name() == name);
+        for (name, weight) in self.repeat.iter().filter(|(name, _)| !is_added(name)) {
+            let weights =
+                Vec::from_iter(job.grid.sources.iter().filter(|it| it.name == *name).map(|it| it.weight));
+            ensure!(!weights.is_empty(), "--repeat names {name:?}, which is no source; correct the name");
+            ensure!(
+                weights.contains(weight),
+                "the weight of {name}'s samples cannot change; leave out its --repeat"
+            );
+        }
+        Ok(())
+    }
+
     fn add(&self, job: &Job, source: &NamedSource) -> Result<(Epoch, String)> {
         let name = source.name();
         let first = job.manifests.first();
@@ -122,12 +138,8 @@ impl Args {
                 "the job's source {name} is at {elsewhere}; give that place for its new files, or another name"
             );
         }
-        if let Some((_, manifest)) = earlier.filter(|_| corpus.selection == Selection::default()) {
-            corpus.selection = manifest.selection();
-        }
-        let is_known = |other: &String| other == name || sources.iter().any(|(it, _)| it.name == *other);
-        if let Some((other, _)) = self.repeat.iter().find(|(other, _)| !is_known(other)) {
-            bail!("--repeat names {other:?}, which is no source; correct the name");
+        if let Some((_, manifest)) = earlier {
+            corpus.selection = corpus.selection.on_top_of(manifest.selection());
         }
         let given = self.repeat.iter().find(|it| it.0 == name).map(|&(_, weight)| weight);
         let weight = given.or(earlier.map(|(source, _)| source.weight)).unwrap_or(Weight::ONE);

@@ -219,7 +219,7 @@ impl WorkerWatch {
     fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
         let (goal, known) = (self.process.goal, &mut self.process);
         let Some(roster) = &known.roster else { return Ok(()) };
-        slices.go_by(known.spec.as_ref(), known.coming_serial());
+        slices.go_by(known.spec.as_ref(), u64::MAX);
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = match slices.spec.grid {
             // A product that is whole may be rounded either way.
@@ -670,9 +670,17 @@ impl WorkerWatch {
         self.fault_mix == FaultMix::Random
     }
 
+    /// Whether the trainer that asks for its slice is told to leave that position out.
+    fn is_withdrawn(&self, position: usize, request: &Request) -> bool {
+        let mut removals = self.process.spec.iter().flat_map(JobSpec::removals);
+        matches!(request, Request::Epoch { .. })
+            && removals.any(|it| it.samples.has(self.process.served.1[position]))
+    }
+
     /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
     fn may_leave_out(&self, position: usize, request: &Request) -> bool {
         match self.may_lose_samples() {
+            _ if self.is_withdrawn(position, request) => true,
             _ if self.has_rounds => true,
             true => may_lack_samples(request) || self.was_discarded(position),
             false => may_lack_samples(request) && self.may_have_started_early(),
@@ -722,6 +730,7 @@ impl WorkerWatch {
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
             None if may_lack_samples(request) || self.has_rounds && !is_second_try => Ok(()),
             None if !is_second_try && self.was_discarded(position) => Ok(()),
+            None if self.is_withdrawn(position, request) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
     }
@@ -757,12 +766,6 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 }
 
 impl Knowledge {
-    /// Of the release that the link works towards.
-    fn coming_serial(&self) -> u64 {
-        let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
-        self.release.as_ref().map_or(0, |release| release.serial) + u64::from(!is_filling)
-    }
-
     /// The samples that were dropped before any release which trainers may still read.
     fn dropped_for_good(&self) -> Vec<SampleId> {
         let oldest = self.held_over.as_ref().map(|(held, _)| held).or(self.release.as_ref());

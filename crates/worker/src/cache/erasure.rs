@@ -2,7 +2,10 @@
 
 use std::mem;
 
-use reshuffle_plan::{JobSpec, RecordId, grid::Addition};
+use reshuffle_plan::{
+    JobSpec, RecordId, SampleId,
+    grid::{Addition, Removal},
+};
 
 use super::SampleCache;
 
@@ -10,6 +13,8 @@ use super::SampleCache;
 pub struct Erasure {
     /// How many of the job's removals this process has carried out. It cannot know what earlier ones did.
     removals: usize,
+    /// All of them. Trainers may still read samples of the later ones.
+    known_removals: Vec<Removal>,
     is_due: bool,
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
@@ -44,10 +49,19 @@ impl SampleCache {
         self.erasure.trusted_additions.get_or_insert_default();
     }
 
+    /// A fetch has not brought the sample. If it was dropped, nobody may ever mend its file, so it is sent for again only
+    /// while a read waits for it.
+    pub fn give_up_if_dropped(&mut self, sample: SampleId) {
+        if self.erasure.known_removals.iter().any(|removal| removal.samples.has(sample)) {
+            self.unpin(sample);
+        }
+    }
+
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read
     /// was made without. No plan has a use for an XOR of one, so that goes too.
     pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: u64) {
         self.contents.sizes.clone_from(&spec.sizes);
+        self.erasure.known_removals = spec.removals().into();
         let spec = spec.as_of(readable_serial);
         let Some(grid) = &spec.grid else { return };
         if let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|it| **it != grid.additions) {

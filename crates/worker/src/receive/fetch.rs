@@ -138,12 +138,17 @@ impl Fetcher {
         now: Time,
         copying_bytes: u64,
         reading: Reading,
-        cache: &SampleCache,
+        cache: &mut SampleCache,
         transport: &mut Upstream,
         out: &mut Outbox,
     ) -> Option<Time> {
         let is_over = |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.has_written(mark));
         for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
+            for &sample in &fetch.samples {
+                if cache.plan().wants(sample) {
+                    cache.give_up_if_dropped(sample);
+                }
+            }
             self.judge(now, &fetch, cache);
         }
         if self.to_fetch_throttle.due_at(cache.shortages()).is_some_and(|at| now >= at) {

@@ -141,7 +141,7 @@ impl TrainerSessions {
                 if waiter.phase == LookupPhase::New && self.to_pin.is_empty() {
                     self.to_pin = 0..slice.len();
                 }
-                lookup.whole_slice(&mut waiter.phase)
+                lookup.whole_slice(self.drops.of(lease, plan, state).withdrawn_positions(), &mut waiter.phase)
             }
         };
         is_fit.then(|| {
@@ -180,7 +180,7 @@ impl TrainerSessions {
             changed_samples: state.spec.changed_samples(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
-            dropped: self.drops.cells(lease, plan, state),
+            dropped: self.drops.of(lease, plan, state).cells(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         }

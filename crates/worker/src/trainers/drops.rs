@@ -11,15 +11,26 @@ pub struct KnownDrops {
     /// The slice's lease and the roster's version, which each removal raises.
     of: Option<(Lease, u64)>,
     cells: DroppedCells,
+    withdrawn_positions: Vec<usize>,
 }
 
 impl KnownDrops {
-    pub fn cells(&mut self, lease: Lease, plan: &SlicePlan, state: &EpochState) -> DroppedCells {
-        let Some(table) = &plan.steps else { return DroppedCells::default() };
+    /// Brings it up to date for this slice.
+    pub fn of(&mut self, lease: Lease, plan: &SlicePlan, state: &EpochState) -> &Self {
         let of = (lease, state.job.roster.version);
-        if self.of.replace(of) != Some(of) {
+        if let Some(table) = plan.steps.as_ref().filter(|_| self.of.replace(of) != Some(of)) {
             self.cells = plan.dropped.up_to(&state.spec, table, &plan.samples);
+            self.withdrawn_positions = self.cells.withdrawn_positions(table);
         }
+        self
+    }
+
+    pub fn cells(&self) -> DroppedCells {
         self.cells.clone()
+    }
+
+    /// Those that a trainer which asks now leaves out, in order.
+    pub fn withdrawn_positions(&self) -> &[usize] {
+        &self.withdrawn_positions
     }
 }

@@ -37,11 +37,13 @@ pub enum LookupPhase {
 
 impl Lookup<'_> {
     /// Whether the list has every sample as readable. If not, the trainer has to wait on. It never waits for a sample
-    /// that was discarded, even if a restart has taken its key: a trainer that does read it will ask.
-    pub fn whole_slice(&mut self, phase: &mut LookupPhase) -> bool {
+    /// that was discarded, even if a restart has taken its key: a trainer that does read it will ask. Nor does it wait for
+    /// the `withdrawn` positions, which are sorted.
+    pub fn whole_slice(&mut self, withdrawn: &[usize], phase: &mut LookupPhase) -> bool {
         let seen = if let LookupPhase::ReadableBefore(position) = *phase { position } else { 0 };
         // A sample may have been lost since it was seen.
-        let Some(unfit) = (seen..self.slice.len()).chain(0..seen).find(|&it| !self.is_fit(it)) else {
+        let is_unfit = |it: &usize| !self.is_fit(*it) && withdrawn.binary_search(it).is_err();
+        let Some(unfit) = (seen..self.slice.len()).chain(0..seen).find(is_unfit) else {
             return !self.listing.is_behind() && !self.cache.is_moving();
         };
         if *phase == LookupPhase::New {

@@ -157,7 +157,7 @@ impl ValidationSessions {
                 list,
             });
         }
-        if !lookup.whole_slice(phase) {
+        if !lookup.whole_slice(&[], phase) {
             return None;
         }
         let header = SliceHeader {

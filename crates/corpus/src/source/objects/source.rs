@@ -224,7 +224,8 @@ impl Objects {
                 let remedy = "check the URL, and end it with a slash if it is a folder";
                 CorpusError::unusable(self.name(name.as_bytes()), "does not exist", remedy)
             };
-            self.head(name.as_bytes()).await?.map(found).ok_or_else(missing)
+            let outcome = self.head(name.as_bytes()).await?.map(found);
+            outcome.or(filter.is_lenient().then_some(())).ok_or_else(missing)
         };
         let wanted = names.iter().filter(|name| !filter.matches(name.as_bytes()));
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
