@@ -78,7 +78,7 @@ impl Draft {
             let blocks = pending[..count as usize].par_chunks(BLOCK_SAMPLES as usize).enumerate();
             let hashes = blocks.map(|(index, block)| {
                 table.write_block(
-                    written + index as u64 * BLOCK_SAMPLES,
+                    SampleId(written + index as u64 * BLOCK_SAMPLES),
                     block.par_iter().map(&entry).collect(),
                 )
             });
@@ -122,7 +122,8 @@ impl Table {
     fn write_block(&self, first: SampleId, entries: Vec<Entry>) -> io::Result<[u8; 32]> {
         let mut labels = Vec::new();
         let mut slots = vec![0; entries.len() * self.slot_bytes];
-        for ((entry, slot), sample) in entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip(first..)
+        for ((entry, slot), sample) in
+            entries.into_iter().zip(slots.chunks_mut(self.slot_bytes)).zip((first.0..).map(SampleId))
         {
             labels.extend(entry.size.to_le_bytes());
             labels.extend(entry.hash);
@@ -136,7 +137,7 @@ impl Table {
             }
             slot[..sealed.len()].copy_from_slice(&sealed);
         }
-        self.file.write_all_at(&slots, slot_offset(first, self.slot_bytes))?;
+        self.file.write_all_at(&slots, slot_offset(first.0, self.slot_bytes))?;
         Ok(blake3::hash(&labels).into())
     }
 
