@@ -37,6 +37,32 @@ So **ranks divide by the release's table, and only then pass over the dropped.**
 - A worker that is cut off from the master while the ballot passes cannot know of it, and serves the old slice until it is back. The alternative is to serve nothing without a master.
 - A launch still releases the epoch again. It is the operator's word that all trainers are new, and it gets the bytes off the disks in a job of one long epoch.
 
+### A sample that cannot be read
+
+The first thing that an operator drops is a file that has gone bad. Leaving it out of the handed slice was not enough, in three ways, and each hung a test until it was mended:
+a worker waited to hold the whole released slice before it answered; it fetched that sample for ever; and a release that was still filling, as with rounds or an early start, never became whole, so no later one came.
+So **the link always works by the latest removals,** and only the list of a released slice goes by its own. A trainer that still holds the old slice gets such a sample by a plain fetch, which is given up after one failure unless a read waits.
+
+## Millions of dropped samples
+
+The list is in the record, which every worker saves at each ballot, and was capped at 100,000 ids.
+
+| form | 2 million of 6 million | |
+|---|---|---|
+| a list of ids | 5 MB at a worker and 15 MB in JSON (derived) | over a worker's 4 MiB header and etcd's 1.5 MiB request |
+| **the Rice code of the gaps** | 0.70 MB at a worker, 0.97 MB at the master (one run) | within a bit an id of the least. Copies of the settings share it |
+| outside the record, named by its hash | not built | it has no limit, but a worker could vote for a list that it lacks, and a master with no record would need a second way to recover |
+
+The limit is now in bytes: 3 MB, or 1 MB with etcd, or 1 GiB over the members, since each is sent the whole list. With a third of 1.5 million samples dropped, epochs took 8 to 11.5 s, against 11 to 13 s before, on an overloaded machine.
+
+Ids go by size, so no key can be looked up. `drop` reads only the sources that its keys name, in batches on all cores, and stops at the last key: 2.6 s for one key among 1.5 million there. An index of keys would cost every manifest 8 bytes a sample, for a rare command.
+Manifests keep dropped keys and hashes, since the job's id is their digest, and ids are their places.
+
+## Growth beside a validation split
+
+The split's ids followed the training samples', where added samples go. Moving them at the first addition would let a late block, which names only its id, pass for an added sample.
+So a job with readers numbers its split from 2^34 from the start, and a sender answers only for ids that its settings have. New files that belong to the split are left out, with a warning.
+
 ## Machines that have no record
 
 With no etcd, machines that were all new founded the job again from its flags, and trained on dropped samples. Machines of an earlier allocation did the same from their old record. Only a checkpoint from a later epoch could tell.
@@ -69,3 +95,19 @@ A master's flags change the order only if no worker has run since the last recor
 
 Between peers, a new seed is a new job with a new record. The launcher gives the store the new id, and leaves the old settings and last release with the worker. The first epoch is then an exchange from those owners: under 0.02 passes of payload, where it was 1.0.
 Machines that come in another order get other names, and fetch from the senders.
+`up` does the same. A worker that was started by hand must be told the new seed: a blank master with another seed may be a typing mistake, and would end the job that the disk belongs to.
+
+**With a small spare this misses 0.02 passes:** 0.17 to 0.34 at a spare of 0.3. The first job has by then moved part of its next epoch, and the last owners have given those samples up.
+Asking both owners was worked out and not built. The disks are full, and nobody knows which copies are doubles, so both would be owed and there would be no room to begin.
+
+## Measured
+
+One run for each transport: 16 workers, 64 readers, 16,000 samples of 8 kB. Link bytes are in passes over the first corpus, with `plan`'s in brackets.
+
+| | before | the epoch that adds a tenth | after | four epochs after dropping 1%, over that | a second order's first two epochs |
+|---|---|---|---|---|---|
+| relay | 0.151 (0.151) | 0.252 | 0.171 (0.171) | 0.0075 in all | 0.089, 0.171 (0.171) |
+| multicast | 0.155 (0.155) | 0.258 | 0.175 (0.176) | 0.0081 in all | 0.092, 0.175 (0.176) |
+| peers | 0.000 | 0.101 | 0.000 | 0.0004 in all | 0.001, 0.001 |
+
+The second order's first epoch had been partly fetched by the first job.
