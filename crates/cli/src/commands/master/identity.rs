@@ -16,6 +16,7 @@ use reshuffle_program::{
     indexing, kept_changes,
     pinning::{self, ManifestPlace},
 };
+use reshuffle_shell::security::Security;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -81,8 +82,8 @@ pub struct GivenCorpus {
 }
 
 impl GivenCorpus {
-    pub fn new(flags: &CorpusFlags, trusts_the_manifest: bool) -> Result<Self> {
-        let (corpus, manifest_path) = flags.resolve()?;
+    pub fn new(flags: &CorpusFlags, security: &Security, trusts_the_manifest: bool) -> Result<Self> {
+        let (corpus, manifest_path) = flags.resolve(flags.senders.for_asking(security))?;
         let (is_manifest_named, pinned) = (flags.names_a_manifest(), flags.pinned()?);
         Ok(Self { corpus, manifest_path, is_manifest_named, trusts_the_manifest, pinned, job: None })
     }
