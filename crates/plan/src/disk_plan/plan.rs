@@ -1,5 +1,7 @@
 //! The disk plan itself: how it is made, and what it is told as records come and go.
 
+use rustc_hash::FxHashSet;
+
 use super::{
     accounts::Accounts,
     arrivals::Arrivals,
@@ -33,6 +35,8 @@ pub struct DiskPlan {
     pub(super) pins: Pins,
     pub(super) exchange: Exchange,
     pub(super) losses: Losses,
+    /// See [`Self::give_up`].
+    pub(super) given_up: FxHashSet<RecordId>,
 }
 
 impl DiskPlan {
@@ -103,6 +107,7 @@ impl DiskPlan {
             pins: Pins::default(),
             exchange: Exchange::default(),
             losses: Losses::default(),
+            given_up: FxHashSet::default(),
             accounts,
         };
         let mut arrivals = share.arrivals;
@@ -208,9 +213,16 @@ impl DiskPlan {
 
     /// The slice and the validation part are whole, and no side information is still on its way.
     pub fn is_complete(&self) -> bool {
-        self.totals().slice_missing() == 0
+        let excused = self.given_up.iter().filter(|&&it| self.is_in_slice(it) && !self.holds(it));
+        self.totals().slice_missing() as usize == excused.count()
             && self.totals().validation_missing_samples() == 0
             && self.totals().awaited() == 0
+    }
+
+    /// The slice may do without this sample, which is fetched again only if it is pinned. It keeps its room.
+    pub fn give_up(&mut self, sample: SampleId) {
+        self.unpin(sample);
+        self.given_up.insert(sample.into());
     }
 
     /// About how many more samples the disk will hold than it does.

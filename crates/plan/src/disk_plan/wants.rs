@@ -129,8 +129,10 @@ impl DiskPlan {
     }
 
     pub fn wants(&self, record: impl Into<RecordId>) -> bool {
-        self.accounts
-            .is(record.into(), |e| !e.held && (e.pinned || e.awaited || e.restore || e.place <= Place::Slice))
+        let record = record.into();
+        let is_placed =
+            |e: &Entry| (e.restore || e.place <= Place::Slice) && !self.given_up.contains(&record);
+        self.accounts.is(record, |e| !e.held && (e.pinned || e.awaited || is_placed(e)))
     }
 
     /// Where in the stream the sample comes, if that is known.

@@ -219,7 +219,7 @@ impl WorkerWatch {
     fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
         let (goal, known) = (self.process.goal, &mut self.process);
         let Some(roster) = &known.roster else { return Ok(()) };
-        slices.go_by(known.spec.as_ref(), u64::MAX);
+        slices.go_by(known.spec.as_ref(), known.coming_serial());
         let spare = self.setup.own_spare.unwrap_or(slices.spec.spare);
         let spare_bytes = match slices.spec.grid {
             // A product that is whole may be rounded either way.
@@ -355,7 +355,7 @@ impl WorkerWatch {
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
-            self.disk.check_read_back(known.coming.iter().copied(), "acknowledged")?;
+            self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
             let part =
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
@@ -396,7 +396,7 @@ impl WorkerWatch {
         if !self.process.acknowledged {
             return Ok(());
         }
-        self.disk.check_read_back(self.process.coming.iter().copied(), "acknowledged before the power went")
+        self.disk.check_read_back(self.process.vouched_for(), "acknowledged before the power went")
     }
 
     fn check_needs(&mut self, needs: &Needs, slices: &mut Slices) -> Verdict {
@@ -672,9 +672,7 @@ impl WorkerWatch {
 
     /// Whether the trainer that asks for its slice is told to leave that position out.
     fn is_withdrawn(&self, position: usize, request: &Request) -> bool {
-        let mut removals = self.process.spec.iter().flat_map(JobSpec::removals);
-        matches!(request, Request::Epoch { .. })
-            && removals.any(|it| it.samples.has(self.process.served.1[position]))
+        matches!(request, Request::Epoch { .. }) && self.process.has_dropped(self.process.served.1[position])
     }
 
     /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
@@ -766,6 +764,21 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 }
 
 impl Knowledge {
+    /// A release that is still filling may do without a sample that has been dropped since.
+    fn vouched_for(&self) -> impl Iterator<Item = SampleId> {
+        self.coming.iter().copied().filter(|&sample| !self.has_dropped(sample))
+    }
+
+    fn has_dropped(&self, sample: SampleId) -> bool {
+        self.spec.iter().flat_map(JobSpec::removals).any(|it| it.samples.has(sample))
+    }
+
+    /// Of the release that the link works towards.
+    fn coming_serial(&self) -> u64 {
+        let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
+        self.release.as_ref().map_or(0, |release| release.serial) + u64::from(!is_filling)
+    }
+
     /// The samples that were dropped before any release which trainers may still read.
     fn dropped_for_good(&self) -> Vec<SampleId> {
         let oldest = self.held_over.as_ref().map(|(held, _)| held).or(self.release.as_ref());

@@ -49,11 +49,12 @@ impl SampleCache {
         self.erasure.trusted_additions.get_or_insert_default();
     }
 
-    /// A fetch has not brought the sample. If it was dropped, nobody may ever mend its file, so it is sent for again only
-    /// while a read waits for it.
+    /// A fetch has not brought the sample. If it was dropped, nobody may ever mend its file, so the slice does without it,
+    /// and it is sent for again only while a read waits.
     pub fn give_up_if_dropped(&mut self, sample: SampleId) {
         if self.erasure.known_removals.iter().any(|removal| removal.samples.has(sample)) {
-            self.unpin(sample);
+            self.contents.plan.give_up(sample);
+            self.contents.changes += 1;
         }
     }
 

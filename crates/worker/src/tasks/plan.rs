@@ -170,13 +170,13 @@ impl SlicePlan {
 
 impl PlanTask {
     pub fn run(mut self) -> PlanOutcome {
-        let latest = self.spec.clone();
+        let (latest, serial_of) =
+            (self.spec.clone(), |it: &Option<Release>| it.as_ref().map_or(0, |it| it.serial));
         let released = self.released.take().or_else(|| {
-            self.go_by(latest.as_of(self.target.readable.as_ref().map_or(0, |it| it.serial)).into_owned());
+            self.go_by(&latest, serial_of(&self.target.readable));
             self.released_slice()
         });
-        // Even a release that is still filling waits for no sample that was dropped. Its file may be unreadable.
-        self.go_by(latest);
+        self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         let mut share = self.share();
         let coming = share.is_ok().then(|| self.coming_slice()).flatten();
         let budget = self.budget();
@@ -195,8 +195,9 @@ impl PlanTask {
         PlanOutcome { planner: self.planner, plan }
     }
 
-    fn go_by(&mut self, spec: JobSpec) {
-        self.spec = spec;
+    /// Turns to the settings that the release with this serial has.
+    fn go_by(&mut self, latest: &JobSpec, serial: u64) {
+        self.spec = latest.as_of(serial).into_owned();
         if self.planner.spec.as_ref() != Some(&self.spec) {
             self.planner = Planner { spec: Some(self.spec.clone()), ..Planner::default() };
         }
