@@ -5,10 +5,16 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::file_kind::extension;
+
 /// Fewer samples do not show what is usual in a corpus.
 const LEAST_SAMPLES: u64 = 16;
 /// Text in UTF-32 ends in three.
 const LEAST_ZEROS: u64 = 4;
+
+/// Formats whose own last bytes are never zeros. An array's or a sound's may well be, in just one sample.
+const ENDINGS_WITHOUT_ZEROS: [&str; 12] =
+    ["caption", "cls", "csv", "gif", "html", "jpeg", "jpg", "json", "png", "text", "txt", "xml"];
 
 /// A set of fields such as `.jpg`, as one bit for each. Two that share a bit can only hide a sign.
 type Fields = u64;
@@ -57,10 +63,13 @@ impl EndWatch {
             self.earlier = Some((any | self.current, each & self.current));
             self.current = 0;
         }
+        let is_zeroed = bytes > 0
+            && zeros >= bytes.min(LEAST_ZEROS)
+            && ENDINGS_WITHOUT_ZEROS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(extension(field)));
         let field = 1 << (twox_hash::XxHash3_64::oneshot(field) % u64::from(Fields::BITS));
         self.current |= field;
         self.end.usually_zeroed |= self.end.zeroed;
-        self.end.zeroed = if bytes > 0 && zeros >= bytes.min(LEAST_ZEROS) { field } else { 0 };
+        self.end.zeroed = if is_zeroed { field } else { 0 };
     }
 
     pub fn finish(self, padding: Padding, has_room_for_an_entry: bool) -> TarEnd {
