@@ -17,11 +17,12 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from subprocess import PIPE
 
-ROW_WORDS, PORT = 300, 7461
+PORT = 7461
 TRAINER = """
 import sys, time
 times = [time.time()]
@@ -33,13 +34,13 @@ print(times)
 """
 
 
-def write_shard(path: Path, text_bytes: int) -> None:
+def write_shard(path: Path, text_bytes: int, row_bytes: int) -> None:
     rng = random.Random(path.name)
     words = ["".join(rng.choices("etaoinshrdlucmfw", k=rng.randint(2, 9))) for _ in range(5000)]
     prose = " ".join(rng.choices(words, [1 / rank for rank in range(1, 5001)], k=300_000))
     with gzip.open(path, "wt", compresslevel=1) as file:
         while text_bytes > 0:
-            start, length = rng.randrange(len(prose) - 10_000), int(6 * ROW_WORDS * rng.uniform(0.5, 1.5))
+            start, length = rng.randrange(len(prose) - 2 * row_bytes), int(row_bytes * rng.uniform(0.5, 1.5))
             text_bytes -= file.write(json.dumps({"text": prose[start : start + length]}) + "\n")
 
 
@@ -74,6 +75,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8)
     parser.add_argument("--cores", type=int, default=2, help="of each machine")
     parser.add_argument("--gigabytes", type=float, default=4, help="of text")
+    parser.add_argument("--row-bytes", type=int, default=2000)
     parser.add_argument("--shards", type=int, default=128)
     parser.add_argument("--epochs", type=int, default=0)
     parser.add_argument("--transport", default="relay")
@@ -81,7 +83,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         shards = [Path(name, f"{number:05}.jsonl.gz") for number in range(arguments.shards)]
         with ProcessPoolExecutor() as pool:
-            list(pool.map(write_shard, shards, [int(arguments.gigabytes * 1e9 / len(shards))] * len(shards)))
+            each = int(arguments.gigabytes * 1e9 / len(shards))
+            list(pool.map(partial(write_shard, text_bytes=each, row_bytes=arguments.row_bytes), shards))
         for senders in arguments.senders:
             print(launch(arguments, Path(name), senders), flush=True)
 

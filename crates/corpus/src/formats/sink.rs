@@ -27,7 +27,21 @@ pub struct Extent {
     pub offset: u64,
     pub size: u64,
     pub uncompressed_size: u64,
+    #[serde(with = "in_one_piece")]
     pub hash: [u8; 32],
+}
+
+/// serde takes an array a byte at a time, and indexing writes and reads each hash several times.
+mod in_one_piece {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(hash: &[u8; 32], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(hash)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<[u8; 32], D::Error> {
+        <&[u8]>::deserialize(from)?.try_into().map_err(D::Error::custom)
+    }
 }
 
 /// Takes a file's samples in the order in which they lie there. One file may have more than fit in memory.

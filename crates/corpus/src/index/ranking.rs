@@ -4,7 +4,11 @@
 //! compression, unless that misleads so much that some epochs would move most of the stored bytes. The validation split comes last, so the training samples
 //! have the ids that they would have without it.
 
-use std::{io, path::Path};
+use std::{
+    fs,
+    io::{self, BufReader, BufWriter, Read, Seek, Write},
+    path::Path,
+};
 
 use rayon::prelude::*;
 use reshuffle_plan::{
@@ -17,7 +21,7 @@ use rustc_hash::FxHashMap;
 use super::{
     checkpoint::Checkpoint,
     indexed_file::{IndexedFile, scan},
-    sorter::{Rank, Sorted, Sorter},
+    sorter::{Rank, Sorted, Sorter, nameless_beside},
 };
 use crate::{
     CorpusError, Location, Manifest,
@@ -50,12 +54,16 @@ impl Ranking<'_> {
         self.check_count()?;
         let failed = CorpusError::writing(self.path);
         let mut sorted = self.sort(|sample| sample.uncompressed_size)?;
-        let (mut sizes, slot_bytes) = self.measure(&sorted).map_err(&failed)?;
-        files.findings.by_stored_size = self.compress_unevenly(&sorted, &sizes).map_err(&failed)?;
+        let mut stored_sizes = BufWriter::new(nameless_beside(self.path).map_err(&failed)?);
+        let note = |size: u64| {
+            if files.staged.is_empty() { Ok(()) } else { stored_sizes.write_all(&size.to_le_bytes()) }
+        };
+        let (mut sizes, slot_bytes) = self.measure(&sorted, note).map_err(&failed)?;
+        files.findings.by_stored_size = compress_unevenly(stored_sizes, &sizes).map_err(&failed)?;
         if files.findings.by_stored_size {
             drop(sorted);
             sorted = self.sort(|sample| sample.size)?;
-            (sizes, _) = self.measure(&sorted).map_err(&failed)?;
+            (sizes, _) = self.measure(&sorted, |_| Ok(())).map_err(&failed)?;
         }
         let draft = Draft { origin: Origin::Files(files), sizes, slot_bytes };
         draft.write(self.path, self.batches(&sorted), |(_, sample)| self.entry(sample))
@@ -109,13 +117,18 @@ impl Ranking<'_> {
         sorted.batches(|a, b| self.key(a).cmp(&self.key(b)))
     }
 
-    /// Returns the samples' sizes, and the width of a slot.
-    fn measure(&self, sorted: &Sorted<Sample>) -> io::Result<(SizeProfile, usize)> {
+    /// Returns the samples' sizes, and the width of a slot. `note` is told each stored size, in the order of the ids.
+    fn measure(
+        &self,
+        sorted: &Sorted<Sample>,
+        mut note: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<(SizeProfile, usize)> {
         let (mut splits, mut widest, mut total) = (<[SizeProfileBuilder; 2]>::default(), 0, 0);
         for batch in self.batches(sorted) {
             let batch = batch?;
             for (rank, (_, sample)) in &batch {
                 splits[usize::from(rank.is_validation)].push(rank.size, sample.size);
+                note(sample.size)?;
             }
             let widths = batch.into_par_iter().map(|(_, sample)| self.entry(&sample).slot_bytes());
             let (most, sum) = widths.map(|it| (it, it)).reduce(|| (0, 0), |a, b| (a.0.max(b.0), a.1 + b.1));
@@ -126,15 +139,6 @@ impl Ranking<'_> {
         // A few very long keys spill instead of widening every slot.
         let slot_bytes = widest.min(total / sizes.all_samples() as usize * 3 / 2);
         Ok((sizes, slot_bytes))
-    }
-
-    fn compress_unevenly(&self, sorted: &Sorted<Sample>, sizes: &SizeProfile) -> io::Result<bool> {
-        let (uncompressed, mut outcome) = (sizes.uncompressed(), Ok(()));
-        let samples =
-            self.batches(sorted).map_while(|it| it.map_err(|cause| outcome = Err(cause)).ok()).flatten();
-        let is_uneven = uncompressed != sizes.clone().without_validation()
-            && is_unbalanced_by_compression(&uncompressed, samples.map(|(_, (_, sample))| sample.size));
-        outcome.map(|()| is_uneven)
     }
 
     fn key(&self, (file, sample): &Sample) -> Vec<u8> {
@@ -152,4 +156,19 @@ impl Ranking<'_> {
             place: Some(Place { path_bytes: file.path.len(), offset: sample.offset, stamp }),
         }
     }
+}
+
+/// `stored_sizes` has all of them, if any sample is compressed. Reading those spares a merge of all samples.
+fn compress_unevenly(stored_sizes: BufWriter<fs::File>, sizes: &SizeProfile) -> io::Result<bool> {
+    let (uncompressed, mut outcome) = (sizes.uncompressed(), Ok(()));
+    let mut file = BufReader::new(stored_sizes.into_inner()?);
+    file.rewind()?;
+    let samples = (0..sizes.all_samples()).map_while(|_| {
+        let mut size = [0; 8];
+        outcome = file.read_exact(&mut size);
+        outcome.is_ok().then(|| u64::from_le_bytes(size))
+    });
+    let is_uneven = uncompressed != sizes.clone().without_validation()
+        && is_unbalanced_by_compression(&uncompressed, samples);
+    outcome.map(|()| is_uneven)
 }

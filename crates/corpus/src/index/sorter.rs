@@ -21,11 +21,12 @@ use crate::{
 };
 
 /// A run takes about 450 MB. So do the pages left over, of 16 billion samples.
-const SHAPE: Shape = Shape { run_items: 4 << 20, page_items: 2048, pages_at_once: 512 };
+const SHAPE: Shape = Shape { run_items: 4 << 20, page_items: 2048, pages_at_once: 64 };
 
 struct Shape {
     run_items: usize,
     page_items: usize,
+    /// At least. So few stay in the cache, and their memory is used again.
     pages_at_once: usize,
 }
 
@@ -49,19 +50,24 @@ pub struct Sorter<T> {
     file: fs::File,
     end: AtomicU64,
     pages: Vec<Page>,
+    runs: usize,
+}
+
+/// The caller holds the manifest's lock. The file has no name, so no crash leaves it behind.
+pub fn nameless_beside(manifest: &Path) -> io::Result<fs::File> {
+    let path = beside(manifest, ".sorting");
+    _ = fs::remove_file(&path);
+    let file = no_follow().read(true).write(true).create_new(true).open(&path)?;
+    fs::remove_file(&path).map(|()| file)
 }
 
 /// Can be read any number of times.
 pub struct Sorted<T>(Sorter<T>);
 
 impl<T: Serialize + Send + Sync> Sorter<T> {
-    /// Its file lies beside the manifest, whose lock the caller holds. It has no name, so no crash leaves it behind.
     pub fn beside(manifest: &Path) -> io::Result<Self> {
-        let path = beside(manifest, ".sorting");
-        _ = fs::remove_file(&path);
-        let file = no_follow().read(true).write(true).create_new(true).open(&path)?;
-        fs::remove_file(&path)?;
-        Ok(Self { shape: SHAPE, run: Vec::new(), file, end: 0.into(), pages: Vec::new() })
+        let file = nameless_beside(manifest)?;
+        Ok(Self { shape: SHAPE, run: Vec::new(), file, end: 0.into(), pages: Vec::new(), runs: 0 })
     }
 
     /// All of `items` are in memory at once, so give at most a million or so.
@@ -88,18 +94,21 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
         self.pages
             .extend(self.run.par_chunks(self.shape.page_items).map(write).collect::<io::Result<Vec<_>>>()?);
         self.run.clear();
+        self.runs += 1;
         Ok(())
     }
 }
 
 impl<T: DeserializeOwned + Send + Sync> Sorted<T> {
-    /// All items in order, about a million at a time. `break_tie` orders those of one rank.
+    /// All items in order, in batches. `break_tie` orders those of one rank.
     pub fn batches(
         &self,
         break_tie: impl Fn(&T, &T) -> Ordering + Sync,
     ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
-        let (mut groups, mut left_over) =
-            (self.0.pages.chunks(self.0.shape.pages_at_once).peekable(), Vec::new());
+        // What is left over is sorted again with each group, so it must be the smaller part.
+        let pages_at_once =
+            self.0.shape.pages_at_once.max((4 * self.0.runs).min(8 * self.0.shape.pages_at_once));
+        let (mut groups, mut left_over) = (self.0.pages.chunks(pages_at_once).peekable(), Vec::new());
         iter::from_fn(move || {
             let pages: io::Result<Vec<_>> = groups.next()?.par_iter().map(|page| self.read(page)).collect();
             Some(pages.map(|pages| {
