@@ -55,7 +55,7 @@ def url_of(store, ending):
 
 def launch(site, corpus, *flags, hosts="abc", cache=lambda host: f"cache-{host}"):
     place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1"}
-    flags = (*SENDERS, "--corpus", corpus, *flags)
+    place["RESHUFFLE_CORPUS"], flags = corpus, (*SENDERS, *flags)
     return [
         site.start(host, *flags, NODE_RANK=rank, XDG_CACHE_HOME=site.folder / cache(host), **place)
         for rank, host in enumerate(hosts)
@@ -136,6 +136,33 @@ def test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again(site, fo
     for epoch in (3, 6):
         train(machines, epoch, samples)
     wait_until(lambda: all(it.exists() and it.read_bytes() == sound[it] for it in sound), "they are mended")
+    finish(machines)
+
+
+def test_sources_of_rows_and_of_loose_objects_are_shared_and_a_drop_reaches_every_share(site, folder, store):
+    rows = {f"rows/{key}": row for key, row in write_rows(folder).items()}
+    rng = random.Random(1)
+    images = {f"images/{number}.jpg": rng.randbytes(100_000) for number in range(90)}
+    for key, image in images.items():
+        (folder / key.removeprefix("images/")).write_bytes(image)
+    sources = [
+        "--source",
+        f"rows={url_of(store, 'jsonl.gz')}",
+        "--source",
+        f"images={store.url}/{{0..89}}.jpg",
+    ]
+    machines = launch(site, None, *sources, "--readers", 3)
+    train(machines, 0, rows | images)
+    assert set(store.reads.values()) == {1}
+    held = [path for host in "abc" for path in copies(site.folder, host)]
+    assert len(held) == SHARDS + len(images)
+    dropped = [images.pop(f"images/{number}.jpg") for number in range(9)]
+    (site.folder / "keys").write_text("".join(f"images/{number}.jpg\n" for number in range(9)))
+    drop = ["reshuffle", "corpus", f"127.0.0.1:{site.port}", "drop", "--keys", site.folder / "keys"]
+    subprocess.run(drop, check=True)
+    for epoch in range(1, 4):
+        train(machines, epoch, rows | images)
+    wait_until(lambda: not any(path.read_bytes() in dropped for path in held), "the dropped are erased")
     finish(machines)
 
 
