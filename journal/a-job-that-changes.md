@@ -41,7 +41,7 @@ So **ranks divide by the release's table, and only then pass over the dropped.**
 
 The first thing that an operator drops is a file that has gone bad. Leaving it out of the handed slice was not enough, in three ways, and each hung a test until it was mended:
 a worker waited to hold the whole released slice before it answered; it fetched that sample for ever; and a release that was still filling, as with rounds or an early start, never became whole, so no later one came.
-So **a dropped sample is given up once a fetch of it has failed.** The slice then counts as whole without it, and it is sent for again only while a read waits. It keeps its room, so nothing else in the disk's plan moves.
+So **a dropped sample is given up once a fetch of it has failed.** The slice then counts as whole without it, and it is sent for again only while a read waits. It keeps its room, so nothing else in the disk's plan moves. A sender passes over a block that it cannot make for want of one.
 
 The first attempt (2f02fe97) had a filling release go by the latest removals. It passed every test on real nodes, but 7 of 3,000 simulated jobs failed. Trainers kept dropped samples that the plan no longer had room for, which stopped the stream, and budgets shrank under what was held.
 

@@ -232,8 +232,8 @@ impl Sender {
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 (self.on_goal)(spec, Some(serial));
-                let spec = &*spec.as_of(serial);
                 self.read_errors.set_dropped(spec.grid.iter().flat_map(|grid| grid.dropped()));
+                let spec = &*spec.as_of(serial);
                 let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
                 if let Err(line) = self.memory.admit(needed_bytes) {
                     return out.fail(format!("this sender {line}"));

@@ -39,7 +39,7 @@ pub struct ReadErrors {
     unreadable: Option<UnreadableSample>,
     /// The master's word for the segments in hand.
     pub skips_unreadable: bool,
-    /// What the goal goes without. Nobody need put those files back. Sorted.
+    /// A release that is still filling may have some. Nobody need put those files back. Sorted.
     dropped: Vec<SampleId>,
 }
 
@@ -74,6 +74,10 @@ impl ReadErrors {
         match batch.error.take() {
             None if self.is_paused(now) => {}
             None => self.transient = None,
+            // Workers fetch the item's other samples, which shows whether one of those is at fault.
+            Some(error) if error.can_be_undone() && has_any(&batch.items[0], &self.dropped) => {
+                batch.skip_item()
+            }
             Some(error) if error.can_be_undone() => {
                 let item = &batch.items[0];
                 let unreadable = self.unreadable.get_or_insert_with(|| {
@@ -151,10 +155,8 @@ impl ReadErrors {
     /// Has the pool read the unreadable sample again, if that is due.
     pub fn submit(&mut self, now: Time, pool: &mut dyn TaskPool) {
         // If another of the item's samples is at fault, its next read shows that.
-        self.unreadable.take_if(|it| {
-            matches!(it.recheck, Recheck::Due { .. })
-                && it.item.samples.iter().any(|sample| self.dropped.binary_search(sample).is_ok())
-        });
+        self.unreadable
+            .take_if(|it| matches!(it.recheck, Recheck::Due { .. }) && has_any(&it.item, &self.dropped));
         let Some(UnreadableSample { recheck, .. }) = &mut self.unreadable else { return };
         match mem::replace(recheck, Recheck::Running) {
             Recheck::Due { at, batch } if now >= at => pool.submit(Task::Encode(batch)),
@@ -200,6 +202,10 @@ impl UnreadableSample {
     fn includes(&self, sample: SampleId) -> bool {
         self.others.iter().chain([&self.item]).any(|item| item.samples[..] == [sample])
     }
+}
+
+fn has_any(item: &Item, sorted: &[SampleId]) -> bool {
+    item.samples.iter().any(|sample| sorted.binary_search(sample).is_ok())
 }
 
 fn recheck_of(item: &Item) -> Box<Batch> {
