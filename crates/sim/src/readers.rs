@@ -71,7 +71,7 @@ impl Scenario {
         }
     }
 
-    /// Whether each epoch is the whole corpus, in whole slices. Other jobs have no exact figures for their bytes.
+    /// Whether each epoch is the whole corpus, in whole slices.
     pub fn is_one_pass(&self) -> bool {
         self.spec.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.is_empty())
     }

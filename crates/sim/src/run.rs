@@ -98,7 +98,10 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         world.await_the_figures()?;
     }
     match world.scenario.fault_mix {
-        FaultMix::None if world.scenario.is_one_pass() => check_the_accounts(&world)?,
+        // Between peers, the periods of an epoch in rounds overlap, so a few bytes may count towards either.
+        FaultMix::None if world.scenario.spec.rounds() == 1 || world.scenario.link.peers.is_none() => {
+            check_the_accounts(&world)?
+        }
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
         FaultMix::None | FaultMix::Random => {}

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::{BandIx, Lot, Phase, Reader, Role, Shape, Tick, lot::Purpose};
 use crate::{Permutation, Place, RandomKey, SampleId};
 
@@ -56,7 +58,18 @@ impl<'a> Band<'a> {
     /// What the reader gets of this row in this tick. `None` for a hole.
     pub fn sample(&self, tick: Tick, row: u32, reader: Reader) -> Option<SampleId> {
         let (braids, Phase { role, seat, .. }) = self.delivering(tick, row);
-        braids.member(role, braids.braid(seat, reader))
+        braids.member(role, braids.braids(seat, &[reader])[0])
+    }
+
+    /// As [`Self::sample`], for each of these readers.
+    pub fn samples(
+        &self,
+        tick: Tick,
+        row: u32,
+        readers: &[Reader],
+    ) -> impl Iterator<Item = Option<SampleId>> {
+        let (braids, Phase { role, seat, .. }) = self.delivering(tick, row);
+        braids.members(role, braids.braids(seat, readers))
     }
 
     /// Who gets this place of the lot in this tick.
@@ -79,7 +92,10 @@ pub struct Braids<'a> {
     start: i64,
 }
 
-impl Braids<'_> {
+/// A number for each of a worker's readers.
+type Numbers = SmallVec<[u32; 16]>;
+
+impl<'a> Braids<'a> {
     /// From the braids to the slots of the role's row.
     pub fn cast(&self, role: Role) -> Permutation {
         let shape = self.band.shape;
@@ -97,12 +113,23 @@ impl Braids<'_> {
 
     /// The sample that has this role in the braid. `None` for a hole.
     pub fn member(&self, role: Role, braid: u32) -> Option<SampleId> {
-        self.in_slot(role, self.cast(role).forward(braid))
+        self.in_slot(self.row(role), self.cast(role).forward(braid))
     }
 
-    /// The sample in this slot of the role's row. `None` for a hole.
-    pub fn in_slot(&self, role: Role, slot: u32) -> Option<SampleId> {
-        let place = self.band.places().start + slot * self.band.shape.rows() + self.row(role);
+    /// As [`Self::member`], for each of these braids.
+    pub fn members(
+        self,
+        role: Role,
+        mut braids: Numbers,
+    ) -> impl Iterator<Item = Option<SampleId>> + use<'a> {
+        self.cast(role).forward_each(&mut braids);
+        let row = self.row(role);
+        braids.into_iter().map(move |slot| self.in_slot(row, slot))
+    }
+
+    /// The sample in this slot of a row. `None` for a hole.
+    fn in_slot(&self, row: u32, slot: u32) -> Option<SampleId> {
+        let place = self.band.places().start + slot * self.band.shape.rows() + row;
         self.band.lot.sample_at(self.start as Tick, Place(place))
     }
 
@@ -118,15 +145,22 @@ impl Braids<'_> {
         }
     }
 
-    /// The braid in which the reader has this seat.
-    pub fn braid(&self, seat: usize, reader: Reader) -> u32 {
+    /// For each reader, the braid in which it has this seat.
+    pub fn braids(&self, seat: usize, readers: &[Reader]) -> Numbers {
+        let mut numbers = Numbers::from_slice(readers);
+        self.find_braids(seat, &mut numbers);
+        numbers
+    }
+
+    fn find_braids(&self, seat: usize, numbers: &mut [u32]) {
         match self.band.shape.parent(seat) {
-            None => self.permutation(FIRST_SEAT_KEY + seat).inverse(reader),
-            Some(parent) if parent.old_seat == seat => reader,
+            None => self.permutation(FIRST_SEAT_KEY + seat).inverse_each(numbers),
+            Some(parent) if parent.old_seat == seat => {}
             Some(parent) => {
                 let earlier = self.earlier(parent.ticks);
-                let slot = earlier.cast(parent.old_role).forward(earlier.braid(parent.old_seat, reader));
-                self.cast(parent.role).inverse(slot)
+                earlier.find_braids(parent.old_seat, numbers);
+                earlier.cast(parent.old_role).forward_each(numbers);
+                self.cast(parent.role).inverse_each(numbers);
             }
         }
     }

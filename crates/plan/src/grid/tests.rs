@@ -37,7 +37,7 @@ impl Disks {
             {
                 let (braids, seat) = (band.braids(start), &shape.seats()[number]);
                 let reader = braids.reader(number, braid);
-                assert_eq!(braids.braid(number, reader), braid);
+                assert_eq!(braids.braids(number, &[reader])[0], braid);
                 let heard = match is_fill {
                     true => Vec::from_iter(seat.fill(now).map(|(_, mask)| mask)),
                     false => Vec::from_iter(at(&seat.hears, now)),

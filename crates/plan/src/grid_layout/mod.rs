@@ -79,12 +79,16 @@ impl Layout for GridLayout {
         let plan = LegPlan::cached(&mut self.plan, grid, epoch, leg);
         let samples = self.spec.sizes.samples() / u64::from(grid.readers()) * readers.len() as u64;
         let threads = threads_for(samples.div_ceil(SAMPLES_A_THREAD));
-        let parts = in_parallel(Vec::from_iter(0..threads), |first| {
+        // A band that is not scattered has a range of ids, so the threads' holdings are then in order once joined.
+        let edge = |part: usize| (grid.band_count() as usize * part / threads) as u32;
+        let parts = in_parallel(Vec::from_iter(0..threads), |part| {
             let mut builder = ShareBuilder::new(plan, stream, readers, held);
-            grid.bands().skip(first).step_by(threads).for_each(|band| builder.add(band));
+            (edge(part)..edge(part + 1)).for_each(|band| builder.add(grid.band(band)));
             builder.finish()
         });
-        let mut share = Share { stream, epoch, has_fixed_packets: true, ..Share::NONE };
+        let mut parts = parts.into_iter();
+        let first = parts.next().expect("there is a thread");
+        let mut share = Share { epoch, has_fixed_packets: true, ..first };
         for part in parts {
             share.holdings.extend(part.holdings);
             share.arrivals.extend(part.arrivals);

@@ -9,17 +9,20 @@ use super::{
     turn::{Turn, life_of},
 };
 use crate::{
-    Arrival, Holding, LastUse, Mask, RecordId, Share, Stream,
+    Arrival, Holding, LastUse, Mask, RecordId, Share, Stream, bits,
     grid::{Band, Braids, Reader, Seat, Time, at, role_of},
+    scheme::merge_holdings,
     xor::{Cast, MaskSet},
 };
 
-/// Adds band after band to one worker's share. A record may come to be listed twice.
+/// Adds band after band to one worker's share.
 pub(super) struct ShareBuilder<'a> {
     plan: &'a LegPlan,
     readers: &'a [Reader],
     held: &'a [RecordId],
     turns: FxHashMap<Situation, Turn>,
+    /// Of the braids that are in hand, one for each reader.
+    casts: Vec<Cast>,
     share: Share,
 }
 
@@ -35,11 +38,12 @@ struct Situation {
 
 impl<'a> ShareBuilder<'a> {
     pub fn new(plan: &'a LegPlan, stream: Stream, readers: &'a [Reader], held: &'a [RecordId]) -> Self {
-        Self { plan, readers, held, turns: FxHashMap::default(), share: Share { stream, ..Share::NONE } }
+        let (turns, casts) = Default::default();
+        Self { plan, readers, held, turns, casts, share: Share { stream, ..Share::NONE } }
     }
 
     pub fn finish(self) -> Share {
-        self.share
+        Share { holdings: merge_holdings(self.share.holdings), ..self.share }
     }
 
     pub fn add(&mut self, band: Band) {
@@ -57,7 +61,7 @@ impl<'a> ShareBuilder<'a> {
     }
 
     fn hold_row(&mut self, band: Band, tick: u64, row: u32, due: u32) {
-        let samples = self.readers.iter().filter_map(|&reader| band.sample(tick, row, reader));
+        let samples = band.samples(tick, row, self.readers).flatten();
         self.share.holdings.extend(samples.map(|sample| Holding::of(sample, Some(due))));
     }
 
@@ -67,7 +71,7 @@ impl<'a> ShareBuilder<'a> {
         for row in 0..rows {
             for ahead in clock.filled(band.shape(), row) {
                 let tick = clock.tick + u64::from(ahead);
-                for sample in self.readers.iter().filter_map(|&reader| band.sample(tick, row, reader)) {
+                for sample in band.samples(tick, row, self.readers).flatten() {
                     if ahead > 0 || !clock.is_due(tick, row) {
                         self.share.holdings.push(Holding::of(sample, Some(ahead.max(1))));
                     }
@@ -98,10 +102,15 @@ impl<'a> ShareBuilder<'a> {
         let (seat, timetable, share) = (&shape.seats()[number], &self.plan.timetable, &mut self.share);
         let roles = seat.own.iter().chain(&seat.hears).fold(0, |all, &(_, mask)| all | mask);
         let run = timetable.run(band, Blocks::Braids(now)).filter(|_| at(&seat.hears, now).next().is_some());
-        for &reader in self.readers {
-            let braid = braids.braid(number, reader);
-            let member = |role| if roles >> role & 1 == 1 { braids.member(role, braid) } else { None };
-            let cast = Cast(std::array::from_fn(member));
+        let numbers = braids.braids(number, self.readers);
+        self.casts.clear();
+        self.casts.resize(numbers.len(), Cast(Default::default()));
+        for role in bits(roles) {
+            for (cast, member) in self.casts.iter_mut().zip(braids.members(role, numbers.clone())) {
+                cast.0[role] = member;
+            }
+        }
+        for (braid, cast) in numbers.into_iter().zip(&self.casts) {
             let known = cast.known(roles, self.held);
             let situation = Situation { shape: shape.index(), seat: number, now, is_ticking, known };
             let turn = self.turns.entry(situation).or_insert_with(|| Turn::new(seat, now, is_ticking, known));

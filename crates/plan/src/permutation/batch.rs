@@ -44,22 +44,32 @@ impl<'a> Batch<'a> {
 
     pub fn forward(&self, values: &mut [u16]) {
         let Some((grid, passes)) = &self.tables else { return self.one_by_one(values, Permutation::forward) };
-        self.in_chunks(grid, values, Feistel::forward, |rows, columns| {
-            for [of_rows, of_columns] in passes {
-                turn(columns, rows, of_rows, grid.columns, ahead);
-                turn(rows, columns, of_columns, grid.rows, ahead);
-            }
-        });
+        self.in_chunks(
+            grid,
+            values,
+            |grid, value| grid.forward([value])[0],
+            |rows, columns| {
+                for [of_rows, of_columns] in passes {
+                    turn(columns, rows, of_rows, grid.columns, ahead);
+                    turn(rows, columns, of_columns, grid.rows, ahead);
+                }
+            },
+        );
     }
 
     pub fn inverse(&self, values: &mut [u16]) {
         let Some((grid, passes)) = &self.tables else { return self.one_by_one(values, Permutation::inverse) };
-        self.in_chunks(grid, values, Feistel::inverse, |rows, columns| {
-            for [of_rows, of_columns] in passes.iter().rev() {
-                turn(rows, columns, of_columns, grid.rows, back);
-                turn(columns, rows, of_rows, grid.columns, back);
-            }
-        });
+        self.in_chunks(
+            grid,
+            values,
+            |grid, value| grid.inverse([value])[0],
+            |rows, columns| {
+                for [of_rows, of_columns] in passes.iter().rev() {
+                    turn(rows, columns, of_columns, grid.rows, back);
+                    turn(columns, rows, of_rows, grid.columns, back);
+                }
+            },
+        );
     }
 
     fn one_by_one(&self, values: &mut [u16], apply: impl Fn(&Permutation, u32) -> u32) {

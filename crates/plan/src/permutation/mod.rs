@@ -66,6 +66,7 @@ enum Form {
 }
 
 const TABLE_LEN: usize = 16;
+const LANES: usize = 4;
 
 impl Permutation {
     pub fn new(key: RandomKey, len: u32) -> Self {
@@ -94,7 +95,7 @@ impl Permutation {
         assert!(value < self.len);
         match &self.form {
             Form::Table(table) => table[value as usize].into(),
-            Form::Feistel(feistel) => self.walk(value, |value| feistel.forward(value)),
+            Form::Feistel(feistel) => self.walk(value, |value| feistel.forward([value])[0]),
         }
     }
 
@@ -102,8 +103,38 @@ impl Permutation {
         assert!(value < self.len);
         match &self.form {
             Form::Table(table) => table.iter().take_while(|&&entry| u32::from(entry) != value).count() as u32,
-            Form::Feistel(feistel) => self.walk(value, |value| feistel.inverse(value)),
+            Form::Feistel(feistel) => self.walk(value, |value| feistel.inverse([value])[0]),
         }
+    }
+
+    /// Replaces each value by its [`forward`](Self::forward), in a third of the time.
+    pub fn forward_each(&self, values: &mut [u32]) {
+        self.apply_to_each(values, Feistel::forward, Self::forward);
+    }
+
+    /// Replaces each value by its [`inverse`](Self::inverse), in a third of the time.
+    pub fn inverse_each(&self, values: &mut [u32]) {
+        self.apply_to_each(values, Feistel::inverse, Self::inverse);
+    }
+
+    /// Each round of a value must wait for the one before, so the processor has time for several values at once.
+    fn apply_to_each(
+        &self,
+        mut values: &mut [u32],
+        together: impl Fn(&Feistel, [u32; LANES]) -> [u32; LANES],
+        alone: impl Fn(&Self, u32) -> u32,
+    ) {
+        if let Form::Feistel(feistel) = &self.form {
+            let lanes;
+            (lanes, values) = values.as_chunks_mut();
+            for values in lanes {
+                let images = together(feistel, *values);
+                for (value, image) in values.iter_mut().zip(images) {
+                    *value = if image < self.len { image } else { alone(self, *value) };
+                }
+            }
+        }
+        values.iter_mut().for_each(|value| *value = alone(self, *value));
     }
 
     /// `forward` of every value in turn, several times quicker than asking for each.
@@ -144,22 +175,31 @@ impl Feistel {
         Self { key, rows: len.div_ceil(columns), columns, passes }
     }
 
-    fn forward(&self, value: u32) -> u32 {
-        let (mut row, mut column) = (value / self.columns, value % self.columns);
+    fn forward<const N: usize>(&self, values: [u32; N]) -> [u32; N] {
+        let mut cells = values.map(|value| (value / self.columns, value % self.columns));
         for pass in 0..self.passes {
-            column = wrap(column + self.turn(2 * pass, row, self.columns), self.columns);
-            row = wrap(row + self.turn(2 * pass + 1, column, self.rows), self.rows);
+            for (row, column) in &mut cells {
+                *column = wrap(*column + self.turn(2 * pass, *row, self.columns), self.columns);
+            }
+            for (row, column) in &mut cells {
+                *row = wrap(*row + self.turn(2 * pass + 1, *column, self.rows), self.rows);
+            }
         }
-        row * self.columns + column
+        cells.map(|(row, column)| row * self.columns + column)
     }
 
-    fn inverse(&self, value: u32) -> u32 {
-        let (mut row, mut column) = (value / self.columns, value % self.columns);
+    fn inverse<const N: usize>(&self, values: [u32; N]) -> [u32; N] {
+        let mut cells = values.map(|value| (value / self.columns, value % self.columns));
         for pass in (0..self.passes).rev() {
-            row = wrap(row + self.rows - self.turn(2 * pass + 1, column, self.rows), self.rows);
-            column = wrap(column + self.columns - self.turn(2 * pass, row, self.columns), self.columns);
+            for (row, column) in &mut cells {
+                *row = wrap(*row + self.rows - self.turn(2 * pass + 1, *column, self.rows), self.rows);
+            }
+            for (row, column) in &mut cells {
+                *column =
+                    wrap(*column + self.columns - self.turn(2 * pass, *row, self.columns), self.columns);
+            }
         }
-        row * self.columns + column
+        cells.map(|(row, column)| row * self.columns + column)
     }
 
     /// `forward` of the whole grid. It works back from the last round, so each round only moves runs of
@@ -214,6 +254,11 @@ mod tests {
         for len in (1..300).chain([65_535, 65_536, 65_537]) {
             let permutation = Permutation::new(RandomKey::new(len.into(), "test"), len);
             assert!(permutation.all().into_iter().eq((0..len).map(|value| permutation.forward(value))));
+            let mut values = Vec::from_iter(0..len);
+            permutation.forward_each(&mut values);
+            assert_eq!(values, permutation.all());
+            permutation.inverse_each(&mut values);
+            assert!(values.into_iter().eq(0..len));
         }
     }
 

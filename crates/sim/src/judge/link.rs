@@ -14,7 +14,7 @@ use reshuffle_wire::{
     repair::Assembler,
 };
 
-use super::{Verdict, ensure, slices::Slices};
+use super::{Verdict, ensure, legs::LegWatch, slices::Slices};
 use crate::{
     network::{End, Host},
     scenario::{FaultMix, Scenario},
@@ -24,7 +24,9 @@ use crate::{
 const AHEAD_OF_THE_CAP: Duration = Duration::from_millis(100);
 
 pub struct LinkWatch {
-    has_exact_figures: bool,
+    is_faultless: bool,
+    /// Absent if each epoch is one pass, in one leg.
+    pub legs: Option<LegWatch>,
     has_peers: bool,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole; and its
@@ -54,7 +56,8 @@ impl LinkWatch {
         let is_faultless = scenario.fault_mix == FaultMix::None;
         let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| is_faultless);
         Self {
-            has_exact_figures: is_faultless && scenario.is_one_pass(),
+            is_faultless,
+            legs: (is_faultless && !scenario.is_one_pass()).then(LegWatch::default),
             has_peers: scenario.link.peers.is_some(),
             last,
             open: None,
@@ -145,8 +148,11 @@ impl LinkWatch {
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);
         let last = self.last.replace(release.clone());
-        if !self.has_exact_figures {
+        if !self.is_faultless {
             return Ok(());
+        }
+        if let Some(legs) = &mut self.legs {
+            return legs.check(&release, self.payload_bytes, self.has_peers, slices);
         }
         let Some(last) = last else {
             let corpus_bytes = slices.spec.sizes.all_bytes();

@@ -11,6 +11,7 @@ mod fence;
 mod forgetting;
 mod history;
 mod launch;
+mod legs;
 mod link;
 mod master;
 mod peers;
@@ -179,6 +180,10 @@ impl Judge {
             (Host::Master(_), _) => self.master_hears(at, read(body)),
             (host, Host::Master(_)) => {
                 let message: FromMaster = read(body);
+                if let Order::StartGoal { goal, members, .. } = &message.order {
+                    self.link.legs.iter_mut().for_each(|legs| legs.began(*goal, members, &self.slices));
+                    self.waits.began(*goal);
+                }
                 if let (true, Host::Worker(worker), Order::Direct(directive)) =
                     (self.fence.admits(at, &message), host, &message.order)
                 {

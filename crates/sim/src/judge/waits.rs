@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_wire::local::{Request, Response};
+use reshuffle_plan::Stream;
+use reshuffle_wire::{
+    control::Goal,
+    local::{Request, Response},
+};
 
 use super::{Verdict, ensure};
 use crate::{
@@ -14,6 +18,8 @@ use crate::{
 pub struct WaitWatch {
     /// For how long a read may wait, and for how many bytes of packets.
     limits: Option<(Duration, u64)>,
+    /// The same for one pass, if the job has rounds and the limits leave that out.
+    fill: Option<(Duration, u64)>,
     /// When the last fault so far will have ended. Waits count from then.
     pub calm_at: Time,
     /// The reads that have no answer, each with the time and the link's count when it was first told to wait.
@@ -22,13 +28,24 @@ pub struct WaitWatch {
 
 impl WaitWatch {
     pub fn new(scenario: &Scenario) -> Self {
-        let most_bytes = scenario.spec.sizes.bytes() / 4;
-        // With rounds, a read waits for its round.
-        let limits = scenario
-            .long_pass
-            .filter(|_| scenario.spec.rounds() == 1)
-            .map(|pass| (pass * scenario.slowdown / 4, most_bytes));
-        Self { limits, calm_at: Time::ZERO, reads: BTreeMap::new() }
+        let (spec, rounds) = (&scenario.spec, scenario.spec.rounds());
+        let pass = scenario.long_pass.map(|pass| (pass * scenario.slowdown, spec.sizes.bytes()));
+        // With rounds, a read waits for the one under way, and then for its own.
+        let limits = pass.map(|(pass, bytes)| match rounds {
+            1 => (pass / 4, bytes / 4),
+            _ => (pass / 4 + 2 * pass / rounds, bytes / 4 + 2 * spec.epoch_bytes() / u64::from(rounds)),
+        });
+        let fill = pass.filter(|_| rounds > 1);
+        Self { limits, fill, calm_at: Time::ZERO, reads: BTreeMap::new() }
+    }
+
+    /// After a jump, a first round comes with the whole layout. The job's reads may then wait for one pass more.
+    pub fn began(&mut self, goal: Goal) {
+        if let Some(limits) = self.limits.as_mut().filter(|_| goal.stream != Stream::Step && goal.epoch > 0)
+            && let Some((pass, bytes)) = self.fill.take()
+        {
+            *limits = (limits.0 + pass, limits.1 + bytes);
+        }
     }
 
     pub fn started(&mut self, host: Host) {
