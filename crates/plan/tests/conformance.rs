@@ -283,7 +283,7 @@ fn slices_do_not_depend_on_how_well_samples_compress() {
     assert!(compressed.is_valid());
     assert_eq!(compressed.bytes(), (0..3000).map(stored_size).sum::<u64>());
     for (sample, (least, most)) in (0..3000).map(|sample| (sample, compressed.bounds(sample))) {
-        assert!((least..=most).contains(&stored_size(SampleId(sample).0)) && most <= compressed.largest());
+        assert!((least..=most).contains(&stored_size(sample)) && most <= compressed.largest());
     }
     for kind in SchemeKind::ALL {
         let mut jobs = [&uncompressed, &compressed].map(|sizes| Job::new(kind, 6, sizes.clone(), 2.0));

@@ -98,8 +98,8 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         world.await_the_figures()?;
     }
     match world.scenario.fault_mix {
-        // Between peers, the periods of an epoch in rounds overlap, so a few bytes may count towards either.
-        FaultMix::None if world.scenario.spec.rounds() == 1 || world.scenario.link.peers.is_none() => {
+        // Between peers, a block for two owners crosses twice, and the judge cannot always tell that from once.
+        FaultMix::None if world.scenario.is_one_pass() || world.scenario.link.peers.is_none() => {
             check_the_accounts(&world)?
         }
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,

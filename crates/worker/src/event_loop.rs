@@ -422,7 +422,12 @@ impl Worker {
             let awaited = &self.trainers.awaited_samples(state);
             due.extend(self.receiver.poll(
                 now,
-                Reading { slice: released, early_start, awaited },
+                Reading {
+                    slice: released,
+                    early_start,
+                    awaited,
+                    waits_at: self.trainers.first_waiting_position(),
+                },
                 cache,
                 out,
             ));

@@ -589,7 +589,7 @@ fn a_sample_that_cannot_move_is_dropped_only_once_trainers_have_let_it_go() {
     assert!(rig.durable().contains(&0), "what trainers read was dropped");
     rig.cache.discard(SampleId(0), Discard::First);
     offer(&mut rig);
-    assert!(rig.to_fetch().iter().all(|&id| id == SampleId(0).0), "the index stays starved");
+    assert!(rig.to_fetch().iter().all(|&id| id == 0), "the index stays starved");
 }
 
 #[test]

@@ -35,6 +35,8 @@ const FETCHES_A_SLICE: u64 = 256;
 pub struct Fetcher {
     to_fetch: VecDeque<SampleId>,
     to_fetch_throttle: Throttle,
+    /// Of the last read whose samples were put at the front of that list.
+    hastened_position: Option<usize>,
     /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
     /// Starting a huge sample over at each lost stripe might never end.
     to_complete: BTreeMap<SampleId, Option<u64>>,
@@ -55,6 +57,8 @@ pub struct Reading<'a> {
     pub early_start: Option<EarlyStart>,
     /// After an early release, the samples that reads wait for, in training order.
     pub awaited: &'a [SampleId],
+    /// In any epoch: the first position that a read waits for.
+    pub waits_at: Option<usize>,
 }
 
 impl Reading<'_> {
@@ -150,6 +154,7 @@ impl Fetcher {
             self.to_fetch = reading.to_fetch(cache.plan()).into();
             self.to_fetch_throttle.note_pass(now, cache.shortages(), cache.pause_between_passes());
         }
+        self.hasten(reading, cache);
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
 
         let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
@@ -173,6 +178,19 @@ impl Fetcher {
         self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.shortages());
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
+    }
+
+    /// With millions of samples the list is made anew only every few seconds, which a read should not wait for.
+    fn hasten(&mut self, reading: Reading, cache: &SampleCache) {
+        let is_outdated = self.to_fetch_throttle.due_at(cache.shortages()).is_some();
+        let waits_at = reading.waits_at.filter(|_| is_outdated);
+        let is_new = std::mem::replace(&mut self.hastened_position, waits_at) != waits_at;
+        let Some(position) = waits_at.filter(|_| is_new) else { return };
+        let (plan, ahead) = (cache.plan(), reading.slice.iter().skip(position).take(MAX_FETCH_SAMPLES));
+        let is_missing = |&&it: &&SampleId| plan.is_pinned(it) && !plan.holds(it) && !plan.awaits(it);
+        for &sample in ahead.rev().filter(is_missing).filter(|it| !self.fetching.contains(it)) {
+            self.to_fetch.push_front(sample);
+        }
     }
 
     /// An ordinary fetch waits behind all other workers', and to ask for its sample again would send that twice.
@@ -256,6 +274,8 @@ impl Fetcher {
                 }
                 bytes += most_bytes(&[sample], cache);
                 samples.push(sample);
+                // The list may have it twice.
+                self.fetching.insert(sample);
             }
             self.to_fetch.pop_front();
         }

@@ -58,15 +58,15 @@ impl Receiver {
 }
 
 fn awaiting_sample_0(size: usize) -> Rig {
-    Rig::wanting(Share { stream: Stream::Fill, ..slice_of(SampleId(1).0) }, SampleId(1).0, size)
+    Rig::wanting(Share { stream: Stream::Fill, ..slice_of(1) }, 1, size)
 }
 
 #[test]
 fn a_stripe_that_comes_after_the_streams_end_is_completed() {
-    let rig = &mut Rig::wanting(slice_of(SampleId(1).0), SampleId(1).0, 5 << 20);
+    let rig = &mut Rig::wanting(slice_of(1), 1, 5 << 20);
     let mut receiver = Receiver::connected(rig);
     receiver.end_is_announced();
-    rig.deliver(SampleId(0).0, 1);
+    rig.deliver(0, 1);
     let gap = FetchList { samples: vec![SampleId(0)], span: Some(0..5 << 19), is_urgent: false };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
     assert!(!rig.cache.is_ready());
@@ -76,7 +76,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
 fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
     let rig = &mut awaiting_sample_0(100);
     let mut receiver = Receiver::connected(rig);
-    rig.accept(&[SampleId(0).0], 0);
+    rig.accept(&[0], 0);
     receiver.end_is_announced();
     receiver.fetches(Time::ZERO, rig);
     receiver.hear(Time::ZERO, &FromRelay::Probed { number: 1 }, rig);
@@ -100,8 +100,18 @@ fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
 }
 
 #[test]
+fn a_read_of_a_lost_sample_does_not_wait_for_a_new_list_of_fetches() {
+    let (rig, slice) = (&mut Rig::wanting(Share::NONE, 4, 100), [3, 2, 1, 0].map(SampleId));
+    let mut receiver = Receiver::connected(rig);
+    slice[1..3].iter().for_each(|&sample| rig.cache.pin(sample));
+    let reading = Reading { slice: &slice, waits_at: Some(1), ..Reading::default() };
+    let fetches = receiver.fetches_while(reading, Time::ZERO, rig);
+    assert!(matches!(&fetches[..], [(_, wanted)] if wanted.samples == slice[1..3]));
+}
+
+#[test]
 fn fetches_grow_while_the_round_trip_is_the_limit() {
-    let rig = &mut Rig::wanting(slice_of(SampleId(100).0), SampleId(100).0, 1 << 20);
+    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
     let (mut receiver, mut now, mut each_round_trip) = (Receiver::connected(rig), Time::ZERO, Vec::new());
     while each_round_trip.last() != Some(&0) {
         let fetches = receiver.fetches(now, rig);
@@ -117,7 +127,7 @@ fn fetches_grow_while_the_round_trip_is_the_limit() {
 
 #[test]
 fn fetches_are_short_until_an_early_start_is_released() {
-    let rig = &mut Rig::wanting(slice_of(SampleId(100).0), SampleId(100).0, 1 << 20);
+    let rig = &mut Rig::wanting(slice_of(100), 100, 1 << 20);
     let (mut receiver, mut now) = (Receiver::connected(rig), Time::ZERO);
     let (asked, released) = (Some(EarlyStart::Asked), Some(EarlyStart::Released));
     let each_round_trip = [None, None, None, asked, asked, released, released].map(|early_start| {
@@ -406,7 +416,7 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
 #[test]
 fn a_block_that_has_begun_to_arrive_is_waited_for_longer_but_not_for_ever() {
     let seconds_to_hang_up = |arrived_bytes| {
-        let rig = &mut Rig::wanting(slice_of(SampleId(1).0), SampleId(1).0, 100);
+        let rig = &mut Rig::wanting(slice_of(1), 1, 100);
         let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
         receiver.transport.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
         receiver.turn(Time::ZERO, rig, out);

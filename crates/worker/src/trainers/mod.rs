@@ -280,6 +280,10 @@ impl TrainerSessions {
         self.waiting_reads(state).into_values().collect()
     }
 
+    pub fn first_waiting_position(&self) -> Option<usize> {
+        self.waiters.values().filter_map(|waiter| Some(position_in(&waiter.request)? as usize)).min()
+    }
+
     /// By position in the released slice.
     fn waiting_reads(&self, state: &EpochState) -> BTreeMap<u32, SampleId> {
         let reads = self.waiters.values().filter_map(|waiter| {
