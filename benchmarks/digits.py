@@ -27,6 +27,7 @@ SHUFFLES = [
     "ring",
     "grid",
     "grid, 2 rounds",
+    "grid, 8 rounds",
     "never, dealt at random",
     "never, dealt by class",
 ]
@@ -46,7 +47,7 @@ def schedules(seed: int) -> list[np.ndarray]:
     independent, rng = planned("uncoded", seed), np.random.default_rng(seed)
     kept = [independent[0], np.arange(SAMPLES).reshape(WORKERS, -1)]
     reordered = [rng.permuted(np.tile(slices, (EPOCHS, 1, 1)), axis=2) for slices in kept]
-    grids = [planned("grid", seed, WORKERS, rounds) for rounds in (1, 2)]
+    grids = [planned("grid", seed, WORKERS, rounds) for rounds in (1, 2, 8)]
     return [independent, planned("ring", seed), *grids, *reordered]
 
 

@@ -187,6 +187,19 @@ fn no_source_is_ever_more_than_a_step_off_its_weight() {
     }
 }
 
+/// Ids go by size, which may tell a sample's class. A round or a thinned epoch reads only a few bands.
+#[test]
+fn the_steps_of_rounds_and_of_thinned_sources_have_all_sizes_as_by_chance() {
+    for (rounds, weight) in [(8, "1"), (1, "0.3")] {
+        let (grid, mut steps) = (Grid::new(&job(240, rounds, 2.0, &[(57_600, weight)])), BTreeMap::new());
+        for drawn in epoch(&grid, 3) {
+            steps.entry(drawn.step).or_insert([0.0; 10])[drawn.sample.0 as usize / 5760] += 1.0;
+        }
+        let squares: f64 = steps.values().flatten().map(|count| f64::powi(count - 24.0, 2) / 24.0).sum();
+        assert!(squares / (9.0 * steps.len() as f64) < 1.2, "{rounds} rounds, weight {weight}");
+    }
+}
+
 #[test]
 fn stretches_list_what_is_read_and_each_band_ticks_once_a_pass() {
     let grid = Grid::new(&job(10, 3, 2.0, &MIXTURE));
