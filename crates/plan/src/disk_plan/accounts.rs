@@ -5,7 +5,7 @@ use super::{
     entry::{Entry, Place},
     record_map::{RecordMap, Row},
     totals::Totals,
-    victim::{Claim, Class, Victims},
+    victim::{Claim, Class, Victims, Weights},
 };
 use crate::{RecordId, SampleId};
 
@@ -17,11 +17,18 @@ pub(super) struct Accounts {
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
     victims: [Option<Victims>; 2],
+    weights: Weights,
 }
 
 impl Accounts {
-    pub fn new(entries: RecordMap<Entry>) -> Self {
-        Self { totals: Totals::of(entries.values()), entries, spent: Vec::new(), victims: [None, None] }
+    pub fn new(entries: RecordMap<Entry>, weights: Weights) -> Self {
+        Self {
+            totals: Totals::of(entries.values()),
+            entries,
+            spent: Vec::new(),
+            victims: [None, None],
+            weights,
+        }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -138,7 +145,7 @@ impl Accounts {
             return Some(Vec::new());
         }
         let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
-            let mut victims = Victims::default();
+            let mut victims = Victims::new(self.weights.clone());
             for (record, entry) in self.iter().filter(|(_, entry)| entry.held) {
                 victims.push(Class::of(&entry, claim), record);
             }

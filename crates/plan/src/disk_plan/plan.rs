@@ -86,7 +86,7 @@ impl DiskPlan {
             }
         }
 
-        let accounts = Accounts::new(entries);
+        let accounts = Accounts::new(entries, share.weights);
         let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes());
         let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
         let mut plan = Self {

@@ -2,7 +2,7 @@
 
 use crate::{
     Arrival, Epoch, Holding, LastUse, RecordId, SampleId, Scheme, SizeProfile, Stream, WorkerIx,
-    scheme::merge_holdings,
+    grid::Weight, scheme::merge_holdings,
 };
 
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub struct Share {
     pub owed: Vec<SampleId>,
     /// What other workers will come for in later exchanges. It stays as far as there is room.
     pub kept: Vec<SampleId>,
+    /// With readers: for each source, the number after its last id, and how often it is read.
+    pub weights: Vec<(u64, Weight)>,
     /// Whether the slice is only one round of what trainers read.
     pub has_rounds: bool,
     /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
@@ -42,6 +44,7 @@ impl Share {
         last_uses: Vec::new(),
         owed: Vec::new(),
         kept: Vec::new(),
+        weights: Vec::new(),
         has_rounds: false,
         validation: Vec::new(),
     };

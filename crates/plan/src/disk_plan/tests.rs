@@ -143,3 +143,14 @@ fn with_rounds_the_budget_does_not_grow_with_what_trainers_ask_for() {
     plan.learn_size(0, 100);
     assert_eq!(plan.budget_bytes(), 200);
 }
+
+#[test]
+fn of_what_is_kept_for_peers_the_source_that_is_read_least_makes_way_first() {
+    let weights = [(1, "2.5"), (2, "0.3"), (3, "1")].map(|(end, it)| (end, it.parse().unwrap())).into();
+    let (kept, holdings) = ([0, 1, 2].map(SampleId), [3, 4].map(|it| Holding::of(SampleId(it), Some(0))));
+    let (stream, sizes) = (crate::Stream::Exchange, SizeProfile::of(5, |_| SIZE));
+    let share = Share { stream, kept: kept.into(), holdings: holdings.into(), weights, ..Share::NONE };
+    let mut plan =
+        DiskPlan::new(share, &sizes, Budget::Fixed(3 * SIZE), kept.map(|it| (it.into(), SIZE)), [], 0);
+    assert_eq!([3, 4].map(|sample| receive(&mut plan, sample)), [Some(vec![1]), Some(vec![2])]);
+}

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::entry::{Entry, Place, Rank};
-use crate::RecordId;
+use crate::{RecordId, grid::Weight};
 
 /// What room is wanted for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,20 +23,30 @@ impl Claim {
 
 /// The held samples, in the order for one claim. A sample is listed again whenever its class changes, so a place in
 /// this order may have gone stale.
-#[derive(Default)]
 pub(super) struct Victims {
+    weights: Weights,
     /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
-    by_class: BTreeMap<Class, BinaryHeap<Reverse<RecordId>>>,
+    by_class: BTreeMap<(Class, Reverse<Option<Weight>>), BinaryHeap<Reverse<RecordId>>>,
 }
 
+/// For each source, the number after its last id, and how often it is read.
+pub(super) type Weights = Vec<(u64, Weight)>;
+
 impl Victims {
+    pub fn new(weights: Weights) -> Self {
+        Self { weights, by_class: BTreeMap::new() }
+    }
+
+    /// Of what is kept for peers, the source that is read least goes first.
     pub fn push(&mut self, class: Class, record: RecordId) {
-        self.by_class.entry(class).or_default().push(Reverse(record));
+        let mut weights = self.weights.iter().filter(|_| class.worth == Place::Kept);
+        let weight = weights.find(|&&(end, _)| record.greatest_sample().0 < end).map(|&(_, weight)| weight);
+        self.by_class.entry((class, Reverse(weight))).or_default().push(Reverse(record));
     }
 
     pub fn pop(&mut self) -> Option<(Class, RecordId)> {
         let mut classes = self.by_class.iter_mut().rev();
-        classes.find_map(|(&class, records)| Some((class, records.pop()?.0)))
+        classes.find_map(|(&(class, _), records)| Some((class, records.pop()?.0)))
     }
 }
 

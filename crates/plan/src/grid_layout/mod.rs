@@ -88,7 +88,9 @@ impl Layout for GridLayout {
         });
         let mut parts = parts.into_iter();
         let first = parts.next().expect("there is a thread");
-        let mut share = Share { epoch, has_fixed_packets: true, ..first };
+        let sources = self.spec.grid.iter().flat_map(|it| it.sources_of(&self.spec.sizes));
+        let weights = sources.map(|(source, ids)| (ids.end, source.weight)).collect();
+        let mut share = Share { epoch, has_fixed_packets: true, weights, ..first };
         for part in parts {
             share.holdings.extend(part.holdings);
             share.arrivals.extend(part.arrivals);
