@@ -37,6 +37,11 @@ At first that held while the master was down too, and the simulation found up to
 
 Under `peers`, samples that are kept for later rounds first made way as soon as room was short. Waiting for receipts instead took disks of 1.1 corpora from 0.028 passes to 0.002, and disks of half the corpus from 0.64
 (sigma 1) to 0.58 (equal sizes). A sample with several next owners first went at the first receipt; counting them took weight 2.5 at spare 0.1 from 0.06 to 0.13 passes down to 0.004.
+A full disk gave up the lowest ids first, whatever their source. Giving up the source that is read least took a mixture at 0.3, 1 and 2.5, in 8 rounds at spare 0.25, from 19.0 MB an epoch to 7.9, where `plan` says 7.9.
+With no rounds at spare 0.1 it sends 4.6 MB, where `plan` says 5.5: the room that it leaves for samples in transit is a fitted share of a round, and too much there.
+
+The simulation holds a job with several legs and no faults to the bytes of the planner's own packets, plus a twentieth. The worst that we saw was 1.4% over. A read may wait for the round under way and for its own.
+Our first limit left out the former, and the whole layout that a first round brings after a jump; 3 of 200 seeds broke it for just those reasons.
 
 ## Bytes
 
@@ -98,5 +103,18 @@ A disk far below the layout does badly, since no sender makes up for it: two sli
 | samples read from the corpus for each delivery (counted) | 0.25 | 0.27 |
 | a port's share of a multicast stream, 240 workers | 41% | 50% (26 rows, so blocks of at most 10 receivers) |
 
-Planning the web-scale job (`cargo run --release --example layout_speed`), in CPU seconds on a busy machine: a slice of 2 million 2.6, a newcomer's step 2.9, and a later step 3 to 6. Each is spread over up to 8 threads.
+## A newcomer
+
+Planning the web-scale job (`cargo run --release --example layout_speed`), in seconds on 8 threads of a busy machine, one run each:
+
+| | a slice of 2 million | a newcomer's step | a fill | a later step |
+|---|---|---|---|---|
+| at first | 0.26 | 1.48 | 1.36 | 2.2 to 2.4 |
+| each thread sorts a range of bands, and a permutation takes four readers at once | 0.30 | 0.82 | 0.64 | 1.1 to 1.2 |
+
+We did not time the two changes apart. Before them, the one sort was 8% of the CPU but all on one thread, and the permutations, whose rounds wait for each other, were 65%.
+
+A worker that was replaced in mid-epoch (`benchmarks/replaced_machine.py`) had its slice after 3.5 to 4.1 s, but its first batch only after 7.6 to 8.1 s. The list of what to fetch is made anew after a pause
+of a microsecond for each record, and the first read had just missed one. Its samples now go to the front of the old list.
+
 A sender plans 1/1,024 of a step in 0.5 s, and of a fill in 5.5 s, in either order.
