@@ -115,6 +115,7 @@ Planning the web-scale job (`cargo run --release --example layout_speed`), in se
 We did not time the two changes apart. Before them, the one sort was 8% of the CPU but all on one thread, and the permutations, whose rounds wait for each other, were 65%.
 
 A worker that was replaced in mid-epoch (`benchmarks/replaced_machine.py`) had its slice after 3.5 to 4.1 s, but its first batch only after 7.6 to 8.1 s. The list of what to fetch is made anew after a pause
-of a microsecond for each record, and the first read had just missed one. Its samples now go to the front of the old list.
+of a microsecond for each record, and the first read had just missed one. Its samples now go to the front of the old list, which with the quicker plan gave 4.2 to 4.8 s.
+In one of those three runs the tenth batch came 3 s after the first, which we did not trace. The machine was overloaded throughout, and most of the time goes on turning the disk plan.
 
 A sender plans 1/1,024 of a step in 0.5 s, and of a fill in 5.5 s, in either order.
