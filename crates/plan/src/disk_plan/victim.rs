@@ -26,8 +26,10 @@ impl Claim {
 pub(super) struct Victims {
     weights: Weights,
     /// Among equals the lowest id, which as a rule is the smallest sample, so that no more is given up than must be.
-    by_class: BTreeMap<(Class, Reverse<Option<Weight>>), BinaryHeap<Reverse<RecordId>>>,
+    by_class: BTreeMap<WeightedClass, BinaryHeap<Reverse<RecordId>>>,
 }
+
+type WeightedClass = (Class, Reverse<Option<Weight>>);
 
 /// For each source, the number after its last id, and how often it is read.
 pub(super) type Weights = Vec<(u64, Weight)>;
