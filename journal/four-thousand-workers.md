@@ -46,8 +46,8 @@ About half of what was left when idle was the passes over all workers in each de
 | an epoch while 200 at a time stall for 3 s | 12.7 s | 3.7 CPU s |
 | the same with a new master | 19.0 s | 7.3 CPU s |
 
-The run was cut off after 140 s, so a fifth of a core is shown only with the stand-in. **Both aims for CPU are missed with real workers,** and the 57% is not traced.
-The next epoch may still have been on its way. Or reports keep changing in a figure that decides nothing, such as `disk_tasks`: any change costs a decision, up to 25 a second.
+The run was cut off after 140 s, so a fifth of a core is shown only with the stand-in. **Both aims for CPU are missed with real workers,**
+and the stand-in hid the likely cause of the 57%. An idle worker's `disk_tasks` rises every three seconds, as a trace of one shows. Any changed report costs a decision, so among 4,000 the master decides 25 times a second.
 
 Three runs on a quiet machine were lost to the script. It gave each worker a thread of one Python process, which then spent 16 cores on passing the GIL round, and had not asked for the first epoch after 240 s.
 
