@@ -55,8 +55,7 @@ class Curator:
         self.additions, self.began = 0, float("inf")
 
     def change(self, masters=None):
-        may_grow = self.additions < 4 and not self.job.settings["validation"]
-        change = self.addition() if may_grow and self.job.rng.random() < 0.4 else self.removal()
+        change = self.addition() if self.additions < 4 and self.job.rng.random() < 0.4 else self.removal()
         if not self.put(*change, masters):
             self.unconfirmed.append(change)
 
