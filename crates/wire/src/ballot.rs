@@ -7,6 +7,7 @@ use reshuffle_plan::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    cadence::Cadence,
     patch::Patch,
     record::{HolderSummary, JobName},
 };
@@ -53,7 +54,7 @@ pub struct LedgerReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
     pub name: Option<JobName>,
-    /// Absent while it knows of no record, and until its launch, which takes workers of any run, has taken effect.
+    /// Absent while none of its holders has a record, and until its launch, which takes workers of any run, has taken effect.
     pub run: Option<(JobId, RunId)>,
     pub has_quorum: bool,
     /// A save of its ledger is overdue.
@@ -67,6 +68,9 @@ pub struct Standing {
     pub is_listed_first: bool,
     pub term: Term,
     pub master: MasterId,
+    /// For its workers to keep to.
+    #[serde(default, skip_serializing_if = "Cadence::is_default")]
+    pub cadence: Cadence,
 }
 
 impl Standing {
