@@ -7,6 +7,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [The baseline, and where we stand against it](the-baseline.md): the first whole job, and every aim measured against it
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
+- [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
 - [What each mechanism buys](what-each-mechanism-buys.md): which optimisations were measured, and which removed
@@ -72,6 +73,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [The size of agreement](the-size-of-agreement.md): why it did not shrink
+- [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history
 - [Electing through etcd](electing-through-etcd.md): standby masters
 - [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for
@@ -87,6 +90,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A manifest that is read on demand](a-manifest-read-on-demand.md): 18 million keys and hashes
 - [Indexing in bounded memory](indexing-in-bounded-memory.md): an external sort, a touched shard, and computed manifests
 - [Reading a store once](reading-a-store-once.md): mirrors of what indexing reads
+- [Shares for senders](shares-for-senders.md): each indexes and stages its files, and serves them to the others
 - [Reading tar shards and S3 in place](tar-shards-and-s3-in-place.md): WebDataset with no conversion
 - [A store that answers late](a-store-that-answers-late.md): hiding an object store's delay
 - [Rows that stay compressed](rows-that-stay-compressed.md): Parquet, Arrow, JSONL and MDS
@@ -240,6 +244,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker's key could make up a release, a vote or a term](bug-forged-records.md)
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
 - [A replaced worker still had its vote](bug-one-name-voted-twice.md)
+- [Bugs of runs and launches](bugs-of-runs-and-launches.md), and a stricter judge of history
 - [A majority of replaced workers split the job](bug-a-majority-of-replaced-workers.md)
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)
