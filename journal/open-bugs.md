@@ -81,3 +81,4 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
 | `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
+| `test_a_new_seed_keeps_the_samples_with_a_small_spare` | Not traced. [It grows with how much of its last epoch the first job had read](runs-of-the-promise-check.md#launches-with-readers-and-streams). |

@@ -91,6 +91,13 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | 64fba47f | trials of `corpus_then_restart`: seeds 1440044 and 1440045 | 2 | 5 | 52 | D30 in 2, below |
 | 291882ee | each transport, with no round left out: seeds 1440053, 1440056 and 1440059 | 5 | 23 | 402 | none |
 | 291882ee | the same with `--readers`: 1440052, 1440055 and 1440058; on `corpus_then_die`, 1440051, 1440054 and 1440057 | 7 | 45 | 579 | none |
+| 3b513ea8 | seeds 1500001 to 1500009, mostly with `--readers`; `--launches` with readers or a `Stream`, 1500101 to 1500103, 1501001 and 1501002 | 24 | 155 | 1,683 | G18 in 1, G15 in 1, [below](#launches-with-readers-and-streams). One report was of PyTorch's doing |
+| a5c850fa | seeds 1500010 to 1500013; `--launches`, 1501003 and 1501004 | 12 | 65 | 788 | G15 in 1. Two reports were of a limit that the guide lacked |
+| 6a95638d | seeds 1500014 to 1500017; `--launches`, 1501005 to 1501008. Three began under 0.1.0 or 0.2.0 | 15 | 71 | 755 | G18 in 2 |
+| c333c815 | seeds 1500018 to 1500022, one from 0.2.0; `--launches`, 1501009 to 1501011 | 13 | 90 | 880 | none |
+| b6066f3d | seeds 1500023 (from 0.1.0) and 1500024; `bad_files_dropped`, 1500301; `--launches`, 1501012 | 8 | 29 | 422 | G20 in 1 |
+| 9f00a72d | seeds 1500025 to 1500027; `--launches`, 1501013 to 1501015, one from 0.2.0 | 10 | 56 | 649 | none |
+| cd7c3db3 | seeds 1500028 and 1500029 (from 0.2.0); `--launches`, 1501016 | 5 | 22 | 259 | G15 in 1 |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
@@ -190,3 +197,33 @@ Seed 1440041 tried `no_corpus` with a mixture after that fix, nine times. Its on
 
 **`stays_down`** no longer reports D28 where there is no etcd and all the other workers have restarted (cda08f88). That is less strict than before. It is just the wait that the fault model states,
 the command of `status` must still work, and every other case must still go on alone.
+
+## Launches with readers and streams
+
+The weights' rule knew only one corpus, read once an epoch by ranks in step. So no check ran `Stream`, `batch_sampler` or a second job under faults, nor any job with readers under `reshuffle run`.
+
+| to judge | option | outcome |
+|---|---|---|
+| global batches | have each trainer record its slice's steps | not built: the loader would be held to its own table |
+| | hold each step to a run of `reshuffle slice` for one worker, from a new job with the same flags | chosen. `--from-step` gives the exact bounds, at a call for each step, so only in four epochs with a resume |
+| a stream | tag each token with `stream.epoch` | not built: what lay in a buffer is drawn again under a later epoch's number |
+| | bound each token's count by the leading rank's epoch, and by the slowest one's a buffer ago | chosen. A lost token shows whenever its sample comes later than a buffer into an epoch. Under `"skip"` a loss can hide among the samples that were skipped |
+
+**The rules can fire.** In a scratch copy, a state that forgot one sample of its buffer broke **streamed_once** and **same_batches** in the first job (seed 1500201). So did a sampler that left one index out, for the latter (1500202).
+
+| found by | what happened | since |
+|---|---|---|
+| seeds 1500101, 1501007 | With `--manifest`, every launch was refused once a dropped sample's file had been deleted, as the guide allows | fixed by fecea51a |
+| hand | An addition while the job had gone back changed epochs that had checkpoints. One resumed with no error, and trained 48 of 600 samples twice | refused since 9eefa2a7 |
+| hand | A job that waited for missing files still waited once they were dropped | fixed by e6437e22 |
+| hand | A source named like a top folder of `--corpus` gave 50 keys two samples each | refused since e6437e22 |
+| seeds 1500301, 1500033 | The same wait in an early start: a fetch of the dropped sample stayed in front of good ones, also after all trainers had restarted | F6STATE |
+| seeds 1500102, 1501004, 1501016 | Between peers, a new seed cost 0.05 and 0.34 passes at a spare of 0.3, and another order 0.10 at a spare of 0. By hand at 0.3 it was 0.02, 0.17 and 0.25 after a fifth, three fifths and all of the last epoch, and 0 at a spare of 1 or 2 | a [known issue](../docs/known-issues.md#bytes-and-forecasts) |
+
+**Not the product's.** In seed 1501003 a DataLoader with a `batch_size` saved between two steps, and was rightly refused on other machines. The check now makes such batches whole steps.
+PyTorch's `DistNetworkError`, for its lost store, came up through `Stream` whenever rank 0 was killed first. **known_errors** now accepts that one error, and only after a fault of the same round that ends or cuts off ranks.
+
+**by_weight** is back at two samples and the holes, with rounds too, and at one step over the epochs.
+
+**By hand,** these held: changes kept beside a manifest, on new, stale and adopted machines and with one of their files lost or cut; drops of thousands of rows from Parquet, gzipped JSON lines and tar in one mixture, with and without rounds;
+a `bucket` whose buffer held several epochs, across two changes of machines; and extreme weights, rounds and offsets.

@@ -71,6 +71,13 @@ def test_up_hands_its_samples_to_a_new_seed_between_peers_and_to_no_other_job(tm
         assert sum(link_passes(job.status(), corpus)) < 0.02
 
 
+def test_a_new_seed_keeps_the_samples_with_a_small_spare(tmp_path, folder):
+    corpus, flags = write_corpus(folder, 960), ["--corpus", folder, "--spare", 0.3]
+    launch(tmp_path, [0, 1, 2], *flags, machines=3)
+    _, status, _ = launch(tmp_path, [0], *flags, "--seed", 1, machines=3)
+    assert sum(link_passes(status, corpus)) < 0.02
+
+
 def test_workers_that_are_told_of_a_new_seed_keep_their_samples(up, corpus):
     job = up(3, "--transport", "peers")
     job.epoch(0)
