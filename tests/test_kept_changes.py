@@ -112,3 +112,17 @@ def test_a_start_after_a_change_excuses_just_the_files_that_hold_nothing_else(tm
     (folder / "b.jsonl").unlink()
     assert "b.jsonl went missing" in refusal("up", *flags, "--dir", tmp_path / "run", "--workers", 1)
     assert "b.jsonl went missing" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+
+
+def test_a_new_head_names_a_job_whose_dropped_file_is_deleted(tmp_path, folder, sources):
+    flags = ["--source", f"a={folder}/a", "--manifest", tmp_path / "manifest"]
+    assert command("index", *flags).returncode == 0
+    flags += ["--readers", 4]
+    (tmp_path / "keys").write_text("a/class0/0.bin")
+    drop = f"corpus {tmp_path}/m0 drop --keys {tmp_path}/keys"
+    first = launch(tmp_path, [0, drop, 1, 2], *flags, machines=2)[0]
+    (folder / "a/class0/0.bin").unlink()
+    for old, new in [("m0", "aside"), ("m1", "m0"), ("aside", "m1")]:
+        (tmp_path / old).rename(tmp_path / new)
+    second = launch(tmp_path, [2], *flags, "--job", "ours", "--launch-timeout", "10s", machines=2)[0]
+    assert second == [it[2:] for it in reversed(first)]
