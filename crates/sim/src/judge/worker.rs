@@ -355,7 +355,7 @@ impl WorkerWatch {
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
-            self.disk.check_read_back(known.coming.iter().copied(), "acknowledged")?;
+            self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
             let part =
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
@@ -396,7 +396,7 @@ impl WorkerWatch {
         if !self.process.acknowledged {
             return Ok(());
         }
-        self.disk.check_read_back(self.process.coming.iter().copied(), "acknowledged before the power went")
+        self.disk.check_read_back(self.process.vouched_for(), "acknowledged before the power went")
     }
 
     fn check_needs(&mut self, needs: &Needs, slices: &mut Slices) -> Verdict {
@@ -670,9 +670,15 @@ impl WorkerWatch {
         self.fault_mix == FaultMix::Random
     }
 
+    /// Whether the trainer that asks for its slice is told to leave that position out.
+    fn is_withdrawn(&self, position: usize, request: &Request) -> bool {
+        matches!(request, Request::Epoch { .. }) && self.process.has_dropped(self.process.served.1[position])
+    }
+
     /// A key is unknown only until its sample has come, or after a fault. A discard alone does not take it.
     fn may_leave_out(&self, position: usize, request: &Request) -> bool {
         match self.may_lose_samples() {
+            _ if self.is_withdrawn(position, request) => true,
             _ if self.has_rounds => true,
             true => may_lack_samples(request) || self.was_discarded(position),
             false => may_lack_samples(request) && self.may_have_started_early(),
@@ -722,6 +728,7 @@ impl WorkerWatch {
             Some(extents) => self.disk.check_bytes(sample, extents, slices.corpus.content(sample)),
             None if may_lack_samples(request) || self.has_rounds && !is_second_try => Ok(()),
             None if !is_second_try && self.was_discarded(position) => Ok(()),
+            None if self.is_withdrawn(position, request) => Ok(()),
             None => Err(format!("promise 2: {name} begins an epoch without sample {sample}")),
         }
     }
@@ -757,6 +764,15 @@ fn wants(needs: &Needs, sample: &SampleId) -> bool {
 }
 
 impl Knowledge {
+    /// A release that is still filling may do without a sample that has been dropped since.
+    fn vouched_for(&self) -> impl Iterator<Item = SampleId> {
+        self.coming.iter().copied().filter(|&sample| !self.has_dropped(sample))
+    }
+
+    fn has_dropped(&self, sample: SampleId) -> bool {
+        self.spec.iter().flat_map(JobSpec::removals).any(|it| it.samples.has(sample))
+    }
+
     /// Of the release that the link works towards.
     fn coming_serial(&self) -> u64 {
         let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
