@@ -48,6 +48,7 @@ About half of what was left when idle was the passes over all workers in each de
 
 The run was cut off after 140 s, so a fifth of a core is shown only with the stand-in. **Both aims for CPU are missed with real workers,**
 and the stand-in hid the likely cause of the 57%. An idle worker's `disk_tasks` rises every three seconds, as a trace of one shows. Any changed report costs a decision, so among 4,000 the master decides 25 times a second.
+That count is no longer news. What this gains is not measured.
 
 Three runs on a quiet machine were lost to the script. It gave each worker a thread of one Python process, which then spent 16 cores on passing the GIL round, and had not asked for the first epoch after 240 s.
 

@@ -258,12 +258,8 @@ pub struct WorkerReport {
 impl WorkerReport {
     /// Whether it has no news, but for figures that drift all the time.
     pub fn repeats(&self, last: &Self) -> bool {
-        *last
-            == Self {
-                asked_ago: last.asked_ago,
-                disk_capacity_bytes: last.disk_capacity_bytes,
-                ..self.clone()
-            }
+        let &Self { asked_ago, disk_capacity_bytes, disk_tasks, .. } = last;
+        *last == Self { asked_ago, disk_capacity_bytes, disk_tasks, ..self.clone() }
     }
 }
 
