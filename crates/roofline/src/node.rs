@@ -30,11 +30,13 @@ impl Node {
         }
     }
 
-    /// User and system time, which are the 12th and 13th fields after the program's name.
     pub fn cpu_s(&self) -> Result<f64> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id()))?;
-        let fields = stat.rsplit_once(") ").context("/proc's stat has no name")?.1.split(' ');
-        Ok(fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()? / TICKS_PER_S)
+        cpu_s_in(&format!("/proc/{}/stat", self.child.id()))
+    }
+
+    /// Of its event loop alone.
+    pub fn loop_cpu_s(&self) -> Result<f64> {
+        cpu_s_in(&format!("/proc/{0}/task/{0}/stat", self.child.id()))
     }
 
     pub fn peak_memory_bytes(&self) -> Result<u64> {
@@ -42,6 +44,13 @@ impl Node {
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
         Ok(peak.context("/proc has no VmHWM")?.parse::<u64>()? << 10)
     }
+}
+
+/// User and system time, which are the 12th and 13th fields after the program's name.
+fn cpu_s_in(stat_path: &str) -> Result<f64> {
+    let stat = fs::read_to_string(stat_path)?;
+    let fields = stat.rsplit_once(") ").context("/proc's stat has no name")?.1.split(' ');
+    Ok(fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()? / TICKS_PER_S)
 }
 
 impl Drop for Node {

@@ -17,13 +17,17 @@ pub fn xor(target: &mut [u8], source: &[u8]) {
 pub fn xor_of(target: &mut [u8], first: &[u8], second: &[u8]) {
     let (shorter, longer) = if first.len() < second.len() { (first, second) } else { (second, first) };
     let (both, one) = (shorter.len().min(target.len()), longer.len().min(target.len()));
-    target[both..one].copy_from_slice(&longer[both..one]);
-    target[one..].fill(0);
+    // Even with no bytes, the C library's calls touch the target's line, which may have to come from memory.
+    if both < target.len() {
+        target[both..one].copy_from_slice(&longer[both..one]);
+        target[one..].fill(0);
+    }
+    let (target, first, second) = (&mut target[..both], &first[..both], &second[..both]);
     vectorised(
         #[inline(always)]
         || {
-            for ((target, a), b) in target.iter_mut().zip(shorter).zip(longer) {
-                *target = a ^ b;
+            for at in 0..both {
+                target[at] = first[at] ^ second[at];
             }
         },
     );

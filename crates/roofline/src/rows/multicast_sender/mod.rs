@@ -48,6 +48,7 @@ struct Timing {
     seconds: f64,
     link_bytes: f64,
     sender_cpu_s: f64,
+    loop_cpu_s: f64,
     /// Of the link's bytes, by the master's count.
     repair_share: f64,
 }
@@ -91,8 +92,10 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
         anyhow::Ok((timing?, audit, trained))
     })?;
     let remarks = format!(
-        "{:.2} CPU s/GB, {} MB, {:.1}% repair; {audit}; trainers checked {trained}",
+        "{:.2} CPU s/GB, {:.1} cores, {:.2} in the loop, {} MB, {:.1}% repair; {audit}; trainers checked {trained}",
         timing.sender_cpu_s * 1e9 / timing.link_bytes,
+        timing.sender_cpu_s / timing.seconds,
+        timing.loop_cpu_s / timing.seconds,
         nodes[0].peak_memory_bytes()? / 1_000_000,
         100.0 * timing.repair_share,
     );
@@ -124,13 +127,15 @@ fn time_epochs(bench: &Bench, nulls: &NullWorkers, auditor: &Auditor, nodes: &mu
     (0..2).try_for_each(|_| nulls.await_release(nodes))?;
     auditor.expect_announced_blocks(true);
     let (start, bytes_before, cpu_before) = (Instant::now(), host::link_bytes()?, nodes[0].cpu_s()?);
+    let loop_cpu_before = nodes[0].loop_cpu_s()?;
     while start.elapsed() < bench.duration {
         nulls.await_release(nodes)?;
     }
     auditor.expect_announced_blocks(false);
     let (seconds, link_bytes) = (start.elapsed().as_secs_f64(), (host::link_bytes()? - bytes_before) as f64);
-    let sender_cpu_s = nodes[0].cpu_s()? - cpu_before;
-    Ok(Timing { seconds, link_bytes, sender_cpu_s, repair_share: repair_share(bench)? })
+    let (sender_cpu_s, loop_cpu_s) =
+        (nodes[0].cpu_s()? - cpu_before, nodes[0].loop_cpu_s()? - loop_cpu_before);
+    Ok(Timing { seconds, link_bytes, sender_cpu_s, loop_cpu_s, repair_share: repair_share(bench)? })
 }
 
 fn repair_share(bench: &Bench) -> Result<f64> {
