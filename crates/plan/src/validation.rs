@@ -12,16 +12,16 @@ use crate::{
 };
 
 /// Where the split's ids begin in a job with readers. Those after its training samples are for any that are added.
-pub const VALIDATION_IDS_WITH_READERS: SampleId = GridSpec::MAX_SAMPLES.next_power_of_two();
+pub const VALIDATION_IDS_WITH_READERS: u64 = GridSpec::MAX_SAMPLES.next_power_of_two();
 
 impl JobSpec {
-    pub fn validation_ids(&self) -> Range<SampleId> {
+    pub fn validation_ids(&self) -> Range<u64> {
         let Range { start, end } = self.sizes.validation_ids();
         let first = if self.grid.is_some() { VALIDATION_IDS_WITH_READERS } else { start };
         first..first + (end - start)
     }
 
-    pub fn has_sample(&self, sample: SampleId) -> bool {
+    pub fn has_sample(&self, SampleId(sample): SampleId) -> bool {
         sample < self.sizes.samples() || self.validation_ids().contains(&sample)
     }
 }
@@ -35,7 +35,7 @@ pub fn validation_part(spec: &JobSpec, members: &Membership, worker: &str) -> Ve
     let mut seats = Vec::from_iter(Seats::new(0, members, [Stratum::uncut(0..samples, 1)]).of(worker));
     seats.sort_unstable();
     let shuffle = Permutation::new(RandomKey::new(0, "validation"), samples);
-    seats.into_iter().map(|seat| ids.start + SampleId::from(shuffle.forward(seat))).collect()
+    seats.into_iter().map(|seat| SampleId(ids.start + u64::from(shuffle.forward(seat)))).collect()
 }
 
 #[cfg(test)]
@@ -60,7 +60,7 @@ mod tests {
             assert!(parts.iter().all(|part| (least..=least + 1).contains(&part.len())));
             let mut all = parts.concat();
             all.sort_unstable();
-            assert_eq!(all, Vec::from_iter(7..7 + samples));
+            assert_eq!(all, Vec::from_iter((7..7 + samples).map(SampleId)));
         }
     }
 
@@ -78,6 +78,6 @@ mod tests {
 
     #[test]
     fn the_division_never_changes() {
-        assert_eq!(parts(8, 3), [vec![14, 11, 9], vec![8, 7], vec![10, 13, 12]]);
+        assert_eq!(format!("{:?}", parts(8, 3)), "[[14, 11, 9], [8, 7], [10, 13, 12]]");
     }
 }

@@ -41,7 +41,7 @@ struct State {
 
 impl State {
     fn is_open(&self, sample: SampleId) -> bool {
-        !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample)
+        !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample.0)
     }
 }
 
@@ -93,7 +93,7 @@ impl ChangingCorpus {
 
     /// Whether the first corpus has the sample under that id.
     fn is_in_the_first(&self, sample: SampleId) -> bool {
-        sample < VALIDATION_IDS_WITH_READERS && !self.has_changed.load(Ordering::Acquire)
+        sample.0 < VALIDATION_IDS_WITH_READERS && !self.has_changed.load(Ordering::Acquire)
     }
 
     fn with_the_corpus<T>(&self, sample: SampleId, work: impl FnOnce(&dyn Corpus) -> T) -> T {
@@ -126,7 +126,7 @@ impl Corpus for ChangingCorpus {
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         self.check(sample)?;
-        if sample < self.first_samples || self.is_in_the_first(sample) {
+        if sample.0 < self.first_samples || self.is_in_the_first(sample) {
             self.first.open(sample)
         } else {
             open_by_label(self, sample)
@@ -148,11 +148,11 @@ impl Corpus for ChangingCorpus {
     }
 
     fn is_on_disk(&self) -> bool {
-        self.with_the_corpus(0, |corpus| corpus.is_on_disk())
+        self.with_the_corpus(SampleId(0), |corpus| corpus.is_on_disk())
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        self.with_the_corpus(0, |corpus| corpus.remote().is_some()).then_some(self)
+        self.with_the_corpus(SampleId(0), |corpus| corpus.remote().is_some()).then_some(self)
     }
 }
 
@@ -236,7 +236,7 @@ impl Follower {
         erased.sort_unstable();
         self.shared.update(|state| state.erased = erased);
         let state = self.shared.state();
-        let mut open = state.erased.iter().filter(|&&sample| sample < state.samples);
+        let mut open = state.erased.iter().filter(|&&sample| sample.0 < state.samples);
         Ok(open.try_for_each(|&sample| state.corpus.erase_copy(sample))?)
     }
 }
