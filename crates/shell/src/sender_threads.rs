@@ -4,6 +4,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread,
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -13,6 +14,13 @@ use reshuffle_sender::{Batch, Encoder, PlanTask, Task, TaskPool};
 /// At 100 ms a request, this keeps 5 Gbit/s coming from an object store.
 const LEAD_BYTES: u64 = 64 << 20;
 const MOST_OTHER_THREADS: usize = 8;
+/// A thread that works for a quarter of a second within one second lowers its priority by so much. The event loop, for which all
+/// of them wait, then gets three quarters of a core that it shares with one, and not half.
+const BUSY_THREADS_NICENESS: i32 = 5;
+const BUSY_FOR: Duration = Duration::from_millis(250);
+const BUSY_WITHIN: Duration = Duration::from_secs(1);
+/// A few long tasks, such as plans or slow reads, do not make a thread busy.
+const LONGEST_COUNTED_TASK: Duration = Duration::from_millis(5);
 
 /// Planning has a thread of its own, so that fetches and repairs never wait behind a long plan. Parity has its own, so
 /// that it never waits for the corpus.
@@ -80,9 +88,12 @@ pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
     mut work: impl FnMut(T) -> Option<Done> + Send + 'static,
 ) {
     let thread = thread::Builder::new().name(name.into()).spawn(move || {
+        let mut load = Load::new();
         for input in inputs {
+            let began = Instant::now();
             // A panic ends the process. A sender that lost a task would look healthy and never finish.
             let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));
+            load.count_task(began);
             let Some(task) = outcome.unwrap_or_else(|_| std::process::abort()) else { continue };
             if done.send(task).is_err() || waker.wake().is_err() {
                 return;
@@ -90,6 +101,30 @@ pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
         }
     });
     thread.expect("cannot start a thread");
+}
+
+/// How much one thread has lately worked.
+struct Load {
+    counted_since: Instant,
+    worked: Duration,
+    has_yielded: bool,
+}
+
+impl Load {
+    fn new() -> Self {
+        Self { counted_since: Instant::now(), worked: Duration::ZERO, has_yielded: false }
+    }
+
+    fn count_task(&mut self, began: Instant) {
+        if began - self.counted_since > BUSY_WITHIN {
+            (self.counted_since, self.worked) = (began, Duration::ZERO);
+        }
+        self.worked += began.elapsed().min(LONGEST_COUNTED_TASK);
+        if self.worked >= BUSY_FOR && !std::mem::replace(&mut self.has_yielded, true) {
+            // On Linux that is this thread's alone. A refusal costs only speed.
+            _ = rustix::process::nice(BUSY_THREADS_NICENESS);
+        }
+    }
 }
 
 /// Gives a batch its turn. One that is read ahead holds no thread while it waits, and comes round `again`.

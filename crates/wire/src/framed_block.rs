@@ -12,7 +12,7 @@ use crate::{
     block::Header,
     frame::{BlockId, Frame, Sharding},
     relay::frames_head,
-    xor::{xor, xor_of},
+    xor::UncachedWriter,
 };
 
 /// The layout of the message that carries all of a block's original frames.
@@ -112,13 +112,15 @@ impl Frames<'_> {
     /// Sets these bytes of the block to the XOR of `terms`, each padded with zeros.
     fn set(&mut self, range: Range<usize>, terms: &[&[u8]]) {
         let (shard_bytes, mut at) = (self.sharding.shard_bytes, range.start);
+        let header_bytes = self.sharding.header_bytes();
+        let mut writer = UncachedWriter::new(self.bytes);
+        writer.skip(at + at.div_ceil(shard_bytes) * header_bytes);
+        let mut terms = SmallVec::<[&[u8]; 8]>::from_slice(terms);
         while at < range.end {
-            let shard = at / shard_bytes;
-            let length = range.end.min((shard + 1) * shard_bytes) - at;
-            let target = &mut self.bytes[at + (shard + 1) * self.sharding.header_bytes()..][..length];
-            let mut terms = terms.iter().map(|term| term.get(at - range.start..).unwrap_or_default());
-            xor_of(target, terms.next().unwrap_or_default(), terms.next().unwrap_or_default());
-            terms.for_each(|term| xor(target, term));
+            let length = (range.end - at).min(shard_bytes - at % shard_bytes);
+            writer.skip(if at % shard_bytes == 0 { header_bytes } else { 0 });
+            writer.write_xor(length, &terms);
+            terms.iter_mut().for_each(|term| *term = term.get(length..).unwrap_or_default());
             at += length;
         }
     }
