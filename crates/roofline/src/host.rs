@@ -44,8 +44,7 @@ impl Host {
             ip address add {near_address}/24 dev eth0; ip link set eth0 up; ip link set lo up
             ip -n far address add {far_address}/24 dev eth0; ip -n far link set eth0 up; ip -n far link set lo up"
         ))?;
-        let steer = format!("echo {} > /sys/class/net/eth0/queues/rx-0/rps_cpus", mask_of(far));
-        if shell(&format!("ip netns exec far sh -c '{steer}'")).is_err() {
+        if steer_to(far).is_err() {
             eprintln!("note: without root or RPS, a sender's cores also do the receiving kernel's work");
         }
         let host = |address, cores: &[usize], path| {
@@ -72,6 +71,14 @@ impl Host {
                 | libc::setns(self.namespace.as_raw_fd(), libc::CLONE_NEWNET)
         })
     }
+}
+
+/// Has these cores do the far kernel's work on what it receives (RPS). With none, it falls on the core that sent.
+pub fn steer_to(cores: &[usize]) -> Result<()> {
+    shell(&format!(
+        "ip netns exec far sh -c 'echo {} > /sys/class/net/eth0/queues/rx-0/rps_cpus'",
+        mask_of(cores)
+    ))
 }
 
 /// All that the near host has sent to the far one, by the kernel's count. That has the headers of a burst only once.

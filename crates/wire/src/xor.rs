@@ -1,8 +1,6 @@
 //! XOR of byte strings, with the widest vectors that the processor has. The compiler vectorises each loop once for each
 //! instruction set, and the choice is made at run time.
 
-use smallvec::SmallVec;
-
 /// XORs `source` into `target`. It stops at the end of the shorter, which is the same as padding with zeros.
 pub fn xor(target: &mut [u8], source: &[u8]) {
     vectorised(
@@ -69,7 +67,15 @@ impl<'a> UncachedWriter<'a> {
         {
             // SAFETY: the processor has these instructions, and no term is short. The target is borrowed for as long as
             // this writer lives, which never comes back to it, and fences when it is dropped.
-            return unsafe { stream_xor(target, terms) };
+            return unsafe {
+                match *terms {
+                    [a] => stream_xor(target, [a]),
+                    [a, b] => stream_xor(target, [a, b]),
+                    [a, b, c] => stream_xor(target, [a, b, c]),
+                    [a, b, c, d] => stream_xor(target, [a, b, c, d]),
+                    _ => xor_of_all(target, terms),
+                }
+            };
         }
         xor_of_all(target, terms);
     }
@@ -94,28 +100,25 @@ impl Drop for UncachedWriter<'_> {
 /// No term is shorter than `target`, which is at least two lines long, and is not touched again before a store fence.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
-unsafe fn stream_xor(target: &mut [u8], terms: &[&[u8]]) {
+unsafe fn stream_xor<const TERMS: usize>(target: &mut [u8], terms: [&[u8]; TERMS]) {
     use std::arch::x86_64::{
         _mm256_loadu_si256, _mm256_setzero_si256, _mm256_stream_si256, _mm256_xor_si256,
     };
 
+    const VECTOR_BYTES: usize = 32;
     let start = target.as_ptr().addr().wrapping_neg() % LINE_BYTES;
     let end = target.len() - (target.len() - start) % LINE_BYTES;
-    for at in (start..end).step_by(LINE_BYTES) {
-        let mut halves = [_mm256_setzero_si256(); 2];
+    for at in (start..end).step_by(VECTOR_BYTES) {
+        let mut sum = _mm256_setzero_si256();
         for term in terms {
-            for (half, at) in halves.iter_mut().zip([at, at + LINE_BYTES / 2]) {
-                // SAFETY: the line lies within the target, and so within each term.
-                *half = _mm256_xor_si256(*half, unsafe { _mm256_loadu_si256(term.as_ptr().add(at).cast()) });
-            }
+            // SAFETY: the vector lies within the target, and so within each term.
+            sum = _mm256_xor_si256(sum, unsafe { _mm256_loadu_si256(term.as_ptr().add(at).cast()) });
         }
-        for (half, at) in halves.into_iter().zip([at, at + LINE_BYTES / 2]) {
-            // SAFETY: the line lies within the target, and is aligned.
-            unsafe { _mm256_stream_si256(target.as_mut_ptr().add(at).cast(), half) };
-        }
+        // SAFETY: the vector lies within the target, and is aligned.
+        unsafe { _mm256_stream_si256(target.as_mut_ptr().add(at).cast(), sum) };
     }
-    xor_of_all(&mut target[..start], terms);
-    xor_of_all(&mut target[end..], &SmallVec::<[_; 8]>::from_iter(terms.iter().map(|term| &term[end..])));
+    xor_of_all(&mut target[..start], &terms);
+    xor_of_all(&mut target[end..], &terms.map(|term| &term[end..]));
 }
 
 #[inline(always)]
@@ -148,7 +151,7 @@ mod tests {
 
     #[test]
     fn an_uncached_write_is_the_padded_xor_at_any_alignment_and_touches_nothing_else() {
-        let strings = [(3, 1500), (5, 1400), (7, 1400), (11, 600)]
+        let strings = [(3, 1500), (5, 1400), (7, 1400), (11, 600), (13, 900)]
             .map(|(factor, bytes)| Vec::from_iter((0..bytes).map(|at| (at * factor % 251) as u8)));
         for (count, start) in
             (0..=strings.len()).flat_map(|count| (0..=LINE_BYTES).map(move |at| (count, at)))

@@ -9,12 +9,21 @@ use reshuffle_wire::multicast::IP_UDP_HEADER_BYTES;
 use crate::{
     bare::{self, BareSender},
     bench::Bench,
+    host,
 };
 
 const MAX_BURST_BYTES: usize = 65_507;
 const DISCARD_PORT: u16 = 9;
 
 pub fn rate(bench: &Bench, sample_bytes: usize, mtu: usize) -> Result<f64> {
+    // To drop a burst costs a core far less than to wake another for it. Without root there is no steering anyway.
+    _ = host::steer_to(&[]);
+    let rate = unsteered_rate(bench, sample_bytes, mtu);
+    _ = host::steer_to(&bench.far.cores);
+    rate
+}
+
+fn unsteered_rate(bench: &Bench, sample_bytes: usize, mtu: usize) -> Result<f64> {
     let datagram_bytes = mtu - IP_UDP_HEADER_BYTES;
     bare::rate(&bench.near, bench.near.cores.len(), bench.duration, |thread| {
         let socket = UdpSocket::bind((bench.near.address, 0))?;
