@@ -111,6 +111,9 @@ struct Frames<'a> {
 impl Frames<'_> {
     /// Sets these bytes of the block to the XOR of `terms`, each padded with zeros.
     fn set(&mut self, range: Range<usize>, terms: &[&[u8]]) {
+        if range.is_empty() {
+            return;
+        }
         let (shard_bytes, mut at) = (self.sharding.shard_bytes, range.start);
         let header_bytes = self.sharding.header_bytes();
         let mut writer = UncachedWriter::new(self.bytes);
