@@ -88,3 +88,43 @@ Three runs each, by turns, against `eb038722`, which has 0.2.0's data path.
 | gain on ports of 60% of 800 Mbit/s, 16 workers, 1 MB | 5.25 and 5.34 (0.2.0) | 4.94 and 5.15 |
 
 The last is not traced. A sender that is kept from its core makes up 20 ms at once, and now does so faster. It was not repeated on a quiet machine.
+
+## Where the rest goes
+
+The loop that set the target had made 175 Gbit/s, and ours made 95. We ran both on one machine. Its speed swung threefold with its neighbours, so profiles are counted in units of their own time in BLAKE3, which does the same work in all.
+
+| at 1 MB, one profile each | the first loop | our bare loop | the sender |
+|---|---|---|---|
+| BLAKE3 | 1 | 1 | 1 |
+| reading the corpus | 1.3 | 1.0 | 1.2 |
+| XOR | 0.34 | 0.19 | 0.56 |
+| AES-GCM | 0.39 | 0.44 | 0.79 |
+| the kernel zeroes a datagram's pages | 0.03 | 0.21 | 0.79 |
+| interrupts to other cores | under 0.02 | 0.32 | 0.38 |
+| all | 3.8 | 4.1 to 4.8 | 6.0 |
+
+**Our bare loop was the weaker, by about a tenth,** and flattered us. The far side's packet steering woke another core for each burst that nobody wanted. That is now off while the loop runs, and it counts 3.9. The rest of the gap to 175 is the machine:
+the first loop made 65 Gbit/s at best on these cores, at 1.0 to 1.5 CPU seconds a GB where it had taken 0.70.
+
+So even with no core idle, the sender can reach about 0.63 here. Half of its excess is the kernel's: a receiver holds each datagram's pages, which come back cold and on other cores, where the bare loop reuses a few hot ones. A real card would take neither that nor the interrupts
+in this form. The other part is our second pass through memory, in the XOR and the cipher.
+
+The trials are commit `18c9b1f2`, on the branch `sender-trials`, chosen by letters in the variable `TRY`. One run of 3 s each on a quiet 32-core EPYC with VAES, against the bare loop before it was mended. That drifted from 89 to 108 Gbit/s, so compare shares.
+
+| trial | 1 MB | 16 KB | MTU 1500, 1% lost | to relays | kept |
+|---|---|---|---|---|---|
+| none | 0.59, 0.56 | 0.36 | 0.49 | 0.71 | |
+| `n`: frames are written with non-temporal stores | 0.60 | | | | yes. The XOR fell from 0.56 units to between 0.24 and 0.39 |
+| `M`: the threads have a lower priority than the loop | 0.59 | 0.41 | | | yes, but milder, and only once a thread is busy: they also compete with trainers |
+| `N`: only the encoders have | | | | 0.70 | |
+| `h`: frames lie in huge pages | 0.58 | | | 0.73 | no: 0.1 unit in the cipher, for buffers of twice the size |
+| `p`: a burst is prefetched before it is sealed | 0.58 | | | 0.70 | no: the prefetch stalls as long |
+| `b`: the threads never preempt another | 0.62 | | | | no: the rate was the same, and the bare loop's run was slow |
+| `w`: twice the lead and the window | 0.59 | | 0.47 | | no |
+| `P`: never pause for workers | 0.57 | | 0.45 | | no: 4 to 9% repair. So the pauses are not what idles the cores |
+| `rf`: no history for the rate, and no advice to the kernel before reads | | 0.43 | | | no: congestion control and cold disks need them. It shows what they cost |
+| `hnM`; with `frP` at 16 KB; `hnw` to relays | 0.60 | 0.45 | 0.49 | 0.73 | |
+
+At 16 KB the loop takes 0.8 of a core, or 7 µs a block, and 11 to 12 cores are busy. Even with all 16, 2.8 s a GB would allow 0.59. No one function has over a tenth of the loop but the interrupts that its writes and wake-ups cause.
+
+With samples of 16 bytes, in a first epoch under `peers`, the profile is flat: 60% in the encoders, 23% in the loop and 17% in the planner, of which half is `Seats::worker`. Nothing was tried there.

@@ -27,6 +27,13 @@ Pooling at the master would have put a message to every worker on the shared lin
 
 The epoch in which a slow owner is first found still takes 1.8 times as long here, and so may each in which it is judged afresh. That should be a few seconds whatever the period, but longer periods were not run.
 
+## Why the finding takes so long
+
+It was traced later, with the same job: 7.9 s, and then 4.0. The first caller gave its verdict only after 3.6 s, where we had meant 0.6.
+
+The likely reason is that the first four callers share 15 Mbit/s, and so find the owner 6.7 times slower than the usual, which is under the 8 that it takes. Later callers need four round trips before their first byte, through a queue of half a second, and are silent meanwhile,
+as if the owner were restarting. At 7 Mbit/s the first verdict did come after 1.2 s. But the queue then held over a second, the third came after 4.3 s, and the epoch took 10 s.
+
 ## False alarms
 
 With three or four workers on a machine with ten times more threads than cores, the first rule for the tail fetched 1 to 3% of the samples from senders in a healthy job. It now needs half of the owners to be done,
