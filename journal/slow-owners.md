@@ -31,8 +31,12 @@ The epoch in which a slow owner is first found still takes 1.8 times as long her
 
 It was traced later, with the same job: 7.9 s, and then 4.0. The first caller gave its verdict only after 3.6 s, where we had meant 0.6.
 
-The likely reason is that the first four callers share 15 Mbit/s, and so find the owner 6.7 times slower than the usual, which is under the 8 that it takes. Later callers need four round trips before their first byte, through a queue of half a second, and are silent meanwhile,
+I took it that the first four callers, who share 15 Mbit/s, find the owner 6.7 times slower than the usual, which is under the 8 that it takes. **That was wrong, or not all of it:** with a factor of 4, and two complaints in place of three,
+the first verdict still came after 3.6 s, and the epoch took 7.9 s. That change of two constants was dropped. The verdicts come when the callers' other owners are done, so it seems to be the rule for the tail that gives them.
+
+Later callers need four round trips before their first byte, through a queue of half a second, and are silent meanwhile,
 as if the owner were restarting. At 7 Mbit/s the first verdict did come after 1.2 s. But the queue then held over a second, the third came after 4.3 s, and the epoch took 10 s.
+So one caller's view is too poor a measure. The owner's own, such as the rate at which its sockets drain, was not tried.
 
 ## False alarms
 
