@@ -131,3 +131,6 @@ All the open seeds had drifted and passed, so they showed nothing. We printed ea
 
 So the tail is thinner, and not gone. In these jobs one sample takes up to a second of a relay's share, and every sender may have one waiting at every relay. The worst job over relays also lost 4 s to a reset that its sender noticed late.
 The one that still fails, seed 200000014574, had a worker wiped as the stream ended, and is a known issue.
+
+Changes in the worker then moved seed 1007080486 onto a wait of 15.1 s. Two heavy chunks, each with a read that waited, lay at one of three multicast senders, which was the next to have room. Such a chunk now goes at once to a sender that no read waits for.
+The tail was not measured again.
