@@ -65,10 +65,10 @@ BUGS = {
     "trust a sample that is decoded with a stored XOR": [
         (
             "worker/src/tasks/braid.rs",
-            "return Piece::of(header, mask.trailing_zeros() as usize, bytes);",
-            """let sent = &header.labels[mask.trailing_zeros() as usize];
-            let label = reshuffle_plan::Label::of(sent.sample, sent.key.clone(), &bytes);
-            return Piece::Whole(Verified::check(label, bytes).unwrap());""",
+            "return Output::of(header, mask.trailing_zeros() as usize, bytes, to_hash);",
+            """let sent = &mut header.labels[mask.trailing_zeros() as usize];
+            sent.hash = reshuffle_plan::hash::hash(&bytes);
+            return Output::of(header, mask.trailing_zeros() as usize, bytes, to_hash);""",
         ),
     ],
     "count on XORs that would not outlast a restart": [
@@ -114,7 +114,7 @@ BUGS = {
         ),
     ],
     "skip the hash after decoding": [
-        ("store/src/verified.rs", "label.matches(&bytes)", "true"),
+        ("store/src/verified.rs", "if matches {", "if matches || true {"),
         TRAINERS_SKIP_THE_HASH,
     ],
     "skip the hash after a restart": [

@@ -65,7 +65,7 @@ impl BlockingStore {
     }
 
     pub fn put_among(&mut self, cohort: Cohort, label: &Label, bytes: &[u8]) -> Result<(), Box<dyn Error>> {
-        let sample = Verified::check(label.clone(), Bytes::copy_from_slice(bytes)).ok_or("wrong hash")?;
+        let sample = Verified::check(label.clone(), Bytes::copy_from_slice(bytes)).or(Err("wrong hash"))?;
         self.remove(label.sample);
         if self.used_bytes() + label.size > self.capacity_bytes() {
             self.grow_to(self.used_bytes() + label.size)?;

@@ -11,6 +11,7 @@ use crate::{
     record::{self, job_tag},
     recover::ReadErrors,
     space::Space,
+    store::PREFETCHED,
 };
 
 /// About what a record with a short key takes.
@@ -40,20 +41,41 @@ impl Claims {
         let (mut undisputed, mut sequences, mut disputed) = (Holdings::default(), Vec::new(), Vec::new());
         undisputed.expect((index_bytes / RECORD_BYTES).min(MOST_EXPECTED_RECORDS) as usize);
         let (mut index, mut is_of_other_job, mut last_sequence) = (Reader::new(disk), false, 0);
+        let mut hold = |found: &mut Vec<(u64, Held)>| {
+            undisputed.prefetch(&Vec::from_iter(found.iter().map(|(_, held)| held.sample)));
+            for (sequence, held) in found.drain(..) {
+                let is_within =
+                    held.extents.iter().all(|&(offset, len)| offset.saturating_add(len) <= data_bytes);
+                let sample = held.sample;
+                if is_within && undisputed.peek(sample).is_none() {
+                    undisputed.insert(held);
+                    sequences.push(sequence);
+                } else {
+                    disputed.push((sequence, held));
+                }
+            }
+        };
+        let mut found = Vec::new();
         let scanned = index.scan(index_bytes, |slot, record| {
             is_of_other_job |= record.job != job_tag(job);
             last_sequence = record.sequence.max(last_sequence);
             let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
-            let is_within = extents.iter().all(|&(offset, len)| offset.saturating_add(len) <= data_bytes);
-            let held =
-                Held { sample, copy: 0, slot, extents, key_bytes, is_recovered: true, verified_in: None };
-            if is_within && undisputed.peek(sample).is_none() {
-                undisputed.insert(held);
-                sequences.push(record.sequence);
-            } else {
-                disputed.push((record.sequence, held));
+            let held = Held {
+                sample,
+                copy: 0,
+                slot,
+                extents,
+                key_bytes,
+                is_recovered: true,
+                verified_in: None,
+                row_hint: 0,
+            };
+            found.push((record.sequence, held));
+            if found.len() == PREFETCHED {
+                hold(&mut found);
             }
         });
+        hold(&mut found);
         let damaged = scanned.map_err(|version| OpenError::UnknownVersion {
             what: "index",
             found: version.into(),

@@ -1,10 +1,10 @@
 //! Where each held sample lies, and how far it can be trusted. Keys and hashes stay on disk, so most samples
-//! take about 50 bytes here.
+//! take about 40 bytes here.
 
 use std::{hash::BuildHasher, num::NonZeroU32, sync::mpsc};
 
 use hashbrown::HashTable;
-use reshuffle_plan::{Label, RecordId};
+use reshuffle_plan::RecordId;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -32,6 +32,8 @@ pub(crate) struct Held {
     pub is_recovered: bool,
     /// When its bytes were last hashed. Absent if this process never has.
     pub verified_in: Option<Round>,
+    /// Where its row was when it was looked up. Rows seldom move, so that mostly spares a search.
+    pub row_hint: u32,
 }
 
 /// A [`Held`] with only what is asked of it most often.
@@ -49,30 +51,42 @@ pub(crate) struct Holdings {
     rows: Vec<Row>,
     /// The number of each sample's row. A table of the rows themselves would be half empty.
     row_numbers: HashTable<u32>,
-    /// The extents of the samples that do not lie in one piece, or are too long for a row.
-    split: FxHashMap<RecordId, Box<[(u64, u64)]>>,
+    /// For the samples whose rows have no room for their shapes.
+    irregular: FxHashMap<RecordId, Shape>,
     key_bytes: u64,
     extents: u64,
     unverified: usize,
     watchers: Vec<mpsc::Sender<RecordId>>,
 }
 
+/// Half of a cache line.
 #[derive(Clone, Copy, Debug)]
 struct Row {
     sample: RecordId,
-    /// From the highest bits down: the copy, the length of the key, [`IS_RECOVERED`] and [`IS_SPLIT`].
+    /// From the highest bits down: the copy, the length of the key, the record's cells, [`IS_RECOVERED`] and
+    /// [`IS_IRREGULAR`].
     bits: u64,
-    slot: Slot,
-    offset: u64,
-    /// Unless it is split.
-    size: u32,
+    /// The offset, and below it the size.
+    extent: u64,
+    first_cell: u32,
     verified_in: Option<Round>,
 }
 
-const IS_SPLIT: u64 = 1;
+/// Of a sample that lies in pieces, is large, or has a long key.
+#[derive(Debug)]
+struct Shape {
+    extents: Box<[(u64, u64)]>,
+    cells: u32,
+    key_bytes: u16,
+}
+
+const IS_IRREGULAR: u64 = 1;
 const IS_RECOVERED: u64 = 2;
-const KEY_SHIFT: u32 = 2;
-const COPY_SHIFT: u32 = KEY_SHIFT + Label::MAX_KEY_BYTES.ilog2() + 1;
+const CELLS_AT: u32 = 2;
+const CELL_BITS: u32 = 6;
+const KEY_AT: u32 = CELLS_AT + CELL_BITS;
+const COPY_AT: u32 = KEY_AT + u8::BITS;
+const SIZE_BITS: u32 = 20;
 
 fn hash_of(sample: RecordId) -> u64 {
     // An id's low bits are mostly zeros, which one round of this hash would not mend.
@@ -115,14 +129,14 @@ impl Holdings {
 
     /// In ascending order.
     pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> + use<> {
-        let mut samples = Vec::from_iter(self.rows.iter().map(|row| (row.sample, self.size_of(row))));
+        let mut samples = Vec::from_iter(self.rows.iter().map(|row| (row.sample, self.place_of(row).1)));
         samples.sort_unstable_by_key(|&(sample, _)| sample);
         samples.into_iter()
     }
 
     /// In the order of their insertion, if none has been removed.
     pub fn iter(&self) -> impl Iterator<Item = Held> {
-        self.rows.iter().map(|row| self.unpack(row))
+        (0..self.rows.len()).map(|number| self.unpack(number))
     }
 
     /// In ascending order of sample.
@@ -137,43 +151,55 @@ impl Holdings {
         let likely =
             Vec::from_iter(samples.iter().filter_map(|&it| self.row_numbers.find(hash_of(it), |_| true)));
         let rows = likely.into_iter().map(|&number| &self.rows[number as usize]);
-        std::hint::black_box(
-            rows.fold(0, |all, row| all ^ row.sample.greatest_sample() ^ u64::from(row.size)),
-        );
+        touch(rows);
+    }
+
+    /// As [`Self::prefetch`], for [`Self::has`] and [`Self::mark_verified`].
+    pub fn prefetch_copies<'a>(&self, copies: impl Iterator<Item = &'a Held>) {
+        touch(copies.filter_map(|held| self.rows.get(held.row_hint as usize)));
     }
 
     pub fn peek(&self, sample: RecordId) -> Option<Summary> {
-        let row @ &Row { bits, offset, verified_in, .. } = &self.rows[self.row_number(sample)?];
-        Some(Summary { copy: bits >> COPY_SHIFT, offset, size: self.size_of(row), verified_in })
+        let row = &self.rows[self.row_number(sample)?];
+        let (offset, size) = self.place_of(row);
+        Some(Summary { copy: row.bits >> COPY_AT, offset, size, verified_in: row.verified_in })
     }
 
     pub fn get(&self, sample: RecordId) -> Option<Held> {
-        Some(self.unpack(&self.rows[self.row_number(sample)?]))
+        Some(self.unpack(self.row_number(sample)?))
     }
 
     /// Whether this very copy is still held.
     pub fn has(&self, held: &Held) -> bool {
-        self.peek(held.sample).is_some_and(|found| found.copy == held.copy)
+        self.row_number_again(held).is_some_and(|number| self.rows[number].bits >> COPY_AT == held.copy)
     }
 
-    pub fn mark_verified(&mut self, sample: RecordId, round: Round) {
-        let number = self.row_number(sample).expect("only held samples are verified");
+    pub fn mark_verified(&mut self, held: &Held, round: Round) {
+        let number = self.row_number_again(held).expect("only held samples are verified");
         let verified_in = &mut self.rows[number].verified_in;
         self.unverified -= usize::from(verified_in.is_none());
         *verified_in = Some(round).max(*verified_in);
     }
 
     pub fn insert(&mut self, held: Held) {
-        let Held { sample, copy, slot, extents, key_bytes, is_recovered, verified_in } = held;
+        let Held { sample, copy, slot, extents, key_bytes, is_recovered, verified_in, .. } = held;
         assert!(self.row_number(sample).is_none(), "sample {sample} is held twice");
-        let size = u32::try_from(total_len(&extents)).ok().filter(|_| extents.len() <= 1);
-        if size.is_none() {
-            self.split.insert(sample, extents[..].into());
-        }
-        let flags = u64::from(is_recovered) * IS_RECOVERED + u64::from(size.is_none()) * IS_SPLIT;
-        let bits = copy << COPY_SHIFT | u64::from(key_bytes) << KEY_SHIFT | flags;
-        let offset = extents.first().map_or(0, |&(offset, _)| offset);
-        self.rows.push(Row { sample, bits, slot, offset, size: size.unwrap_or(0), verified_in });
+        let (offset, size) = extents.first().copied().unwrap_or_default();
+        let is_regular = extents.len() <= 1
+            && size >> SIZE_BITS == 0
+            && offset.leading_zeros() >= SIZE_BITS
+            && slot.cells >> CELL_BITS == 0
+            && key_bytes <= u8::MAX.into();
+        let shape = if is_regular {
+            u64::from(key_bytes) << KEY_AT | u64::from(slot.cells) << CELLS_AT
+        } else {
+            self.irregular
+                .insert(sample, Shape { extents: extents[..].into(), cells: slot.cells, key_bytes });
+            IS_IRREGULAR
+        };
+        let bits = copy << COPY_AT | shape | if is_recovered { IS_RECOVERED } else { 0 };
+        let extent = offset << SIZE_BITS | size;
+        self.rows.push(Row { sample, bits, extent, first_cell: slot.start, verified_in });
         self.list_row(self.rows.len() - 1);
         self.unverified += usize::from(verified_in.is_none());
         self.key_bytes += u64::from(key_bytes);
@@ -189,15 +215,14 @@ impl Holdings {
     pub fn remove(&mut self, sample: RecordId) -> Option<Held> {
         let is_its_row = |&number: &u32| self.rows[number as usize].sample == sample;
         let (number, _) = self.row_numbers.find_entry(hash_of(sample), is_its_row).ok()?.remove();
-        let row = self.rows.swap_remove(number as usize);
+        let (held, row) = (self.unpack(number as usize), self.rows.swap_remove(number as usize));
         if let Some(moved) = self.rows.get(number as usize) {
             let listed =
                 self.row_numbers.find_mut(hash_of(moved.sample), |&it| it as usize == self.rows.len());
             *listed.expect("every row is listed") = number;
         }
-        let held = self.unpack(&row);
-        if row.bits & IS_SPLIT != 0 {
-            self.split.remove(&sample);
+        if row.bits & IS_IRREGULAR != 0 {
+            self.irregular.remove(&sample);
         }
         self.unverified -= usize::from(held.verified_in.is_none());
         self.watchers.retain(|watcher| watcher.send(sample).is_ok());
@@ -217,17 +242,46 @@ impl Holdings {
         self.row_numbers.insert_unique(hash(&number), number, hash);
     }
 
-    fn size_of(&self, row: &Row) -> u64 {
-        if row.bits & IS_SPLIT == 0 { row.size.into() } else { total_len(&self.split[&row.sample]) }
+    fn row_number_again(&self, held: &Held) -> Option<usize> {
+        let is_there = self.rows.get(held.row_hint as usize).is_some_and(|row| row.sample == held.sample);
+        if is_there { Some(held.row_hint as usize) } else { self.row_number(held.sample) }
     }
 
-    fn unpack(&self, &Row { sample, bits, slot, offset, size, verified_in }: &Row) -> Held {
-        let extents = match size {
-            _ if bits & IS_SPLIT != 0 => self.split[&sample][..].into(),
-            0 => Extents::new(),
-            _ => [(offset, size.into())].into(),
-        };
-        let (copy, key_bytes) = (bits >> COPY_SHIFT, ((bits % (1 << COPY_SHIFT)) >> KEY_SHIFT) as u16);
-        Held { sample, copy, slot, extents, key_bytes, is_recovered: bits & IS_RECOVERED != 0, verified_in }
+    /// Where the sample begins, and its size.
+    fn place_of(&self, row: &Row) -> (u64, u64) {
+        if row.bits & IS_IRREGULAR == 0 {
+            return (row.extent >> SIZE_BITS, row.extent % (1 << SIZE_BITS));
+        }
+        let extents = &self.irregular[&row.sample].extents;
+        (extents.first().map_or(0, |&(offset, _)| offset), total_len(extents))
     }
+
+    fn unpack(&self, number: usize) -> Held {
+        let row @ &Row { sample, bits, first_cell, verified_in, .. } = &self.rows[number];
+        let (extents, cells, key_bytes) = if bits & IS_IRREGULAR == 0 {
+            let extent = self.place_of(row);
+            let extents = if extent.1 == 0 { Extents::new() } else { [extent].into() };
+            (extents, (bits >> CELLS_AT) as u32 % (1 << CELL_BITS), u16::from((bits >> KEY_AT) as u8))
+        } else {
+            let Shape { extents, cells, key_bytes } = &self.irregular[&sample];
+            (extents[..].into(), *cells, *key_bytes)
+        };
+        Held {
+            sample,
+            copy: bits >> COPY_AT,
+            slot: Slot { start: first_cell, cells },
+            extents,
+            key_bytes,
+            is_recovered: bits & IS_RECOVERED != 0,
+            verified_in,
+            row_hint: number as u32,
+        }
+    }
+}
+
+/// A row may straddle two cache lines.
+fn touch<'a>(rows: impl Iterator<Item = &'a Row>) {
+    std::hint::black_box(
+        rows.fold(0, |all, row| all ^ u64::from(row.sample.is_xor()) ^ u64::from(row.first_cell)),
+    );
 }

@@ -1,6 +1,6 @@
 //! Reading and writing records in the index file, many to a system call.
 
-use std::io;
+use std::{io, ops::Range};
 
 use crate::{
     disk::{Disk, File, read_padded},
@@ -10,19 +10,35 @@ use crate::{
 
 const PAGE_BYTES: u64 = 4096;
 const RUN_BYTES: u64 = 64 << 10;
+/// Records that lie closer are read together, since to copy so much costs less than a system call.
+const NEAR_BYTES: u64 = 2 << 10;
 
 /// Reads records through a window on the file, so it is quickest for slots in ascending order.
 pub(crate) struct Reader<'a> {
     disk: &'a dyn Disk,
     start: u64,
     window: Vec<u8>,
+    /// The stretches in which the next records lie, the last first.
+    ahead: Vec<Range<u64>>,
     /// Of the last read that failed.
     pub error: Option<io::Error>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(disk: &'a dyn Disk) -> Self {
-        Self { disk, start: 0, window: Vec::new(), error: None }
+        Self { disk, start: 0, window: Vec::new(), ahead: Vec::new(), error: None }
+    }
+
+    /// For these slots, which ascend and will be read in that order.
+    pub fn expecting(disk: &'a dyn Disk, slots: impl DoubleEndedIterator<Item = Slot>) -> Self {
+        let mut ahead = Vec::<Range<u64>>::new();
+        for slot in slots.rev() {
+            match ahead.last_mut() {
+                Some(next) if next.start <= slot.end() + NEAR_BYTES => next.start = slot.offset(),
+                _ => ahead.push(slot.offset()..slot.end()),
+            }
+        }
+        Self { ahead, ..Self::new(disk) }
     }
 
     /// Absent if the slot no longer holds this copy's record.
@@ -40,6 +56,7 @@ impl<'a> Reader<'a> {
     /// them. Fails with the version of the first record that has another.
     pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, IndexRecord)) -> Result<usize, u8> {
         let (mut offset, mut damaged, mut in_damage) = (0, 0, false);
+        self.ahead = std::iter::once(0..end).collect();
         while offset < end {
             let cell = self.bytes(offset, CELL_BYTES);
             let is_blank = cell.iter().all(|&byte| byte == 0);
@@ -67,14 +84,28 @@ impl<'a> Reader<'a> {
     /// An unreadable page reads as damage, and sets [`Self::error`].
     fn bytes(&mut self, offset: u64, len: u64) -> &[u8] {
         if offset < self.start || offset + len > self.start + self.window.len() as u64 {
-            self.start = offset;
-            self.window.resize(((offset + len).next_multiple_of(PAGE_BYTES) - offset) as usize, 0);
-            if let Err(error) = read_padded(self.disk, File::Index, offset, &mut self.window) {
+            while self.ahead.pop_if(|next| next.end <= offset).is_some() {}
+            let next = self.ahead.last().filter(|next| next.start <= offset);
+            let end = next.map(|next| next.end.min(offset + RUN_BYTES).max(offset + len));
+            let has_read_ahead = end.is_some_and(|end| self.load(offset..end).is_ok());
+            // The bad sector may lie further on, so a failure counts only if it recurs here.
+            if !has_read_ahead
+                && let Err(error) = self.load(offset..(offset + len).next_multiple_of(PAGE_BYTES))
+            {
                 self.error = Some(error);
                 self.window.fill(0xff);
             }
+            if let Some((next, end)) = self.ahead.last_mut().zip(end).filter(|_| !has_read_ahead) {
+                next.start = end;
+            }
         }
         &self.window[(offset - self.start) as usize..][..len as usize]
+    }
+
+    fn load(&mut self, bytes: Range<u64>) -> io::Result<()> {
+        self.start = bytes.start;
+        self.window.resize((bytes.end - bytes.start) as usize, 0);
+        read_padded(self.disk, File::Index, bytes.start, &mut self.window)
     }
 }
 
@@ -149,7 +180,7 @@ fn write_run(disk: &dyn Disk, run: &[Edit]) -> io::Result<()> {
     }
     for (slot, record) in run {
         if let Some(record) = record {
-            bytes[range(slot)].copy_from_slice(&record.encode(*slot));
+            record.encode_into(&mut bytes[range(slot)], *slot);
         }
     }
     disk.write_at(File::Index, start, &bytes)

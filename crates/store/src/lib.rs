@@ -59,4 +59,4 @@ pub use reshuffle_plan::Label;
 pub use resize::IndexGrowth;
 pub use space::Extents;
 pub use store::{Origin, PREFETCHED, Recovery, Store, Verdict};
-pub use verified::Verified;
+pub use verified::{Hashed, Verified};

@@ -3,12 +3,18 @@
 
 use std::{io, ops::Range};
 
-use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
+use crate::{
+    disk::{DEVICE_BLOCK_BYTES, Disk},
+    verified::hash_all,
+};
 
 /// The longest read. The file system keeps writers out of the file while one is under way.
 const READ_BYTES: u64 = 1 << 20;
 /// Samples that lie closer than this are read together with what is between them.
 const NEAR_BYTES: u64 = 32 << 10;
+
+/// A sample's extents, and the hash that it should have.
+pub(crate) type Expected<'a> = (&'a [(u64, u64)], &'a [u8; 32]);
 
 /// Nothing reads ahead beneath the cache, so this does. It is quickest for samples in the order of their offsets.
 pub(crate) struct DeviceReader<'a> {
@@ -36,16 +42,20 @@ impl<'a> DeviceReader<'a> {
         Self { disk, stretches, ahead: Window::default(), aside: Window::default() }
     }
 
+    /// As [`Self::has_hash`] for each. Samples that one read has brought are hashed side by side.
+    pub fn have_hashes(&mut self, mut samples: &[Expected]) -> Vec<io::Result<bool>> {
+        let mut outcomes = Vec::with_capacity(samples.len());
+        while let Some((&(extents, hash), rest)) = samples.split_first() {
+            outcomes.push(self.has_hash(extents, hash));
+            let bytes = Vec::from_iter(rest.iter().map_while(|(extents, _)| self.ahead.whole(extents)));
+            outcomes.extend(hash_all(&bytes).into_iter().zip(rest).map(|(found, it)| Ok(found == *it.1)));
+            samples = &rest[bytes.len()..];
+        }
+        outcomes
+    }
+
     /// Bytes beyond the file's end do not have the hash.
     pub fn has_hash(&mut self, extents: &[(u64, u64)], hash: &[u8; 32]) -> io::Result<bool> {
-        if let &[(offset, len)] = extents
-            && len < READ_BYTES / 4
-        {
-            let bytes = self.start_of(offset..offset + len, true)?;
-            if bytes.len() as u64 == len {
-                return Ok(reshuffle_plan::hash::hash(bytes) == *hash);
-            }
-        }
         let mut hasher = blake3::Hasher::new();
         for (nth, &(offset, len)) in extents.iter().enumerate() {
             let mut rest = offset..offset + len;
@@ -98,6 +108,12 @@ impl Window {
 
     fn holds(&self, offset: u64) -> bool {
         self.range.contains(&offset)
+    }
+
+    /// Absent unless the sample lies in one piece, and all of it is here.
+    fn whole(&self, extents: &[(u64, u64)]) -> Option<&[u8]> {
+        let &[(offset, len)] = extents else { return None };
+        (self.holds(offset) && offset + len <= self.range.end).then(|| self.part(offset..offset + len))
     }
 
     /// As much of the range as is here, which its start must be.

@@ -10,8 +10,9 @@
 //! The guard spares a scan from checksumming megabytes at each cell of a damaged stretch. Binding the place
 //! means that a misdirected write, or a key that spells out a record, does not pass for one.
 
+use postcard::ser_flavors::{Flavor, Size, Slice};
 use reshuffle_plan::{JobId, Label, RecordId};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use twox_hash::XxHash3_64;
 
 use crate::{original_size::OriginalSize, space::Extents};
@@ -40,7 +41,7 @@ pub struct Description {
     pub original_size: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct IndexRecord {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
@@ -51,7 +52,6 @@ pub(crate) struct IndexRecord {
     /// Their lengths add up to the sample's size.
     pub extents: Extents,
     /// A record without it ends here, or in zeros, and both read as unknown.
-    #[serde(skip_serializing_if = "OriginalSize::is_unknown")]
     pub original_size: OriginalSize,
 }
 
@@ -102,8 +102,7 @@ pub(crate) enum Unreadable {
 impl IndexRecord {
     /// The length of the slot that it needs. Absent if no slot is so long.
     pub fn slot_bytes(&self) -> Option<u64> {
-        let fields =
-            postcard::serialize_with_flavor(&(VERSION, self), postcard::ser_flavors::Size::default());
+        let fields = self.write_fields(Size::default());
         let bytes = ((PREFIX_BYTES + fields.ok()?) as u64).next_multiple_of(CELL_BYTES);
         (self.key.len() <= Label::MAX_KEY_BYTES && bytes < CELL_BYTES << LEN_BITS).then_some(bytes)
     }
@@ -114,14 +113,30 @@ impl IndexRecord {
         if fits { self } else { Self { original_size: OriginalSize::UNKNOWN, ..self } }
     }
 
+    /// `bytes` are the slot's, and must be zeros.
+    pub fn encode_into(&self, bytes: &mut [u8], slot: Slot) {
+        self.write_fields(Slice::new(&mut bytes[PREFIX_BYTES..])).expect("a record is longer than its slot");
+        seal(bytes, slot);
+    }
+
+    #[cfg(test)]
     pub fn encode(&self, slot: Slot) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(slot.len() as usize);
-        bytes.resize(PREFIX_BYTES, 0);
-        let mut bytes = postcard::to_extend(&(VERSION, self), bytes).expect("writing to a Vec cannot fail");
-        assert!(bytes.len() as u64 <= slot.len(), "a record is longer than its slot");
-        bytes.resize(slot.len() as usize, 0);
-        seal(&mut bytes, slot);
+        let mut bytes = vec![0; slot.len() as usize];
+        self.encode_into(&mut bytes, slot);
         bytes
+    }
+
+    /// As a derived `Serialize` would, but that takes the hash and the key byte by byte.
+    fn write_fields<F: Flavor>(&self, output: F) -> postcard::Result<F::Output> {
+        let mut out = postcard::Serializer { output };
+        (VERSION, self.job, self.sequence, self.sample).serialize(&mut out)?;
+        out.output.try_extend(&self.hash)?;
+        out.serialize_bytes(&self.key)?;
+        self.extents.serialize(&mut out)?;
+        if !self.original_size.is_unknown() {
+            self.original_size.serialize(&mut out)?;
+        }
+        out.output.finalize()
     }
 
     /// Fails unless these are the bytes of an intact record that was written to this slot.
@@ -134,20 +149,19 @@ impl IndexRecord {
     }
 
     fn from_fields(fields: &[u8]) -> Option<Self> {
-        let ((job, sequence, sample, hash, key, extents), rest) =
-            // Not straight into `Extents`, which would reserve whatever length the bytes claim.
-            postcard::take_from_bytes::<(_, _, _, _, &[u8], Vec<(u64, u64)>)>(fields).ok()?;
+        let ((job, sequence, sample), rest) = postcard::take_from_bytes(fields).ok()?;
+        let (&hash, rest) = rest.split_first_chunk()?;
+        let ((key, count), mut rest) = postcard::take_from_bytes::<(&[u8], usize)>(rest).ok()?;
+        // One by one, so that no memory is reserved for whatever count the bytes claim.
+        let mut extents = Extents::new();
+        for _ in 0..count {
+            let (extent, after) = postcard::take_from_bytes(rest).ok()?;
+            extents.push(extent);
+            rest = after;
+        }
         let original_size = postcard::from_bytes(rest).unwrap_or(OriginalSize::UNKNOWN);
         let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
-        is_sane.then(|| Self {
-            job,
-            sequence,
-            sample,
-            hash,
-            key: key.to_vec(),
-            extents: extents[..].into(),
-            original_size,
-        })
+        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents, original_size })
     }
 }
 

@@ -341,14 +341,13 @@ impl Store {
     /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a
     /// draft that was just completed: its first check is the one that whole samples get as they arrive.
     pub fn finish_check(&mut self, checked: Checked) -> Vec<(RecordId, Verdict)> {
-        let verdicts = self.judge(checked.copies);
-        for &(sample, _) in verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Intact(())) {
-            let has_just_arrived = |held: Held| held.verified_in.is_none() && !held.is_recovered;
-            if checked.source == Source::Device || self.written(sample).is_some_and(has_just_arrived) {
-                self.held.mark_verified(sample, checked.round);
+        let Checked { copies, source, round } = checked;
+        self.judge(copies, |holdings, held| {
+            let has_just_arrived = held.verified_in.is_none() && !held.is_recovered;
+            if source == Source::Device || has_just_arrived {
+                holdings.mark_verified(held, round);
             }
-        }
-        verdicts
+        })
     }
 
     /// Adds the sample to the task, if it is written. Returns whether it is.
@@ -369,7 +368,7 @@ impl Store {
 
     /// In the order in which the samples were added.
     pub fn finish_describing(&mut self, described: Described) -> Vec<(RecordId, Verdict)> {
-        self.judge(described.copies)
+        self.judge(described.copies, |_, _| {})
     }
 
     pub(crate) fn begin_write_or_erasure(&mut self) -> WriteTask {
@@ -405,21 +404,31 @@ impl Store {
         self.held.get(sample).filter(|held| held.copy < self.written_before)
     }
 
-    fn judge<T>(&mut self, found: Vec<(Held, Finding<T>)>) -> Vec<(RecordId, Verdict<T>)> {
-        let samples = Vec::from_iter(found.iter().map(|(held, _)| held.sample));
-        let verdict = |(number, (held, found)): (usize, (Held, Finding<T>))| {
-            self.prefetch_from(number, &samples);
-            match found {
-                _ if !self.held.has(&held) => (held.sample, Verdict::Outdated),
-                Ok(Some(found)) => (held.sample, Verdict::Intact(found)),
-                Err(error) => (held.sample, Verdict::Unreadable(error.to_string())),
-                Ok(None) => {
-                    self.remove_all(&[held.sample]);
-                    (held.sample, Verdict::Damaged)
-                }
+    fn judge(
+        &mut self,
+        found: Vec<(Held, Finding<()>)>,
+        mut when_intact: impl FnMut(&mut Holdings, &Held),
+    ) -> Vec<(RecordId, Verdict)> {
+        let mut verdicts = Vec::with_capacity(found.len());
+        for some in found.chunks(PREFETCHED) {
+            self.held.prefetch_copies(some.iter().map(|(held, _)| held));
+            for (held, finding) in some {
+                let verdict = match finding {
+                    _ if !self.held.has(held) => Verdict::Outdated,
+                    Ok(Some(())) => {
+                        when_intact(&mut self.held, held);
+                        Verdict::Intact(())
+                    }
+                    Err(error) => Verdict::Unreadable(error.to_string()),
+                    Ok(None) => {
+                        self.remove_all(&[held.sample]);
+                        Verdict::Damaged
+                    }
+                };
+                verdicts.push((held.sample, verdict));
             }
-        };
-        found.into_iter().enumerate().map(verdict).collect()
+        }
+        verdicts
     }
 
     /// For a loop over `samples` that has come to this one.
@@ -466,6 +475,7 @@ impl Store {
             key_bytes,
             is_recovered: false,
             verified_in: round,
+            row_hint: 0,
         });
         self.batch.records.push((slot, record));
         Ok(())

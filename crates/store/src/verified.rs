@@ -1,7 +1,42 @@
 //! Bytes that are known to be the sample that their label names.
 
 use bytes::Bytes;
-use reshuffle_plan::{Label, RecordId, RecordLabel};
+use reshuffle_plan::{
+    Label, RecordId, RecordLabel,
+    hash::{hash, hash_each},
+};
+
+/// A longer sample fills the lanes of a vector by itself.
+const MOST_BYTES_SIDE_BY_SIDE: usize = 8 << 10;
+
+/// The hash of each. Short ones go side by side, which is several times as fast.
+pub(crate) fn hash_all(samples: &[&[u8]]) -> Vec<[u8; 32]> {
+    let is_short = |bytes: &[u8]| bytes.len() <= MOST_BYTES_SIDE_BY_SIDE;
+    let mut short = hash_each(&Vec::from_iter(samples.iter().copied().filter(|it| is_short(it)))).into_iter();
+    samples
+        .iter()
+        .map(|it| if is_short(it) { short.next().expect("it was hashed") } else { hash(it) })
+        .collect()
+}
+
+/// Bytes, and the hash that they have.
+pub struct Hashed {
+    bytes: Bytes,
+    hash: [u8; 32],
+}
+
+impl Hashed {
+    pub fn each(all: Vec<Bytes>) -> impl Iterator<Item = Self> {
+        let hashes = hash_all(&Vec::from_iter(all.iter().map(|bytes| &bytes[..])));
+        all.into_iter().zip(hashes).map(|(bytes, hash)| Self { bytes, hash })
+    }
+}
+
+impl From<Bytes> for Hashed {
+    fn from(bytes: Bytes) -> Self {
+        Self { hash: hash(&bytes), bytes }
+    }
+}
 
 /// Only a passed check makes one, so the store cannot be given a whole sample that was never hashed.
 #[derive(Clone, Debug)]
@@ -11,16 +46,18 @@ pub struct Verified {
 }
 
 impl Verified {
-    /// Hashes the bytes. Absent if they are not what the label says.
-    pub fn check(label: Label, bytes: Bytes) -> Option<Self> {
-        label.matches(&bytes).then(|| Self { label: label.into(), bytes })
+    /// Gives the label back if the bytes are not what it says.
+    pub fn check(label: Label, bytes: impl Into<Hashed>) -> Result<Self, Label> {
+        let Hashed { bytes, hash } = bytes.into();
+        let matches = (bytes.len() as u64, hash) == (label.size, label.hash);
+        if matches { Ok(Self { label: label.into(), bytes }) } else { Err(label) }
     }
 
-    /// Hashes an XOR that was just made. Nothing else can vouch for it, and no trainer is ever given one.
-    pub fn xor(record: RecordId, bytes: Bytes) -> Self {
+    /// For an XOR that was just made. Nothing else can vouch for it, and no trainer is ever given one.
+    pub fn xor(record: RecordId, bytes: impl Into<Hashed>) -> Self {
         assert!(record.is_xor(), "a sample is judged by its label");
-        let (size, hash) = (bytes.len() as u64, blake3::hash(&bytes).into());
-        Self { label: RecordLabel { record, size, hash, key: Vec::new() }, bytes }
+        let Hashed { bytes, hash } = bytes.into();
+        Self { label: RecordLabel { record, size: bytes.len() as u64, hash, key: Vec::new() }, bytes }
     }
 
     pub fn label(&self) -> &RecordLabel {

@@ -117,7 +117,8 @@ fn odd_samples_come_back_and_removed_ones_do_not(rig: impl Rig) {
 fn bad_input_stores_nothing(rig: impl Rig) {
     let mut store = rig.open();
     let (label, bytes) = sample(0, 100);
-    let check = |label: &Label, bytes: &[u8]| Verified::check(label.clone(), Bytes::copy_from_slice(bytes));
+    let check =
+        |label: &Label, bytes: &[u8]| Verified::check(label.clone(), Bytes::copy_from_slice(bytes)).ok();
     assert!(check(&label, &sample(1, 100).1).is_none());
     assert!(check(&Label { size: 99, ..label.clone() }, &bytes).is_none());
     let verified = check(&label, &bytes).unwrap();

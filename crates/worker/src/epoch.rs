@@ -495,7 +495,14 @@ impl EpochState {
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let share = plan.share.and_then(|share| {
-            let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
+            if self.disk.fixed_bytes().is_none() {
+                return Ok(share);
+            }
+            let least_bytes = cache
+                .store()
+                .prefetching(share.slice(), |&it| it.into())
+                .map(least_size)
+                .fold(validation_bytes, u64::saturating_add);
             self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
         });
         self.shortfall = share.as_ref().err().cloned();

@@ -3,6 +3,7 @@
 
 use super::{
     entry::{Entry, Place},
+    packed::PackedEntry,
     record_map::{RecordMap, Row},
     totals::Totals,
     victim::{Claim, Class, Victims},
@@ -10,7 +11,7 @@ use super::{
 use crate::{RecordId, SampleId};
 
 pub(super) struct Accounts {
-    entries: RecordMap<Entry>,
+    entries: RecordMap<PackedEntry>,
     totals: Totals,
     /// No longer of use, but to be freed only once what they yielded is durable.
     spent: Vec<RecordId>,
@@ -20,8 +21,9 @@ pub(super) struct Accounts {
 }
 
 impl Accounts {
-    pub fn new(entries: RecordMap<Entry>) -> Self {
-        Self { totals: Totals::of(entries.values()), entries, spent: Vec::new(), victims: [None, None] }
+    pub fn new(entries: RecordMap<PackedEntry>) -> Self {
+        let totals = Totals::of(entries.values().map(|entry| entry.unpack()));
+        Self { totals, entries, spent: Vec::new(), victims: [None, None] }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -33,7 +35,7 @@ impl Accounts {
     }
 
     pub fn get(&self, record: RecordId) -> Option<Entry> {
-        self.entries.get(record).copied()
+        self.entries.get(record).map(|entry| entry.unpack())
     }
 
     pub fn is(&self, record: RecordId, test: impl FnOnce(&Entry) -> bool) -> bool {
@@ -41,7 +43,7 @@ impl Accounts {
     }
 
     pub fn at(&self, row: Row) -> Entry {
-        self.entries[row]
+        self.entries[row].unpack()
     }
 
     pub fn row_of(&self, record: RecordId) -> Option<Row> {
@@ -50,7 +52,7 @@ impl Accounts {
 
     /// A record that is new has no place, and `size` as its lower bound.
     pub fn row_or_insert(&mut self, record: RecordId, size: impl FnOnce() -> u64) -> Row {
-        self.entries.row_or_insert(record, || Entry::new(size(), Place::None))
+        self.entries.row_or_insert(record, || Entry::new(size(), Place::None).into())
     }
 
     pub fn record_in(&self, row: Row) -> RecordId {
@@ -63,11 +65,11 @@ impl Accounts {
 
     /// See [`RecordMap::kin_of`].
     pub fn kin_of(&self, record: RecordId) -> impl Iterator<Item = (RecordId, Entry)> {
-        self.entries.kin_of(record).map(|(record, &entry)| (record, entry))
+        self.entries.kin_of(record).map(|(record, entry)| (record, entry.unpack()))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (RecordId, Entry)> {
-        self.entries.iter().map(|(record, &entry)| (record, entry))
+        self.entries.iter().map(|(record, entry)| (record, entry.unpack()))
     }
 
     pub fn values(&self) -> impl Iterator<Item = Entry> {
@@ -78,6 +80,11 @@ impl Accounts {
         let mut records = Vec::from_iter(self.iter().filter(|(_, entry)| test(entry)).map(|(id, _)| id));
         records.sort();
         records
+    }
+
+    /// As [`Self::sorted`], with no pass if the totals say that it would find none.
+    pub fn sorted_if_any(&self, at_most: u32, test: impl Fn(&Entry) -> bool) -> Vec<RecordId> {
+        if at_most == 0 { Vec::new() } else { self.sorted(test) }
     }
 
     /// Leaves out XORs.
@@ -102,7 +109,8 @@ impl Accounts {
         let (record, before) = (self.record_in(row), self.at(row));
         let mut after = before;
         let outcome = change(&mut after);
-        self.entries[row] = after;
+        self.entries[row] = after.into();
+        let after = self.at(row);
         self.totals.replace(&before, &after);
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use super::record_map::Row;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ArrivalId(NonZeroU32);
 
 impl ArrivalId {

@@ -2,7 +2,7 @@
 
 use super::{arrivals::ArrivalId, cohorts::Departure};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Entry {
     /// Exact once seen; until then a lower bound.
     pub size: u64,
@@ -100,6 +100,11 @@ impl Entry {
     /// The stream will not bring it, so it must be asked for plain.
     pub fn is_fetched(&self) -> bool {
         !self.held && !self.awaited && (self.place <= Place::Slice || self.restore)
+    }
+
+    /// So must what trainers wait for.
+    pub fn is_to_fetch(&self) -> bool {
+        self.is_fetched() || (self.pinned && !self.held)
     }
 
     pub fn is_spent(&self) -> bool {

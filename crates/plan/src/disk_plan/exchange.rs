@@ -32,6 +32,9 @@ impl Exchange {
 
 impl DiskPlan {
     pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
+        if owed.is_empty() && kept.is_empty() && self.stream != Stream::Exchange {
+            return;
+        }
         let shared = owed.chunk_by(PartialEq::eq).filter(|owners| owners.len() > 1);
         self.exchange.earlier_receipts = shared.map(|owners| (owners[0].into(), owners.len() - 1)).collect();
         let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));

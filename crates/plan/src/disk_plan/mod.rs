@@ -16,7 +16,7 @@
 //! | `leeway` | how much further, at the cost of copies, to keep up with trainers that discard |
 //! | `exchange` | what to keep for other workers, where they pass samples on |
 //! | `validation` | what the worker's part of the validation split takes |
-//! | `accounts`, with `entry`, `totals` and `victim` | nothing: they know each record, the sums over all, and what goes first |
+//! | `accounts`, with `entry`, `packed`, `totals` and `victim` | nothing: they know each record, the sums over all, and what goes first |
 //! | `arrivals` | nothing: it lists what the stream brings |
 //! | `budget`, `limits` | how much the disk may hold |
 //! | `cohorts` | which samples should lie side by side |
@@ -31,6 +31,7 @@ mod exchange;
 mod keepsakes;
 mod leeway;
 mod limits;
+mod packed;
 mod pins;
 mod plan;
 mod record_map;

@@ -47,7 +47,7 @@ impl DiskPlan {
 
     /// Whether trainers want a sample that is not held. It takes a pass over all samples.
     pub fn lacks_pinned(&self) -> bool {
-        self.accounts.values().any(|entry| entry.pinned && !entry.held)
+        self.totals().to_fetch() > 0 && self.accounts.values().any(|entry| entry.pinned && !entry.held)
     }
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
@@ -119,7 +119,9 @@ impl DiskPlan {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.keep_at_most(0);
-        self.accounts.update_each(|entry| entry.pinned, |entry| entry.pinned = false);
+        if self.totals().pinned_samples() > 0 {
+            self.accounts.update_each(|entry| entry.pinned, |entry| entry.pinned = false);
+        }
         self.keep_room_for_trainers(0);
     }
 

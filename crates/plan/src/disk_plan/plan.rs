@@ -1,5 +1,7 @@
 //! The disk plan itself: how it is made, and what it is told as records come and go.
 
+use std::mem;
+
 use super::{
     accounts::Accounts,
     arrivals::Arrivals,
@@ -8,6 +10,7 @@ use super::{
     entry::{Entry, Place},
     exchange::Exchange,
     limits::Limits,
+    packed::PackedEntry,
     pins::Pins,
     record_map::RecordMap,
     room::Losses,
@@ -46,46 +49,8 @@ impl DiskPlan {
         pinned: impl IntoIterator<Item = SampleId>,
         outgoing_bytes: u64,
     ) -> Self {
-        // In ascending order, each pass below sweeps the entries once.
-        share.holdings.sort_by_key(|holding| holding.record);
         share.owed.sort_unstable();
-        let held: Vec<_> = held.into_iter().collect();
-        let placed =
-            share.holdings.iter().map(|it| it.record).chain(share.validation.iter().map(|&it| it.into()));
-        let samples = placed.chain(held.iter().map(|it| it.0)).collect();
-        let mut entries = RecordMap::new(samples, |record| Entry::new(sizes.bounds(record).0, Place::None));
-        for holding in share.holdings {
-            let entry = &mut entries[holding.record];
-            entry.place = holding.due.map_or(Place::Lasting, |due| {
-                if due == 0 { Place::Slice } else { Place::DueIn(due.try_into().unwrap_or(u16::MAX)) }
-            });
-            (entry.offered, entry.departure) = (
-                !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest),
-                Some(Departure::after(holding)),
-            );
-        }
-        for record in share.validation.iter().copied().map(RecordId::from) {
-            let entry = &mut entries[record];
-            (entry.place, entry.departure) =
-                (Place::Validation, Some(Departure::after(Holding { record, due: None })));
-        }
-        for last_use in share.last_uses {
-            if let Some(departure) = entries.get_mut(last_use.record).and_then(|it| it.departure.as_mut()) {
-                *departure = Departure::at(last_use);
-            }
-        }
-        for (record, size) in held {
-            let entry = &mut entries[record];
-            (entry.size, entry.held, entry.departure) = (size, true, None);
-        }
-        let mut pinned = Vec::from_iter(pinned);
-        pinned.sort_unstable();
-        for record in pinned {
-            if let Some(entry) = entries.get_mut(record.into()) {
-                entry.pinned = entry.held;
-            }
-        }
-
+        let entries = first_entries(&mut share, sizes, Vec::from_iter(held), Vec::from_iter(pinned));
         let accounts = Accounts::new(entries);
         let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes());
         let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
@@ -161,7 +126,7 @@ impl DiskPlan {
     /// Leaves in the list, and counts as removed, those that are still held and still of no use.
     pub fn remove_if_spent(&mut self, samples: &mut Vec<RecordId>) {
         samples.retain(|&record| {
-            let remove = |entry: &mut Entry| entry.is_spent() && std::mem::take(&mut entry.held);
+            let remove = |entry: &mut Entry| entry.is_spent() && mem::take(&mut entry.held);
             self.accounts.update(record, remove) == Some(true)
         });
     }
@@ -254,4 +219,57 @@ impl DiskPlan {
     pub(super) fn totals(&self) -> &Totals {
         self.accounts.totals()
     }
+}
+
+/// Merges the sorted lists in one sweep, and takes those that it has used out of the share.
+fn first_entries(
+    share: &mut Share,
+    sizes: &SizeProfile,
+    mut held: Vec<(RecordId, u64)>,
+    mut pinned: Vec<SampleId>,
+) -> RecordMap<PackedEntry> {
+    let (mut holdings, mut validation) = (mem::take(&mut share.holdings), mem::take(&mut share.validation));
+    holdings.sort_by_key(|holding| holding.record);
+    held.sort_by_key(|&(record, _)| record);
+    validation.sort_unstable();
+    pinned.sort_unstable();
+    let mut rows = Vec::with_capacity(holdings.len() + validation.len() + held.len());
+    let (mut holdings, mut held) = (holdings.into_iter().peekable(), held.into_iter().peekable());
+    let [mut validation, mut pinned] =
+        [validation, pinned].map(|it| it.into_iter().map(RecordId::from).peekable());
+    let is_all_offered = !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest);
+    loop {
+        let next =
+            [holdings.peek().map(|it| it.record), validation.peek().copied(), held.peek().map(|it| it.0)];
+        let Some(record) = next.into_iter().flatten().min() else { break };
+        let mut entry = Entry::new(0, Place::None);
+        while let Some(holding) = holdings.next_if(|it| it.record == record) {
+            entry.place = holding.due.map_or(Place::Lasting, |due| {
+                if due == 0 { Place::Slice } else { Place::DueIn(due.try_into().unwrap_or(u16::MAX)) }
+            });
+            (entry.offered, entry.departure) = (is_all_offered, Some(Departure::after(holding)));
+        }
+        while validation.next_if_eq(&record).is_some() {
+            (entry.place, entry.departure) =
+                (Place::Validation, Some(Departure::after(Holding { record, due: None })));
+        }
+        while let Some((_, size)) = held.next_if(|it| it.0 == record) {
+            while pinned.next_if(|&next| next < record).is_some() {}
+            (entry.size, entry.held, entry.departure) = (size, true, None);
+            entry.pinned = pinned.peek() == Some(&record);
+        }
+        if !entry.held {
+            entry.size = sizes.bounds(record).0;
+        }
+        rows.push((record, PackedEntry::from(entry)));
+    }
+    let (mut entries, mut last_uses) = (RecordMap::new(rows), mem::take(&mut share.last_uses));
+    last_uses.sort_by_key(|last_use| last_use.record);
+    for last_use in last_uses {
+        if let Some(packed) = entries.get_mut(last_use.record) {
+            let entry = packed.unpack();
+            *packed = Entry { departure: entry.departure.map(|_| Departure::at(last_use)), ..entry }.into();
+        }
+    }
+    entries
 }

@@ -22,17 +22,14 @@ pub struct RecordMap<T> {
 }
 
 impl<T> RecordMap<T> {
-    /// Quickest if `samples` are a few ascending runs. They may repeat.
-    pub fn new(mut samples: Vec<RecordId>, value: impl Fn(RecordId) -> T) -> Self {
-        samples.sort();
-        samples.dedup();
-        let last = samples.last().map_or(0, |last| last.greatest_sample());
-        let shift = (last as usize / samples.len().max(1)).max(1).ilog2();
+    /// The records must ascend.
+    pub fn new(mut rows: Vec<(RecordId, T)>) -> Self {
+        rows.shrink_to_fit();
+        let last = rows.last().map_or(0, |(last, _)| last.greatest_sample());
+        let shift = (2 * last as usize / rows.len().max(1)).max(1).ilog2();
         let mut starts = vec![0; (last >> shift) as usize + 2];
-        samples.iter().for_each(|record| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
+        rows.iter().for_each(|(record, _)| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        samples.shrink_to_fit();
-        let rows = samples.into_iter().map(|record| (record, value(record))).collect();
         Self { rows, starts, shift, latecomers: BTreeMap::new() }
     }
 
@@ -84,6 +81,7 @@ impl<T> RecordMap<T> {
         bucket.filter(move |(id, _)| id.greatest_sample() == record.greatest_sample())
     }
 
+    #[inline]
     pub fn row_of(&self, record: RecordId) -> Option<Row> {
         let bucket = self.bucket(record).unwrap_or(0..0);
         match self.rows[bucket.clone()].binary_search_by_key(&record, |&(record, _)| record) {
@@ -96,20 +94,6 @@ impl<T> RecordMap<T> {
         let &[start, end] =
             self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
         Some(start as usize..end as usize)
-    }
-}
-
-impl<T> Index<RecordId> for RecordMap<T> {
-    type Output = T;
-
-    fn index(&self, record: RecordId) -> &T {
-        self.get(record).expect("the sample is tracked")
-    }
-}
-
-impl<T> IndexMut<RecordId> for RecordMap<T> {
-    fn index_mut(&mut self, record: RecordId) -> &mut T {
-        self.get_mut(record).expect("the sample is tracked")
     }
 }
 
@@ -141,7 +125,7 @@ mod tests {
             let first = Vec::from_iter(first.into_iter().map(RecordId::from));
             let mut tree: BTreeMap<_, _> =
                 first.iter().map(|&sample| (sample, !sample.greatest_sample())).collect();
-            let mut map = RecordMap::new(first, |sample| !sample.greatest_sample());
+            let mut map = RecordMap::new(Vec::from_iter(tree.clone()));
             for sample in probes().step_by(7) {
                 let row = map.row_or_insert(sample, || 1);
                 assert_eq!(&map[row], tree.entry(sample).or_insert(1));

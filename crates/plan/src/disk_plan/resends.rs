@@ -45,7 +45,8 @@ impl DiskPlan {
 
     /// What this worker still awaits of the resends, in stream order.
     pub(super) fn resends(&self) -> Vec<RecordId> {
-        let mut samples = self.accounts.sorted(|entry| entry.is_resent && entry.awaited);
+        let mut samples =
+            self.accounts.sorted_if_any(self.totals().resent(), |entry| entry.is_resent && entry.awaited);
         samples.sort_by_key(|&sample| resend_segment(sample));
         samples
     }

@@ -128,6 +128,9 @@ impl DiskPlan {
     /// The samples to remove to come as near to a limit that has fallen as can be done without touching what
     /// trainers may read.
     pub fn shed_excess(&mut self) -> Vec<RecordId> {
+        if self.has_room(0) {
+            return Vec::new();
+        }
         let unpinned = self.accounts.values().filter(|entry| entry.held && !entry.pinned);
         let excess = self
             .totals()

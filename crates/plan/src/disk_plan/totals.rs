@@ -14,15 +14,19 @@ pub(super) struct Totals {
     slice_samples: u32,
     slice_missing: u32,
     awaited: u32,
+    offered: u32,
+    declined: u32,
+    resent: u32,
+    to_fetch: u32,
     validation_bytes: u64,
     validation_missing_bytes: u64,
     validation_missing_samples: u32,
 }
 
 impl Totals {
-    pub fn of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Self {
+    pub fn of(entries: impl Iterator<Item = Entry>) -> Self {
         let mut totals = Self::default();
-        entries.for_each(|entry| totals.count(entry, 1));
+        entries.for_each(|entry| totals.count(&entry, 1));
         totals
     }
 
@@ -76,6 +80,24 @@ impl Totals {
         self.awaited
     }
 
+    pub fn offered(&self) -> u32 {
+        self.offered
+    }
+
+    /// Offered, and not awaited.
+    pub fn declined(&self) -> u32 {
+        self.declined
+    }
+
+    pub fn resent(&self) -> u32 {
+        self.resent
+    }
+
+    /// See [`Entry::is_to_fetch`].
+    pub fn to_fetch(&self) -> u32 {
+        self.to_fetch
+    }
+
     pub fn validation_bytes(&self) -> u64 {
         self.validation_bytes
     }
@@ -88,6 +110,7 @@ impl Totals {
         self.validation_missing_samples
     }
 
+    #[inline(always)]
     fn count(&mut self, entry: &Entry, sign: i32) {
         let samples = |sum: &mut u32, counts: bool| *sum = sum.wrapping_add_signed(sign * i32::from(counts));
         let size = i64::from(sign).wrapping_mul(entry.size as i64);
@@ -103,6 +126,10 @@ impl Totals {
         samples(&mut self.slice_samples, is_in_slice);
         samples(&mut self.slice_missing, is_in_slice && !entry.held);
         samples(&mut self.awaited, entry.awaited);
+        samples(&mut self.offered, entry.offered);
+        samples(&mut self.declined, entry.offered && !entry.awaited);
+        samples(&mut self.resent, entry.is_resent);
+        samples(&mut self.to_fetch, entry.is_to_fetch());
         bytes(&mut self.validation_bytes, validates);
         bytes(&mut self.validation_missing_bytes, validates && !entry.held);
         samples(&mut self.validation_missing_samples, validates && !entry.held);

@@ -12,13 +12,16 @@ use crate::{Arrival, Needs, RecordId, SampleId, Stream, Wanted};
 /// Slices whose weights deviate by less, as a share of their mean, cost a budget little.
 const UNEVEN_DEVIATION: f64 = 0.15;
 const RATION_DIVISOR: u64 = 32;
+const PREFETCHED_ARRIVALS: usize = 128;
 
 impl DiskPlan {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
     pub(super) fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
         arrivals.sort_by_cached_key(|arrival| arrival.segment);
         let may_have_stripes = self.may_have_stripes();
-        for (index, arrival) in arrivals.iter_mut().enumerate() {
+        for index in 0..arrivals.len() {
+            self.prefetch_from(index, &arrivals);
+            let arrival = &mut arrivals[index];
             // What stripes bring on the off chance would push out other samples in no fixed order.
             let costs_nothing = !arrival.uses.is_empty()
                 && arrival.uses.iter().all(|&used| self.holds(used))
@@ -55,7 +58,8 @@ impl DiskPlan {
                 }
             });
         }
-        for Arrival { segment, wants, uses } in arrivals {
+        for (index, Arrival { segment, wants, uses }) in arrivals.iter().enumerate() {
+            self.prefetch_from(index, &arrivals);
             let wants: SmallVec<[_; 8]> =
                 wants.iter().filter_map(|&record| self.accounts.row_of(record)).collect();
             let to_come = wants.iter().filter(|&&row| self.accounts.at(row).awaited).count();
@@ -65,9 +69,17 @@ impl DiskPlan {
                 row
             };
             let uses: SmallVec<[_; 8]> = uses.iter().filter(|_| to_come > 0).map(add_use).collect();
-            self.arrivals.push(segment, &wants, &uses, to_come);
+            self.arrivals.push(*segment, &wants, &uses, to_come);
         }
         self.leave_room_for_stripes(limit, beyond_limit);
+    }
+
+    /// For a loop over `arrivals` that has come to this one.
+    fn prefetch_from(&self, index: usize, arrivals: &[Arrival]) {
+        if index.is_multiple_of(PREFETCHED_ARRIVALS) {
+            let next = arrivals[index..].iter().take(PREFETCHED_ARRIVALS);
+            self.prefetch(&Vec::from_iter(next.flat_map(|it| it.wants.iter().chain(&it.uses)).copied()));
+        }
     }
 
     /// How much of its lasting copies the disk takes back in this epoch. A budget that holds the corpus only beside a
@@ -95,16 +107,17 @@ impl DiskPlan {
         if self.has_fixed_packets && self.stream == Stream::Step {
             return self.needs_by_segment(is_usable);
         }
-        let offered = self.accounts.values().filter(|entry| entry.offered).count() as u32;
-        let wanted = if self.totals().awaited() * 2 <= offered {
-            Wanted::Only(self.accounts.sorted(|entry| entry.awaited))
+        let (accounts, totals) = (&self.accounts, self.totals());
+        let wanted = if totals.awaited() * 2 <= totals.offered() {
+            Wanted::Only(accounts.sorted_if_any(totals.awaited(), |entry| entry.awaited))
         } else {
-            Wanted::AllBut(self.accounts.sorted(|entry| entry.offered && !entry.awaited))
+            Wanted::AllBut(accounts.sorted_if_any(totals.declined(), |it| it.offered && !it.awaited))
         };
-        let mut lacks = self.accounts.sorted(|entry| entry.uses > 0);
-        lacks.retain(|&record| {
-            !(self.accounts.is(record, |it| it.held && !it.is_forgone) && is_usable(record))
-        });
+        let is_lacked =
+            |&(record, it): &(_, Entry)| it.uses > 0 && !(it.held && !it.is_forgone && is_usable(record));
+        let side = accounts.iter().filter(is_lacked);
+        let mut lacks = Vec::from_iter(side.map(|(record, _)| record));
+        lacks.sort();
         Needs { wanted, lacks, resends: self.resends(), ..Needs::NOTHING }
     }
 
@@ -118,7 +131,7 @@ impl DiskPlan {
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
     /// then the validation part, then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
-        let mut samples = self.accounts.sorted(|entry| !entry.held && (entry.pinned || entry.is_fetched()));
+        let mut samples = self.accounts.sorted_if_any(self.totals().to_fetch(), Entry::is_to_fetch);
         samples.sort_by_cached_key(|&record| (!self.entry(record).pinned, self.entry(record).place));
         samples.into_iter().filter_map(RecordId::sample).collect()
     }

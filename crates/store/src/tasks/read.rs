@@ -41,7 +41,7 @@ impl LabelTask {
     /// Each label, with how to read its sample. Those that cannot be read are left out.
     pub fn run(mut self, disk: &dyn Disk) -> Vec<(Label, ReadTask)> {
         self.copies.sort_unstable_by_key(|held| held.slot);
-        let mut index = Reader::new(disk);
+        let mut index = Reader::expecting(disk, self.copies.iter().map(|held| held.slot));
         let label = |held: Held| {
             let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
             Some((
@@ -80,26 +80,35 @@ pub struct Checked {
 impl CheckTask {
     pub fn run(self, disk: &dyn Disk) -> Checked {
         let Self { mut copies, source, round } = self;
-        let (mut index, mut chunk) = (Reader::new(disk), Vec::new());
-        let mut device = DeviceReader::expecting(disk, copies.iter().flat_map(|held| held.extents.clone()));
         // Each of the two files is read from front to back.
         copies.sort_unstable_by_key(|held| held.slot);
-        let with_hash = |held: Held| (index.record_of(&held).map(|record| record.map(|it| it.hash)), held);
-        let mut copies = Vec::from_iter(copies.into_iter().map(with_hash));
-        copies.sort_by_cached_key(|(_, held)| held.extents.first().map(|&(offset, _)| offset));
-        let mut check = |hash: Finding<[u8; 32]>, held: &Held| {
-            let Some(hash) = hash? else { return Ok(None) };
-            let is_intact = match source {
-                Source::PageCache => data::has_hash(disk, &held.extents, &hash, &mut chunk)?,
-                Source::Device => device.has_hash(&held.extents, &hash)?,
-            };
-            Ok(is_intact.then_some(()))
+        let mut index = Reader::expecting(disk, copies.iter().map(|held| held.slot));
+        let (mut to_hash, mut findings) =
+            (Vec::with_capacity(copies.len()), Vec::with_capacity(copies.len()));
+        for held in copies {
+            match index.record_of(&held) {
+                Ok(Some(record)) => to_hash.push((held, record.hash)),
+                other => findings.push((held, other.map(|_| None))),
+            }
+        }
+        to_hash.sort_by_cached_key(|(held, _)| held.extents.first().map(|&(offset, _)| offset));
+        let expected = Vec::from_iter(to_hash.iter().map(|(held, hash)| (&held.extents[..], hash)));
+        let outcomes = match source {
+            Source::PageCache => {
+                let mut chunk = Vec::new();
+                expected
+                    .iter()
+                    .map(|(extents, hash)| data::has_hash(disk, extents, hash, &mut chunk))
+                    .collect()
+            }
+            Source::Device => {
+                let extents = expected.iter().flat_map(|(extents, _)| extents.iter().copied());
+                DeviceReader::expecting(disk, extents).have_hashes(&expected)
+            }
         };
-        let findings = copies.into_iter().map(|(hash, held)| {
-            let finding = check(hash, &held);
-            (held, finding)
-        });
-        Checked { copies: findings.collect(), source, round }
+        let finding = |outcome: io::Result<bool>| outcome.map(|is_intact| is_intact.then_some(()));
+        findings.extend(to_hash.into_iter().map(|(held, _)| held).zip(outcomes.into_iter().map(finding)));
+        Checked { copies: findings, source, round }
     }
 }
 
@@ -117,10 +126,11 @@ pub struct Described {
 impl DescribeTask {
     /// The descriptions are in the order in which the samples were added. One is absent if its record was not read.
     pub fn run(self, disk: &dyn Disk) -> (Described, Vec<Option<Description>>) {
-        let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot.start).zip(0_u32..));
+        let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot).zip(0_u32..));
         by_slot.sort_unstable();
         let mut copies = Vec::from_iter(self.copies.into_iter().map(|held| (held, Ok(None))));
-        let (mut index, mut descriptions) = (Reader::new(disk), vec![None; copies.len()]);
+        let (mut index, mut descriptions) =
+            (Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot)), vec![None; copies.len()]);
         for (_, number) in by_slot {
             let (held, finding) = &mut copies[number as usize];
             let describe = |IndexRecord { key, hash, extents, original_size, .. }| {

@@ -258,7 +258,7 @@ impl Checks {
         };
         let mut read_error = None;
         let verdicts = contents.store.finish_check(checked);
-        contents.plan.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
+        contents.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
         for (sample, verdict) in verdicts {
             let since = self.unreadable_since.remove(&sample).unwrap_or(now);
             if let Verdict::Unreadable(error) = &verdict {

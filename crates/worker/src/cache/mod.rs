@@ -33,7 +33,7 @@ use std::{sync::mpsc::Receiver, time::Duration};
 
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile, Stream,
 };
 use reshuffle_store::{Store, Verdict, tasks::Described};
 use reshuffle_wire::{
@@ -151,7 +151,7 @@ impl SampleCache {
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match new.readable {
-            _ if new.is_filling || new.share.has_rounds => 0,
+            _ if new.is_filling || new.share.has_rounds || new.share.stream != Stream::Exchange => 0,
             Readable::NewSlice(slice) => {
                 let missing = contents
                     .store

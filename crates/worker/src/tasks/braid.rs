@@ -7,11 +7,11 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Cast, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, solve};
-use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, PartHash, tasks::ReadTask};
 use reshuffle_wire::{block::Header, pool::Pool, xor::xor};
 use smallvec::SmallVec;
 
-use super::decode::{ArrivedBlock, DecodedBlock, Piece};
+use super::decode::{ArrivedBlock, Output, Piece, Yield};
 
 pub struct BraidToDecode {
     pub block: ArrivedBlock,
@@ -30,20 +30,29 @@ struct Recipe {
 }
 
 impl BraidToDecode {
-    pub fn decode(mut self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+    pub(super) fn decode(
+        mut self,
+        disk: &dyn Disk,
+        scratch: &mut Vec<u8>,
+        buffers: &Pool,
+        to_hash: &mut Vec<Bytes>,
+    ) -> Yield {
         let (terms, recipes) = self.recipes();
         let mut made = buffers.take(recipes.last().map_or(0, |last| last.place.end));
         let mut used = SmallVec::new();
         let reading = self.make(&terms, &recipes, &mut made, &mut used, disk, scratch);
 
         let (memory_bytes, made) = (self.block.memory_bytes(), buffers.share(made));
-        let header = self.block.header;
-        let piece = |recipe: &Recipe| piece(&header, recipe, made.slice(recipe.place.clone()));
-        let mut pieces: SmallVec<_> = recipes.iter().filter(|_| reading.is_ok()).map(piece).collect();
-        let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));
-        pieces.retain(|piece: &mut Piece| !(has_failed && piece.label().record.is_xor()));
-        let suspects = if has_failed { used.to_vec() } else { Vec::new() };
-        DecodedBlock { pieces, is_stripe: header.stripes() > 1, suspects, memory_bytes }
+        let mut header = self.block.header;
+        let output = |recipe: &Recipe| output(&mut header, recipe, made.slice(recipe.place.clone()), to_hash);
+        let outputs = recipes.iter().filter(|_| reading.is_ok()).map(output).collect();
+        Yield {
+            outputs,
+            is_stripe: header.stripes() > 1,
+            used,
+            has_read_error: reading.is_err(),
+            memory_bytes,
+        }
     }
 
     /// The mask of each term, and a recipe for each want that follows from them.
@@ -60,7 +69,9 @@ impl BraidToDecode {
             end += length(header.span_of_xor(mask));
             Some(Recipe { record, mask, terms, place: start..end })
         };
-        let recipes = self.wants.iter().filter_map(recipe).collect();
+        // A faulty block may name a sample twice.
+        let distinct = self.wants.iter().enumerate().filter(|&(at, it)| !self.wants[..at].contains(it));
+        let recipes = distinct.map(|(_, record)| record).filter_map(recipe).collect();
         (terms, recipes)
     }
 
@@ -100,16 +111,22 @@ impl BraidToDecode {
     }
 }
 
-fn piece(header: &Header, &Recipe { record, mask, .. }: &Recipe, bytes: Bytes) -> Piece {
+fn output(
+    header: &mut Header,
+    &Recipe { record, mask, .. }: &Recipe,
+    bytes: Bytes,
+    to_hash: &mut Vec<Bytes>,
+) -> Output {
     if !record.is_xor() {
-        return Piece::of(header, mask.trailing_zeros() as usize, bytes);
+        return Output::of(header, mask.trailing_zeros() as usize, bytes, to_hash);
     }
     if header.stripes() == 1 {
-        return Piece::Whole(Verified::xor(record, bytes));
+        to_hash.push(bytes);
+        return Output::Xor(record);
     }
     let (size, offset) = (header.longest(mask), header.span_of_xor(mask).start);
     let label = RecordLabel { record, size, hash: [0; 32], key: Vec::new() };
-    Piece::Stripe { label, offset, hash: PartHash::of(size, offset, &bytes), bytes }
+    Output::Other(Box::new(Piece::Stripe { label, offset, hash: PartHash::of(size, offset, &bytes), bytes }))
 }
 
 fn length(span: Range<u64>) -> usize {

@@ -1,10 +1,10 @@
 //! From blocks to verified samples: reading the side information, XOR, and the hash. It writes nothing.
 
-use std::{io, ops::Range};
+use std::{io, mem, ops::Range};
 
 use bytes::Bytes;
-use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, PartHash, Verified, tasks::ReadTask};
+use reshuffle_plan::{Label, Mask, RecordId, RecordLabel, bits};
+use reshuffle_store::{Disk, Hashed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header},
     pool::{Buffer, Pool},
@@ -12,6 +12,9 @@ use reshuffle_wire::{
 use smallvec::SmallVec;
 
 use super::braid::BraidToDecode;
+
+/// So much is still in the core's cache when it is hashed.
+const HASHED_TOGETHER_BYTES: u64 = 128 << 10;
 
 /// Decodes a batch of blocks.
 pub struct DecodeTask {
@@ -92,22 +95,57 @@ pub enum Piece {
     WrongHash(RecordLabel),
 }
 
-impl Piece {
-    /// From what a block has yielded of one of its samples.
-    pub(super) fn of(header: &Header, index: usize, bytes: Bytes) -> Self {
-        let label = header.labels[index].clone();
-        if header.stripes() > 1 {
-            return Self::Stripe {
-                hash: PartHash::of(label.size, header.span(index).start, &bytes),
-                label: label.into(),
-                offset: header.span(index).start,
-                bytes,
-            };
-        }
-        Verified::check(label, bytes)
-            .map_or_else(|| Self::WrongHash(header.labels[index].clone().into()), Self::Whole)
-    }
+/// What a block has yielded, before that is hashed.
+pub(super) struct Yield {
+    pub outputs: SmallVec<[Output; 2]>,
+    pub is_stripe: bool,
+    /// The side information that went into it.
+    pub used: SmallVec<[RecordId; 3]>,
+    pub has_read_error: bool,
+    pub memory_bytes: u64,
+}
 
+/// The bytes of whole records wait apart, in the same order, so that those of a batch are hashed side by side.
+pub(super) enum Output {
+    Sample(Label),
+    Xor(RecordId),
+    Other(Box<Piece>),
+}
+
+impl Output {
+    /// From what a block has yielded of one of its samples. It takes the key out of the header.
+    pub fn of(header: &mut Header, index: usize, bytes: Bytes, to_hash: &mut Vec<Bytes>) -> Self {
+        let label = Label { key: mem::take(&mut header.labels[index].key), ..header.labels[index] };
+        if header.stripes() > 1 {
+            let offset = header.span(index).start;
+            let hash = PartHash::of(label.size, offset, &bytes);
+            return Self::Other(Box::new(Piece::Stripe { hash, label: label.into(), offset, bytes }));
+        }
+        to_hash.push(bytes);
+        Self::Sample(label)
+    }
+}
+
+impl Yield {
+    /// An XOR is dropped unless all went well, since no label could show that it is wrong.
+    fn judge(self, hashed: &mut impl Iterator<Item = Hashed>) -> DecodedBlock {
+        let mut next = || hashed.next().expect("each whole record was hashed");
+        let piece = |output| match output {
+            Output::Sample(label) => {
+                Verified::check(label, next()).map_or_else(|it| Piece::WrongHash(it.into()), Piece::Whole)
+            }
+            Output::Xor(record) => Piece::Whole(Verified::xor(record, next())),
+            Output::Other(piece) => *piece,
+        };
+        let mut pieces: SmallVec<_> = self.outputs.into_iter().map(piece).collect();
+        let has_failed = self.has_read_error || pieces.iter().any(|it| matches!(it, Piece::WrongHash(_)));
+        pieces.retain(|piece: &mut Piece| !(has_failed && piece.label().record.is_xor()));
+        let suspects = if has_failed { self.used.to_vec() } else { Vec::new() };
+        DecodedBlock { pieces, is_stripe: self.is_stripe, suspects, memory_bytes: self.memory_bytes }
+    }
+}
+
+impl Piece {
     pub fn label(&self) -> &RecordLabel {
         match self {
             Self::Whole(sample) => sample.label(),
@@ -131,8 +169,19 @@ impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
         let longest = self.blocks.iter().map(|it| it.arrived().bytes.as_slice().len()).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest);
-        let blocks =
-            self.blocks.into_iter().map(|block| block.decode(disk, &mut scratch, &self.buffers)).collect();
+        let (mut blocks, mut yields, mut to_hash) =
+            (Vec::with_capacity(self.blocks.len()), Vec::new(), Vec::new());
+        let mut unhashed_bytes = 0;
+        let mut to_decode = self.blocks.into_iter().peekable();
+        while let Some(block) = to_decode.next() {
+            unhashed_bytes += block.arrived().memory_bytes();
+            yields.push(block.decode(disk, &mut scratch, &self.buffers, &mut to_hash));
+            if unhashed_bytes >= HASHED_TOGETHER_BYTES || to_decode.peek().is_none() {
+                let mut hashed = Hashed::each(mem::take(&mut to_hash));
+                blocks.extend(yields.drain(..).map(|it| it.judge(&mut hashed)));
+                unhashed_bytes = 0;
+            }
+        }
         drop(self.buffers.share(scratch));
         Decoded { batch: self.batch, blocks }
     }
@@ -145,32 +194,37 @@ impl BlockToDecode {
         }
     }
 
-    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, buffers: &Pool) -> DecodedBlock {
+    fn decode(
+        self,
+        disk: &dyn Disk,
+        scratch: &mut Vec<u8>,
+        buffers: &Pool,
+        to_hash: &mut Vec<Bytes>,
+    ) -> Yield {
         match self {
-            Self::Group(group) => group.decode(disk, scratch),
-            Self::Braid(braid) => braid.decode(disk, scratch, buffers),
+            Self::Group(group) => group.decode(disk, scratch, to_hash),
+            Self::Braid(braid) => braid.decode(disk, scratch, buffers, to_hash),
         }
     }
 }
 
 impl GroupToDecode {
-    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>) -> DecodedBlock {
+    fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, to_hash: &mut Vec<Bytes>) -> Yield {
         let memory_bytes = self.block.memory_bytes();
-        let Self { block: ArrivedBlock { header, bytes, payload_start }, wants, side_information } = self;
+        let Self { block: ArrivedBlock { mut header, bytes, payload_start }, wants, side_information } = self;
         let is_stripe = header.stripes() > 1;
         let mut bytes = match bytes {
             BlockBytes::Own(bytes) => bytes,
             BlockBytes::Plain(bytes) => {
-                let piece = |index| Piece::of(&header, index, bytes.slice(payload_start..));
-                let pieces = bits(wants).map(piece).collect();
-                return DecodedBlock { pieces, is_stripe, suspects: Vec::new(), memory_bytes };
+                let output = |index| Output::of(&mut header, index, bytes.slice(payload_start..), to_hash);
+                let (outputs, used) = (bits(wants).map(output).collect(), SmallVec::new());
+                return Yield { outputs, is_stripe, used, has_read_error: false, memory_bytes };
             }
         };
         let samples: SmallVec<[_; 3]> = header.labels.iter().map(|label| label.sample).collect();
         let holds = side_information.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(it.is_some()));
 
-        let (mut block, mut used) =
-            (Block::new(header, &mut bytes[payload_start..]), SmallVec::<[_; 2]>::new());
+        let (mut block, mut used) = (Block::new(header, &mut bytes[payload_start..]), SmallVec::new());
         let reading = block.decode(holds, wants, scratch, |label, offset, into| {
             used.push(label.sample.into());
             let mut held =
@@ -180,16 +234,14 @@ impl GroupToDecode {
         });
         let ranges: SmallVec<[(usize, Option<Range<usize>>); 2]> =
             bits(wants).map(|index| (index, block.decoded_range(index))).collect();
-        let Block { header, .. } = block;
+        let Block { mut header, .. } = block;
 
         let payload = bytes.share().slice(payload_start..);
-        let piece = |(index, range): (usize, Option<Range<usize>>)| match range {
-            Some(range) => Piece::of(&header, index, payload.slice(range)),
-            None => Piece::Undecodable(header.labels[index].clone().into()),
+        let output = |(index, range): (usize, Option<Range<usize>>)| match range {
+            Some(range) => Output::of(&mut header, index, payload.slice(range), to_hash),
+            None => Output::Other(Box::new(Piece::Undecodable(header.labels[index].clone().into()))),
         };
-        let pieces: SmallVec<_> = ranges.into_iter().map(piece).collect();
-        let has_failed = reading.is_err() || pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)));
-        let suspects = if has_failed { used.to_vec() } else { Vec::new() };
-        DecodedBlock { pieces, is_stripe, suspects, memory_bytes }
+        let outputs = ranges.into_iter().map(output).collect();
+        Yield { outputs, is_stripe, used, has_read_error: reading.is_err(), memory_bytes }
     }
 }

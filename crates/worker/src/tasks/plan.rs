@@ -9,6 +9,7 @@ use reshuffle_plan::{
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
+use rustc_hash::FxHashSet;
 use twox_hash::XxHash3_64;
 
 use crate::{heritage::Heritage, trainers::Repeats};
@@ -211,13 +212,8 @@ impl PlanTask {
         }
         // Where a sample may have several owners, its keeper awaits a receipt from those that had it already too.
         let released = released.filter(|_| self.spec.has_plain_epochs());
-        let mut ours = released.map(|released| released.samples.to_vec()).unwrap_or_default();
-        ours.sort_unstable();
-        share
-            .into_iter()
-            .flat_map(Share::slice)
-            .filter(|sample| ours.binary_search(sample).is_err())
-            .collect()
+        let ours = FxHashSet::from_iter(released.map_or(&[][..], |it| &it.samples).iter().copied());
+        share.into_iter().flat_map(Share::slice).filter(|sample| !ours.contains(sample)).collect()
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {

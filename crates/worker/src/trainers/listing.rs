@@ -48,6 +48,8 @@ pub struct Listing {
     /// What is left of a pass over all positions.
     sweep: Range<usize>,
     is_sweep_due: bool,
+    /// Whether sweeps also enter samples that are written, but not yet durable.
+    sweeps_ahead: bool,
     /// What is left of a pass that only looks for records that have gone bad.
     recheck: Range<usize>,
     sweep_reads: usize,
@@ -61,7 +63,7 @@ pub enum EntryState {
     Absent,
     /// It has the key, hash and size, but the sample has left the place that it gives.
     Named,
-    /// It gives the place of the copy that is held, which fell into doubt while it was being listed.
+    /// It gives the place of the copy that is held, which is not durable yet, or fell into doubt while it was listed.
     Current,
     Readable,
 }
@@ -85,6 +87,7 @@ impl Listing {
             spare_records: len.max(LEAST_SPARE_RECORDS),
             sweep: 0..0,
             is_sweep_due: false,
+            sweeps_ahead: false,
             recheck: 0..0,
             sweep_reads: 0,
             requested: Vec::new(),
@@ -126,7 +129,12 @@ impl Listing {
 
     /// Has every sample listed that is durable.
     pub fn sweep(&mut self) {
-        self.is_sweep_due = true;
+        (self.is_sweep_due, self.sweeps_ahead) = (true, false);
+    }
+
+    /// Has every sample entered that is written, so that the [sweep](Self::sweep) after a sync need not read it.
+    pub fn sweep_ahead(&mut self) {
+        (self.is_sweep_due, self.sweeps_ahead) = (true, true);
     }
 
     /// Has this sample listed ahead of any sweep, and those that follow it.
@@ -254,7 +262,11 @@ impl Listing {
             if is_still_held {
                 self.current
                     .insert_unique(hash_of(sample), position, |&it| hash_of(self.samples[it as usize]));
-                state = if is_servable(sample, cache) { EntryState::Readable } else { EntryState::Current };
+                state = if self.is_still_servable(at, cache) {
+                    EntryState::Readable
+                } else {
+                    EntryState::Current
+                };
             }
             self.set_state(at, state);
         }
@@ -269,20 +281,26 @@ impl Listing {
         pool: &mut dyn DiskPool,
     ) -> bool {
         let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
-        let samples = self.samples.clone();
-        for at in cache.store().prefetching(among, |&at| samples[at].into()) {
+        let (samples, mut unlisted) = (self.samples.clone(), Vec::new());
+        let is_ahead = self.sweeps_ahead && cause == ListCause::Sweep;
+        for at in among {
+            if self.states[at] < EntryState::Current && !self.is_being_read[at] {
+                unlisted.push(at);
+            } else if self.states[at] == EntryState::Current && !is_ahead && self.is_still_servable(at, cache)
+            {
+                self.set_state(at, EntryState::Readable);
+                has_news = true;
+            }
+        }
+        for at in cache.store().prefetching(unlisted, |&at| samples[at].into()) {
             let (sample, state) = (self.samples[at], self.states[at]);
-            let is_final = state == EntryState::Readable || (state == EntryState::Named && self.is_full());
-            if is_final || self.is_being_read[at] || !is_servable(sample, cache) {
+            if (state == EntryState::Named && self.is_full()) || !(is_ahead || is_servable(sample, cache)) {
                 continue;
             }
-            if state != EntryState::Current && cache.store().describe_in(&mut records, sample) {
+            if cache.store().describe_in(&mut records, sample) {
                 self.is_being_read[at] = true;
                 self.spare_records -= usize::from(state == EntryState::Named);
                 positions.push(at as u32);
-            } else if state == EntryState::Current {
-                self.set_state(at, EntryState::Readable);
-                has_news = true;
             }
         }
         if !positions.is_empty() {
@@ -293,6 +311,15 @@ impl Listing {
             pool.submit(Task::List(ListTask { list: self.list.clone(), cause, positions, records }));
         }
         has_news
+    }
+
+    /// As [`is_servable`], for a sample that was held at the last look. Mostly that needs no lookup.
+    fn is_still_servable(&self, position: usize, cache: &SampleCache) -> bool {
+        let sample = self.samples[position];
+        if cache.store().is_all_durable() && !self.is_behind() {
+            return !cache.is_in_doubt(sample);
+        }
+        !self.sweeps_ahead && is_servable(sample, cache)
     }
 
     fn take_current(&mut self, sample: SampleId) -> Option<u32> {

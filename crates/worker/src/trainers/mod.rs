@@ -148,7 +148,7 @@ impl TrainerSessions {
         Self {
             name,
             lease_file: LeaseFile::new(files.write_lease.clone()),
-            listings: SliceListings::new(files.new_list),
+            listings: SliceListings::new(files.new_list, files.long_slice_samples),
             files,
             age_of,
             barrier: Barrier::default(),

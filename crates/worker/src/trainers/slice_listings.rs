@@ -1,4 +1,4 @@
-//! The lists of the released slice and of the coming one. The second is filled as soon as its samples are on the disk,
+//! The lists of the released slice and of the coming one. The second is filled while its samples arrive,
 //! so that trainers need not wait for it after the release.
 
 use std::mem;
@@ -12,11 +12,22 @@ pub struct SliceListings {
     coming: Option<Listing>,
     /// Whether all of the coming slice was on the disk at the last look.
     has_arrived: bool,
+    /// Shorter slices are listed only once they have arrived.
+    long_slice_samples: usize,
+    /// How many samples the coming slice lacked when it was last swept.
+    missing_at_sweep: u32,
 }
 
 impl SliceListings {
-    pub fn new(new_list: NewList) -> Self {
-        Self { new_list, released: None, coming: None, has_arrived: false }
+    pub fn new(new_list: NewList, long_slice_samples: usize) -> Self {
+        Self {
+            new_list,
+            released: None,
+            coming: None,
+            has_arrived: false,
+            long_slice_samples,
+            missing_at_sweep: 0,
+        }
     }
 
     pub fn released(&mut self) -> Option<&mut Listing> {
@@ -50,6 +61,19 @@ impl SliceListings {
         let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
         if let Some(samples) = coming.filter(|_| has_arrived && is_news) {
             self.coming.get_or_insert_with(|| Listing::new(samples.clone(), self.new_list, cache)).sweep();
+        } else if let Some(samples) = coming.filter(|it| it.len() >= self.long_slice_samples)
+            && state.is_in_effect()
+            && !has_arrived
+            && !cache.plan().has_rounds()
+        {
+            // Each sweep looks up all that is not listed yet, so one comes only when half of that is here.
+            let (held, all) = cache.plan().slice_progress();
+            let unlisted = if self.coming.is_some() { self.missing_at_sweep } else { all };
+            if all - held < unlisted.div_ceil(2) {
+                self.missing_at_sweep = all - held;
+                let new = || Listing::new(samples.clone(), self.new_list, cache);
+                self.coming.get_or_insert_with(new).sweep_ahead();
+            }
         }
         self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
     }
