@@ -3,6 +3,7 @@
 
 mod bare;
 mod bench;
+mod company;
 mod corpus;
 mod host;
 mod node;

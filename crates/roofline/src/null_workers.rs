@@ -29,7 +29,7 @@ use reshuffle_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{bench::Bench, node::Node};
+use crate::{bench::Bench, company::Company, node::Node};
 
 /// It only bounds a hang.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -43,6 +43,8 @@ pub struct NullWorkers {
     pub want_first_epoch: bool,
     /// They dial no relay, so the stream is coded for them and never copied to them.
     pub are_deaf: bool,
+    /// If given, they want only the groups that worker 0 hears.
+    pub company: Option<Company>,
     /// Ends [`Self::run`].
     pub stop: AtomicBool,
     pub releases: AtomicU64,
@@ -156,7 +158,7 @@ impl NullWorker {
                 let vote = self.vote(ballot).context("a ballot cannot be accepted")?;
                 self.tell(ToMaster::Vote(vote), out);
             }
-            Order::Direct(directive) => self.follow(&directive, all.want_first_epoch, out)?,
+            Order::Direct(directive) => self.follow(&directive, all, out)?,
             Order::StreamOver { goal } => {
                 self.stream_is_over |= self.report.progress.is_some_and(|it| it.goal == goal);
                 self.report_if_ready(out);
@@ -191,7 +193,7 @@ impl NullWorker {
         })
     }
 
-    fn follow(&mut self, directive: &Directive, wants_first_epoch: bool, out: &mut Outbox) -> Result<()> {
+    fn follow(&mut self, directive: &Directive, all: &NullWorkers, out: &mut Outbox) -> Result<()> {
         if let Some(patch) = &directive.record {
             let record = patch.apply(self.holder.record()).context("a record cannot be read")?;
             self.report.release_serial = record.payload.serial();
@@ -201,8 +203,12 @@ impl NullWorker {
         if let Some(goal) =
             directive.goal.filter(|goal| self.report.progress.is_none_or(|it| it.goal != goal.id))
         {
-            let wants = goal.stream == Stream::Step || wants_first_epoch;
-            let needs = if wants { Needs::NO_EXCEPTIONS } else { Needs::NOTHING };
+            let wants = goal.stream == Stream::Step || all.want_first_epoch;
+            let needs = match all.company.as_ref().zip(self.holder.record()) {
+                _ if !wants => Needs::NOTHING,
+                Some((company, record)) => company.needs(&record.payload, goal.epoch, &self.name()),
+                None => Needs::NO_EXCEPTIONS,
+            };
             self.tell(ToMaster::Needs { goal: goal.id, needs }, out);
             (self.report.asking, self.stream_is_over) = (Some(goal.epoch), false);
             self.report.progress =

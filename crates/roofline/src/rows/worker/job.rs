@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::{
     bench::{Bench, Medium},
+    company::Company,
     node::Node,
     null_workers::NullWorkers,
     trainer,
@@ -86,7 +87,8 @@ impl<'a> Job<'a> {
     /// Runs the null workers beside `measure`, and then checks the last slice.
     pub fn run<T>(mut self, measure: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let (bench, numbers) = (self.bench, self.null_workers.clone());
-        let nulls = NullWorkers { are_deaf: true, ..NullWorkers::default() };
+        let nulls =
+            NullWorkers { are_deaf: true, company: Some(Company::default()), ..NullWorkers::default() };
         thread::scope(|scope| {
             let running = scope.spawn(|| nulls.run(bench, numbers, 1, &|_| Vec::new()));
             let outcome = measure(&mut self).and_then(|figures| {
