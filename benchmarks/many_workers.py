@@ -12,6 +12,7 @@ import itertools
 import random
 import resource
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -24,8 +25,17 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from cluster import Cluster, assert_whole, peak_memory_bytes, wait_until, write_corpus
 
 # Longer than a worker waits for a silent master, so that all dial again.
-PAUSE_S = 6
+PAUSE_S = 10
 STALL_S = 3
+# A process of its own, since beside thousands of trainers' threads a thread could not keep time.
+THROTTLE = """
+import os, select, signal, sys, time
+master = os.pidfd_open(int(sys.argv[1]))
+while not select.select([sys.stdin], [], [], 0.02)[0]:
+    signal.pidfd_send_signal(master, signal.SIGSTOP)
+    time.sleep(0.08)
+    signal.pidfd_send_signal(master, signal.SIGCONT)
+"""
 
 
 class Job:
@@ -57,18 +67,17 @@ class Job:
     def epoch(self) -> None:
         assert_whole(self._cluster.epoch(next(self._epochs), progress=False), self._corpus)
 
-    def wait_for_workers(self, to_be_ready: bool = False) -> None:
+    def wait_for_workers(self) -> None:
         def are_live() -> bool:
             time.sleep(2)  # each answer costs the master as much as a report of every worker
             status = self._cluster.status()
-            return status["leads"] and all(
-                it["presence"] == "live" and (it["ready"] or not to_be_ready) for it in status["workers"]
-            )
+            return status["leads"] and all(it["presence"] == "live" for it in status["workers"])
 
         wait_until(are_live, "the master hears all workers")
 
     def pause_master(self) -> None:
         self._stop([self._master], PAUSE_S)
+        time.sleep(1)  # until then it takes them for live by what they had sent before
         self.wait_for_workers()
 
     def replace_master(self) -> None:
@@ -79,11 +88,11 @@ class Job:
         workers = self._cluster.workers
         self._stop(self._rng.sample(workers, max(1, len(workers) // 20)), STALL_S)
 
-    def starve_master(self) -> None:
-        """Lets it run for a fifth of 100 ms, as a container's limit on CPU would."""
-        with contextlib.suppress(ProcessLookupError):
-            self._stop([self._master], 0.08)
-        time.sleep(0.02)
+    def starved_epoch(self) -> None:
+        """Lets the master run for a fifth of each 100 ms, as a container's limit on CPU would."""
+        pid = self._cluster.nodes[self._master]["pid"]
+        with subprocess.Popen([sys.executable, "-c", THROTTLE, str(pid)], stdin=subprocess.PIPE):
+            self.epoch()
 
     def _stop(self, names: list[str], seconds: float) -> None:
         for name in names:
@@ -111,22 +120,21 @@ def repeating(fault: Callable[[], None]) -> Iterator[None]:
 
 
 def run(job: Job) -> None:
-    def epoch_with_a_new_master() -> None:
+    def with_a_new_master(epoch: Callable[[], None]) -> None:
         job.replace_master()
-        job.epoch()
+        epoch()
 
     job.wait_for_workers()
     job.measure("first epoch", job.epoch)
     job.measure("epoch", job.epoch)
-    job.wait_for_workers(to_be_ready=True)
+    time.sleep(5)  # for what fits of the next epoch
     job.measure("idle", lambda: time.sleep(5))
     job.measure("all reconnect", job.pause_master)
-    with repeating(job.starve_master):
-        job.measure("epoch, a fifth of a core", job.epoch)
-        job.measure("  and a new master", epoch_with_a_new_master)
     with repeating(job.stall_some_workers):
         job.measure("epoch, 5% stalled", job.epoch)
-        job.measure("  and a new master", epoch_with_a_new_master)
+        job.measure("  and a new master", lambda: with_a_new_master(job.epoch))
+    job.measure("epoch, a fifth of a core", job.starved_epoch)
+    job.measure("  and a new master", lambda: with_a_new_master(job.starved_epoch))
 
 
 def main() -> None:

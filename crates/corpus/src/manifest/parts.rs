@@ -36,7 +36,7 @@ pub struct Part {
 /// Which of the sources that have these profiles has the sample, and its id there.
 pub fn locate<'a>(
     profiles: impl Iterator<Item = &'a SizeProfile> + Clone,
-    mut sample: SampleId,
+    SampleId(mut sample): SampleId,
 ) -> Option<(usize, SampleId)> {
     if let Some(number) = sample.checked_sub(VALIDATION_IDS_WITH_READERS) {
         sample = profiles.clone().map(SizeProfile::samples).sum::<u64>() + number;
@@ -45,7 +45,7 @@ pub fn locate<'a>(
     for (source, ids) in training.chain(profiles.map(SizeProfile::validation_ids).enumerate()) {
         match sample.checked_sub(ids.end - ids.start) {
             Some(later) => sample = later,
-            None => return Some((source, ids.start + sample)),
+            None => return Some((source, SampleId(ids.start + sample))),
         }
     }
     None

@@ -25,10 +25,10 @@ impl<T> RecordMap<T> {
     /// The records must ascend.
     pub fn new(mut rows: Vec<(RecordId, T)>) -> Self {
         rows.shrink_to_fit();
-        let last = rows.last().map_or(0, |(last, _)| last.greatest_sample());
+        let last = rows.last().map_or(0, |(last, _)| last.greatest_sample().0);
         let shift = (2 * last as usize / rows.len().max(1)).max(1).ilog2();
         let mut starts = vec![0; (last >> shift) as usize + 2];
-        rows.iter().for_each(|(record, _)| starts[(record.greatest_sample() >> shift) as usize + 1] += 1);
+        rows.iter().for_each(|(record, _)| starts[(record.greatest_sample().0 >> shift) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
         Self { rows, starts, shift, latecomers: BTreeMap::new() }
     }
@@ -92,7 +92,7 @@ impl<T> RecordMap<T> {
 
     fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
         let &[start, end] =
-            self.starts.get((record.greatest_sample() >> self.shift) as usize..)?.first_chunk()?;
+            self.starts.get((record.greatest_sample().0 >> self.shift) as usize..)?.first_chunk()?;
         Some(start as usize..end as usize)
     }
 }
@@ -118,13 +118,16 @@ mod tests {
     #[test]
     fn it_agrees_with_a_tree() {
         let probes = || {
-            (0..300).chain([1 << 31, (1 << 34) - 1, 1 << 34]).map(RecordId::from).chain(RecordId::of([3, 7]))
+            (0..300)
+                .chain([1 << 31, (1 << 34) - 1, 1 << 34])
+                .map(RecordId::from)
+                .chain(RecordId::of([3, 7].map(crate::SampleId)))
         };
         let squares = (0..16).map(|root| root * root).collect();
         for first in [vec![], vec![0], vec![1 << 34], vec![7, 3, 7, 1 << 31], (5..200).collect(), squares] {
             let first = Vec::from_iter(first.into_iter().map(RecordId::from));
             let mut tree: BTreeMap<_, _> =
-                first.iter().map(|&sample| (sample, !sample.greatest_sample())).collect();
+                first.iter().map(|&sample| (sample, !sample.greatest_sample().0)).collect();
             let mut map = RecordMap::new(Vec::from_iter(tree.clone()));
             for sample in probes().step_by(7) {
                 let row = map.row_or_insert(sample, || 1);
