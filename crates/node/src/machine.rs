@@ -50,7 +50,8 @@ pub trait Machine {
     /// The link broke or could not be made. Not called for links that the machine itself closed.
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox);
 
-    /// While this is false, what the link brings is left unread, which in the end holds its peer back.
+    /// While this is false, what the link brings is left unread, which in the end holds its peer back. The last
+    /// words of a caller that has hung up may come all the same.
     fn reads_from(&self, _link: LinkId) -> bool {
         true
     }

@@ -17,6 +17,8 @@ pub struct Connection {
     pub host: Option<IpAddr>,
     /// It was accepted by the listener for workers.
     pub is_from_peer: bool,
+    /// The peer will send no more.
+    pub has_hung_up: bool,
     pub reader: Reader,
     pub outgoing: Outgoing,
 }
@@ -33,7 +35,7 @@ impl Connection {
 
     fn new(stream: Option<Arc<dyn Stream>>, is_dialled: bool) -> Self {
         let (reader, outgoing) = Default::default();
-        Self { stream, is_dialled, host: None, is_from_peer: false, reader, outgoing }
+        Self { stream, is_dialled, host: None, is_from_peer: false, has_hung_up: false, reader, outgoing }
     }
 
     pub fn open(&mut self, host: IpAddr, stream: Arc<dyn Stream>) {

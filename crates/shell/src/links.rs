@@ -99,7 +99,14 @@ impl Links {
 
     /// Whether the next turn has work to do without waiting for the poll.
     pub fn has_work(&self, is_read_from: impl Fn(LinkId) -> bool) -> bool {
-        self.readable.iter().any(|&link| is_read_from(link)) || !self.broken.is_empty()
+        self.readable.iter().any(|&link| is_read_from(link) || self.is_left_by_its_caller(link))
+            || !self.broken.is_empty()
+    }
+
+    /// Such a link is read even while the machine reads no others. Each discard of a trainer is one, and they would
+    /// soon take all descriptors.
+    pub fn is_left_by_its_caller(&self, link: LinkId) -> bool {
+        self.connections.get(&link).is_some_and(|it| it.has_hung_up && !it.is_dialled && !it.is_from_peer)
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -134,6 +141,7 @@ impl Links {
     /// Notes what the poll says of a link.
     pub fn note_event(&mut self, link: LinkId, event: &Event) {
         let Some(connection) = self.connections.get_mut(&link) else { return };
+        connection.has_hung_up |= event.is_read_closed();
         if event.is_readable() || event.is_read_closed() || event.is_error() {
             connection.reader.note_readable();
             self.readable.insert(link);

@@ -351,7 +351,7 @@ impl Network {
         let mut messages = Vec::new();
         self.links.hear_from_threads(now);
         for link in self.links.readable() {
-            if !machine.reads_from(link) {
+            if !machine.reads_from(link) && !self.links.is_left_by_its_caller(link) {
                 continue;
             }
             // To tell of parts the loop must read for itself. So it also does after any pause, before timers fire.

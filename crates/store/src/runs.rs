@@ -1,7 +1,7 @@
 //! Room set aside in the data file for each cohort, so that its samples are written end to end and are
 //! later freed as one hole. Pure, like [`Space`], in which the room counts as taken.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use reshuffle_plan::{Cohort, Departure};
 
@@ -14,24 +14,28 @@ const MIN_RUNS_A_FILE: u64 = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct Runs {
-    /// What is left of each. An empty one still says where the next would best begin.
-    open: BTreeMap<Departure, Range<u64>>,
+    /// What is left of each, in order of departure. An empty one still says where the next would best begin.
+    open: Vec<(Departure, Range<u64>)>,
 }
 
 impl Runs {
     pub fn unused_bytes(&self) -> u64 {
-        self.open.values().map(|run| run.end - run.start).sum()
+        self.open.iter().map(|(_, run)| run.end - run.start).sum()
     }
 
     pub fn goes_on_at(&self, offset: u64) -> bool {
-        self.open.values().any(|run| run.start == offset && !run.is_empty())
+        self.open.iter().any(|(_, run)| run.start == offset && !run.is_empty())
     }
 
     /// Takes `size` bytes, behind the cohort's last sample where there is room. The holes and all runs
     /// together must have that much.
     pub fn take(&mut self, space: &mut Space, size: u64, cohort: Cohort) -> Extents {
-        let mut run_len = self.new_run_len(size, cohort, space.end()).unwrap_or(0);
-        let (mut run, mut extents) = (self.open.remove(&cohort.departure).unwrap_or(0..0), Extents::new());
+        let at = self.open.partition_point(|(departure, _)| *departure < cohort.departure);
+        if self.open.get(at).is_none_or(|(departure, _)| *departure != cohort.departure) {
+            self.open.insert(at, (cohort.departure, 0..0));
+        }
+        let (mut run, mut extents) = (std::mem::take(&mut self.open[at].1), Extents::new());
+        let mut run_len = new_run_len(run.end - run.start, size, cohort, space.end()).unwrap_or(0);
         let mut left = size;
         while left > 0 {
             if run.is_empty() {
@@ -46,8 +50,9 @@ impl Runs {
             (run.start, left) = (run.start + piece, left - piece);
         }
         if cohort.bytes_to_come > 0 {
-            self.open.insert(cohort.departure, run);
+            self.open[at].1 = run;
         } else {
+            self.open.remove(at);
             space.free(run.start, run.end - run.start);
         }
         extents
@@ -59,17 +64,13 @@ impl Runs {
         found.or_else(|| self.halve_longest(least_len)).expect("the caller has checked that there is room")
     }
 
-    /// How long a run the cohort would open for a sample of this size, if its present one is too short.
-    fn new_run_len(&self, size: u64, cohort: Cohort, file_bytes: u64) -> Option<u64> {
-        let left = self.open.get(&cohort.departure).map_or(0, |run| run.end - run.start);
-        // Whole samples, so that samples of one size never leave scraps.
-        let longest = (file_bytes / MIN_RUNS_A_FILE).min(MAX_RUN_BYTES).max(size).checked_div(size)? * size;
-        (left < size).then(|| (size - left).saturating_add(cohort.bytes_to_come).min(longest))
-    }
-
     fn halve_longest(&mut self, unit: u64) -> Option<Range<u64>> {
-        let run =
-            self.open.values_mut().filter(|run| !run.is_empty()).max_by_key(|run| run.end - run.start)?;
+        let run = self
+            .open
+            .iter_mut()
+            .map(|(_, run)| run)
+            .filter(|run| !run.is_empty())
+            .max_by_key(|run| run.end - run.start)?;
         let (len, end) = (run.end - run.start, run.end);
         run.end -= (len / 2 / unit * unit).max(unit).min(len);
         Some(run.end..end)
@@ -77,8 +78,16 @@ impl Runs {
 
     /// Makes holes of what is left of them.
     pub fn close(&mut self, space: &mut Space) {
-        for run in std::mem::take(&mut self.open).into_values() {
+        for (_, run) in std::mem::take(&mut self.open) {
             space.free(run.start, run.end - run.start);
         }
     }
+}
+
+/// How long a run the cohort would open for a sample of this size, if what is `left` of its present one is too short.
+fn new_run_len(left: u64, size: u64, cohort: Cohort, file_bytes: u64) -> Option<u64> {
+    let lacking = size.checked_sub(left).filter(|&lacking| lacking > 0)?;
+    // Whole samples, so that samples of one size never leave scraps.
+    let longest = (file_bytes / MIN_RUNS_A_FILE).min(MAX_RUN_BYTES).max(size) / size * size;
+    Some(lacking.saturating_add(cohort.bytes_to_come).min(longest))
 }

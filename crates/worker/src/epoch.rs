@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
 use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share, Stream};
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
@@ -346,7 +347,8 @@ impl EpochState {
 
     /// What uncoded delivery would have sent us.
     pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
-        self.newcomers.iter().filter_map(|&sample| cache.plan().size_of(sample)).sum()
+        let some = self.newcomers.chunks(PREFETCHED).inspect(|some| cache.prefetch(some.iter().copied()));
+        some.flatten().filter_map(|&sample| cache.plan().size_of(sample)).sum()
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.

@@ -34,6 +34,7 @@ impl Accounts {
         self.entries.len()
     }
 
+    #[inline]
     pub fn get(&self, record: RecordId) -> Option<Entry> {
         self.entries.get(record).map(|entry| entry.unpack())
     }
@@ -42,6 +43,7 @@ impl Accounts {
         self.get(record).is_some_and(|entry| test(&entry))
     }
 
+    #[inline]
     pub fn at(&self, row: Row) -> Entry {
         self.entries[row].unpack()
     }
@@ -61,6 +63,12 @@ impl Accounts {
 
     pub fn prefetch(&self, records: &[RecordId]) {
         self.entries.prefetch(records);
+    }
+
+    pub fn prefetch_rows(&self, rows: &[Row]) {
+        std::hint::black_box(
+            rows.iter().map(|&row| self.at(row).size ^ u64::from(self.record_in(row).is_xor())).max(),
+        );
     }
 
     /// See [`RecordMap::kin_of`].

@@ -1,9 +1,12 @@
 //! The groups that a stream brings to one worker, in stream order. A long slice has millions, so each names its
 //! records by their rows among the plan's entries, in one list for all.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, ops::Range};
 
 use super::record_map::Row;
+
+/// The entries of so many are prefetched at once.
+pub const PREFETCHED_ARRIVALS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ArrivalId(NonZeroU32);
@@ -67,6 +70,14 @@ impl Arrivals {
 
     pub fn awaited(&self) -> impl Iterator<Item = Listed<'_>> {
         self.iter().filter(|arrival| arrival.is_awaited)
+    }
+
+    /// The rows of those arrivals that are in this range, unless none of them is awaited.
+    pub fn awaited_rows(&self, range: Range<usize>) -> &[Row] {
+        let start_of =
+            |index| self.heads.get(index).map_or(self.rows.len(), |head: &Head| head.start as usize);
+        let is_awaited = self.heads[range.start..].iter().take(range.len()).any(|head| head.to_come > 0);
+        if is_awaited { &self.rows[start_of(range.start)..start_of(range.end)] } else { &[] }
     }
 
     /// One of its wants is no longer awaited. If that was the last, returns its side information.

@@ -107,6 +107,11 @@ impl Entry {
         self.is_fetched() || (self.pinned && !self.held)
     }
 
+    /// It is idle, or spent.
+    pub fn is_dispensable(&self) -> bool {
+        self.held && self.worth() >= Place::Kept
+    }
+
     pub fn is_spent(&self) -> bool {
         self.held && self.worth() == Place::None
     }

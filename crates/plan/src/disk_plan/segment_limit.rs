@@ -1,6 +1,10 @@
 //! How far the broadcast may run ahead of trainers that still read the old slice.
 
-use super::{entry::Place, plan::DiskPlan};
+use super::{
+    arrivals::PREFETCHED_ARRIVALS,
+    entry::{Entry, Place},
+    plan::DiskPlan,
+};
 use crate::{Pace, SEGMENTS, Stream};
 
 /// Room that comes free sample by sample is refilled at once, and in a file that stays full to the last byte, new
@@ -46,15 +50,13 @@ impl DiskPlan {
         }
         let most = |record| self.sizes.bounds(record).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.totals().used_bytes());
-        for (record, entry) in self.accounts.iter() {
-            if entry.held && entry.worth() >= Place::Kept {
-                room += i128::from(entry.size);
-            } else if entry.is_fetched()
-                || (entry.pinned && !entry.held && !entry.awaited)
-                || (entry.awaited && self.stream != Stream::Step)
-            {
-                room -= most(record);
-            }
+        room += i128::from(self.totals().dispensable_bytes());
+        if self.totals().to_fetch() > 0 || self.stream != Stream::Step {
+            let is_unlisted = |(_, it): &(_, Entry)| {
+                (it.is_to_fetch() && !it.awaited)
+                    || (it.awaited && self.stream != Stream::Step && !it.is_dispensable())
+            };
+            room -= self.accounts.iter().filter(is_unlisted).map(|(record, _)| most(record)).sum::<i128>();
         }
         if self.stream != Stream::Step {
             return if room < 0 { 0 } else { SEGMENTS };
@@ -62,7 +64,13 @@ impl DiskPlan {
         room -= i128::from(headroom);
         // Where stripes interleave, the room of side information counts only once it is free.
         let (mut segment_limit, ends_in_turn) = (SEGMENTS, !self.awaits_stripes());
-        for arrival in self.arrivals.awaited() {
+        for (index, arrival) in self.arrivals.iter().enumerate() {
+            if index.is_multiple_of(PREFETCHED_ARRIVALS) {
+                self.accounts.prefetch_rows(self.arrivals.awaited_rows(index..index + PREFETCHED_ARRIVALS));
+            }
+            if !arrival.is_awaited {
+                continue;
+            }
             let coming = arrival.wants.iter().filter(|&&row| self.accounts.at(row).awaited);
             room -= coming.map(|&row| most(self.accounts.record_in(row))).sum::<i128>();
             let used = arrival.uses.iter().filter(|_| ends_in_turn).map(|&row| self.accounts.at(row));

@@ -6,6 +6,7 @@ use super::entry::{Entry, Place};
 pub(super) struct Totals {
     used_bytes: u64,
     idle_bytes: u64,
+    dispensable_bytes: u64,
     exchanging_bytes: u64,
     pinned_bytes: u64,
     pinned_samples: u32,
@@ -42,6 +43,11 @@ impl Totals {
     /// The part of what is used that would be given up for nothing.
     pub fn idle_bytes(&self) -> u64 {
         self.idle_bytes
+    }
+
+    /// The same, and what is spent.
+    pub fn dispensable_bytes(&self) -> u64 {
+        self.dispensable_bytes
     }
 
     /// What is held of the coming slice, and until its next owner has it.
@@ -118,6 +124,7 @@ impl Totals {
         let (is_in_slice, validates) = (entry.place == Place::Slice, entry.place == Place::Validation);
         bytes(&mut self.used_bytes, entry.held);
         bytes(&mut self.idle_bytes, entry.is_idle());
+        bytes(&mut self.dispensable_bytes, entry.is_dispensable());
         bytes(&mut self.exchanging_bytes, entry.held && entry.place <= Place::Owed);
         bytes(&mut self.pinned_bytes, entry.pinned);
         samples(&mut self.pinned_samples, entry.pinned);

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::{
-    arrivals::ArrivalId,
+    arrivals::{ArrivalId, PREFETCHED_ARRIVALS},
     entry::{Entry, Place},
     plan::DiskPlan,
 };
@@ -12,7 +12,6 @@ use crate::{Arrival, Needs, RecordId, SampleId, Stream, Wanted};
 /// Slices whose weights deviate by less, as a share of their mean, cost a budget little.
 const UNEVEN_DEVIATION: f64 = 0.15;
 const RATION_DIVISOR: u64 = 32;
-const PREFETCHED_ARRIVALS: usize = 128;
 
 impl DiskPlan {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.

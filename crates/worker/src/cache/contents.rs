@@ -64,6 +64,7 @@ impl Contents {
 
     /// Frees those of the samples that are still of no use.
     pub fn free(&mut self, mut spent: Vec<RecordId>) {
+        self.plan.prefetch(&spent);
         self.plan.remove_if_spent(&mut spent);
         self.store.remove_all(&spent);
         self.changes += u64::from(!spent.is_empty());

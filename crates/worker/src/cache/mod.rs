@@ -303,6 +303,11 @@ impl SampleCache {
         self.contents.changes += 1;
     }
 
+    /// Makes the next questions to the plan about these samples quick.
+    pub fn prefetch(&self, samples: impl Iterator<Item = SampleId>) {
+        self.plan().prefetch(&Vec::from_iter(samples.map(RecordId::from)));
+    }
+
     /// How many plans it has turned to.
     pub fn plans(&self) -> u64 {
         self.plans
@@ -414,7 +419,8 @@ impl SampleCache {
     pub fn needs(&self) -> Needs {
         let store = self.store();
         if store.is_all_durable() && !store.has_unverified() && store.drafts().next().is_none() {
-            return self.plan().needs_given(|record| self.plan().holds(record));
+            // Other plans ask only about records that they hold.
+            return self.plan().needs_given(|it| !self.plan().has_fixed_packets() || self.plan().holds(it));
         }
         self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
     }

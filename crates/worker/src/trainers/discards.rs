@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{Discard, SampleId};
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::local::Lease;
 use serde::{Deserialize, Serialize};
 
@@ -71,9 +72,7 @@ impl Discards {
         let saved = SavedDiscards { lease, positions: positions.clone() };
         let (discarded_in, announced) = (vec![0; slice.len()], self.announced);
         *self = Self { saved, discarded_in, pass: 1, repeats, announced, ..Self::default() };
-        for position in positions.take(slice.len()) {
-            self.add(position as usize, slice, cache);
-        }
+        self.add_all(&Vec::from_iter(positions.take(slice.len())), slice, cache);
         self.least_heard = None;
     }
 
@@ -116,6 +115,13 @@ impl Discards {
 
     pub fn contains(&self, position: usize) -> bool {
         self.discarded_in.get(position).is_some_and(|&pass| pass > 0)
+    }
+
+    pub fn add_all(&mut self, positions: &[u32], slice: &[SampleId], cache: &mut SampleCache) {
+        for positions in positions.chunks(PREFETCHED) {
+            cache.prefetch(positions.iter().filter_map(|&position| slice.get(position as usize).copied()));
+            positions.iter().for_each(|&position| self.add(position as usize, slice, cache));
+        }
     }
 
     /// Ignores positions outside the slice, and all of them once trainers have shown that they read at random.

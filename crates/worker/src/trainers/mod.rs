@@ -43,6 +43,7 @@ use std::{
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
     local::{self, Holding, Lease, LeaseNote, NO_LEASE, Refusal, Request, Response},
@@ -218,9 +219,7 @@ impl TrainerSessions {
             self.early_discards.extend(positions);
         }
         let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
-        for &position in positions {
-            self.discards.add(position as usize, slice, cache);
-        }
+        self.discards.add_all(positions, slice, cache);
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
@@ -319,9 +318,7 @@ impl TrainerSessions {
         self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
             self.discards.follow(lease, slice, state.released_repeats(), cache);
-            for position in mem::take(&mut self.early_discards) {
-                self.discards.add(position as usize, slice, cache);
-            }
+            self.discards.add_all(&mem::take(&mut self.early_discards), slice, cache);
         }
         if let Some(slice) = state.arriving_slice() {
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
@@ -351,7 +348,12 @@ impl TrainerSessions {
     fn pin_some(&mut self, state: &EpochState, cache: &mut SampleCache) {
         let slice = state.released_samples().map_or(&[][..], |slice| slice);
         let kept = self.to_pin.by_ref().take(POSITIONS_A_TURN).filter(|&it| !self.discards.contains(it));
-        kept.filter_map(|position| slice.get(position)).for_each(|&sample| cache.pin(sample));
+        for samples in
+            Vec::from_iter(kept.filter_map(|position| slice.get(position).copied())).chunks(PREFETCHED)
+        {
+            cache.prefetch(samples.iter().copied());
+            samples.iter().for_each(|&sample| cache.pin(sample));
+        }
     }
 
     /// What only this worker knows to be in the way of its waiting trainers.
