@@ -122,16 +122,6 @@ impl FolderDisk {
         Ok(())
     }
 
-    #[cfg(target_os = "linux")]
-    fn grow_with_threads(&self, handle: &fs::File, bytes: Range<u64>) -> io::Result<bool> {
-        super::tmpfs::grow(handle, self.most_writers, bytes)
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    fn grow_with_threads(&self, _: &fs::File, _: Range<u64>) -> io::Result<bool> {
-        Ok(false)
-    }
-
     fn handle(&self, file: File) -> &fs::File {
         &self.files[file as usize].handle
     }
@@ -183,10 +173,7 @@ impl Disk for FolderDisk {
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let old_len = self.len(file)?;
         self.files[file as usize].change(|handle| {
-            if len > old_len
-                && !self.grow_with_threads(handle, old_len..len)?
-                && !hints::allocate(handle, old_len..len)?
-            {
+            if len > old_len && !hints::allocate(handle, old_len..len)? {
                 write_zeros(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
             handle.set_len(len)?;

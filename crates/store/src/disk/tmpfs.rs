@@ -1,4 +1,4 @@
-//! Growing and writing one file on tmpfs with several cores.
+//! Writing one file on tmpfs with several cores.
 //!
 //! Linux lets one `write` at a time into a file. On a disk that is no bound, but on tmpfs the copy is all there is to
 //! it. So further threads copy through a mapping. They have the kernel do that, which answers a file that was cut short
@@ -6,8 +6,7 @@
 
 use std::{
     fs::File,
-    io, iter, mem,
-    ops::Range,
+    io, mem,
     os::fd::AsRawFd,
     ptr,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -22,10 +21,6 @@ const STEP_BYTES: usize = 1 << 20;
 /// For shorter pieces, mapping their pages costs more than it gains.
 const LEAST_MEAN_BYTES: usize = 64 << 10;
 
-/// To reserve room is to zero pages, which one core does at 1 to 3 GB/s.
-const LEAST_SHARED_GROWTH_BYTES: u64 = 64 << 20;
-const GROWTH_STEP_BYTES: usize = 2 << 20;
-
 /// How many threads may write the file at once.
 pub fn most_writers(file: &File) -> usize {
     // SAFETY: zeroes are a valid `statfs`, and the call only fills it in.
@@ -35,36 +30,6 @@ pub fn most_writers(file: &File) -> usize {
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     if is_on_tmpfs { (cores / CORES_A_THREAD).clamp(1, MOST_THREADS) } else { 1 }
-}
-
-/// Lengthens the file by these bytes, and has their pages allocated. Returns false, with the file as it was, if that
-/// is not worth threads or has failed.
-pub fn grow(file: &File, most_writers: usize, bytes: Range<u64>) -> io::Result<bool> {
-    if most_writers == 1 || bytes.end - bytes.start < LEAST_SHARED_GROWTH_BYTES {
-        return Ok(false);
-    }
-    file.set_len(bytes.end)?;
-    let (end, next) = (bytes.end as usize, AtomicUsize::new(bytes.start as usize));
-    let take_steps = |mapping: &Mapping| {
-        let starts = iter::repeat_with(|| next.fetch_add(GROWTH_STEP_BYTES, Relaxed));
-        starts
-            .take_while(|&start| start < end)
-            .all(|start| mapping.fill(start..end.min(start + GROWTH_STEP_BYTES)))
-    };
-    let has_grown = Mapping::of(file, end).is_some_and(|mapping| {
-        thread::scope(|scope| {
-            let start = |_| thread::Builder::new().spawn_scoped(scope, || take_steps(&mapping)).ok();
-            let others = Vec::from_iter((1..2 * most_writers).filter_map(start));
-            let join = |all, other: thread::ScopedJoinHandle<_>| {
-                other.join().expect("filling does not panic") && all
-            };
-            others.into_iter().fold(take_steps(&mapping), join)
-        })
-    });
-    if !has_grown {
-        file.set_len(bytes.start)?;
-    }
-    Ok(has_grown)
 }
 
 /// `write` is the ordinary way. It serves the calling thread, and every piece that cannot be copied.
@@ -120,19 +85,6 @@ impl Mapping {
         (address != libc::MAP_FAILED).then(|| Self { address: address as usize, len })
     }
 
-    /// Has the pages of these bytes allocated. Returns whether all were.
-    fn fill(&self, bytes: Range<usize>) -> bool {
-        assert!(bytes.end <= self.len, "the bytes lie beyond the mapping");
-        // SAFETY: the range lies in the mapping. As that is shared, neither call changes a byte of the file.
-        unsafe {
-            let start = bytes.start - bytes.start % libc::sysconf(libc::_SC_PAGESIZE) as usize;
-            let (pages, len) = ((self.address + start) as _, bytes.end - start);
-            let is_filled = libc::madvise(pages, len, libc::MADV_POPULATE_WRITE) == 0;
-            libc::madvise(pages, len, libc::MADV_DONTNEED);
-            is_filled
-        }
-    }
-
     /// Returns whether all was copied.
     fn copy(&self, offset: usize, bytes: &[u8]) -> bool {
         assert!(offset + bytes.len() <= self.len, "a piece lies beyond the mapping");
@@ -161,24 +113,9 @@ impl Drop for Mapping {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        io::Read,
-        os::unix::fs::{FileExt, MetadataExt},
-    };
+    use std::{io::Read, os::unix::fs::FileExt};
 
     use super::*;
-
-    #[test]
-    fn a_file_that_threads_have_grown_has_all_its_room() {
-        let (file, end) = (tempfile::tempfile().unwrap(), LEAST_SHARED_GROWTH_BYTES + 12_345);
-        file.write_all_at(b"kept", 0).unwrap();
-        let (has_grown, mut start) = (grow(&file, MOST_THREADS, 4..end).unwrap(), [0; 4]);
-        file.read_exact_at(&mut start, 0).unwrap();
-        let found = file.metadata().unwrap();
-        // Linux has had `MADV_POPULATE_WRITE` only since 5.14.
-        assert_eq!((found.len(), &start), (if has_grown { end } else { 4 }, b"kept"));
-        assert!(found.blocks() * 512 >= found.len());
-    }
 
     #[test]
     fn all_pieces_are_written_even_to_a_file_that_was_cut_short() {

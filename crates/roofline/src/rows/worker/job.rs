@@ -22,7 +22,9 @@ use crate::{
     trainer,
 };
 
-const SENDERS: usize = 2;
+/// With two of each, their links set the pace, and not the worker.
+const SENDERS: usize = 4;
+const RELAYS: usize = 4;
 const LONGEST_SLICE: usize = 100_000;
 /// It only bounds a hang.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -53,7 +55,7 @@ impl<'a> Job<'a> {
         flags: &str,
     ) -> Result<Self> {
         let (workers, real_workers, relays, settings) = match transport {
-            Transport::Relay => (8, 1, 2, "--scheme ring"),
+            Transport::Relay => (8, 1, RELAYS, "--scheme ring"),
             Transport::Peers => (3, 3, 0, "--transport peers --spare 1"),
         };
         let (folder, worker_dir) = (bench.folder(Medium::Memory)?, bench.folder(medium)?);
