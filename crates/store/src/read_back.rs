@@ -98,7 +98,7 @@ impl Window {
     /// Reads the blocks that the range touches, as far as one read goes.
     fn load(&mut self, disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
         let start = range.start / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
-        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(READ_BYTES) as usize;
+        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(*READ) as usize;
         self.range = start..start;
         self.memory.resize(self.memory.len().max(len + DEVICE_BLOCK_BYTES as usize), 0);
         let padding = self.padding();
@@ -126,3 +126,4 @@ impl Window {
         self.memory.as_ptr().align_offset(DEVICE_BLOCK_BYTES as usize)
     }
 }
+static READ: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("K_RB").ok().and_then(|it| it.parse().ok()).unwrap_or(READ_BYTES));

@@ -22,7 +22,7 @@ pub const MAX_REQUEST_SAMPLES: usize = 1024;
 /// A worker turns further callers away.
 pub const MAX_CALLERS: usize = 32;
 /// A caller may have so many `Send`s unanswered.
-pub const MAX_OPEN_REQUESTS: usize = 4;
+pub const MAX_OPEN_REQUESTS: usize = 8;
 /// A `Send` names samples of at most so many bytes together, or else just one.
 pub const MAX_REQUEST_BYTES: u64 = 1 << 20;
 

@@ -95,7 +95,7 @@ impl Workers {
             loss: Loss::default(),
             loss_seed,
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
-            max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
+            max_long_queue_bytes: std::env::var("K_Q").ok().and_then(|it| it.parse().ok()).unwrap_or(MAX_LONG_QUEUE_BYTES),
             batch_bytes: 0,
             is_congested: false,
             check_at: Time::ZERO,

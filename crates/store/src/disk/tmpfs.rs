@@ -34,7 +34,7 @@ pub fn most_writers(file: &File) -> usize {
         libc::fstatfs(file.as_raw_fd(), &mut found) == 0 && found.f_type as i128 == libc::TMPFS_MAGIC as i128
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    if is_on_tmpfs { (cores / CORES_A_THREAD).clamp(1, MOST_THREADS) } else { 1 }
+    if is_on_tmpfs { std::env::var("K_THR").ok().and_then(|it| it.parse().ok()).unwrap_or((cores / CORES_A_THREAD).clamp(1, MOST_THREADS)) } else { 1 }
 }
 
 /// Lengthens the file by these bytes, and has their pages allocated. Returns false, with the file as it was, if that
@@ -75,7 +75,7 @@ pub fn write_pieces(
     write: impl Fn(u64, &[u8]) -> io::Result<()> + Sync,
 ) -> io::Result<()> {
     let bytes: usize = pieces.iter().map(|(_, bytes)| bytes.len()).sum();
-    let writers = bytes.div_ceil(BYTES_A_THREAD).min(most_writers);
+    let writers = bytes.div_ceil(std::env::var("K_BAT").ok().and_then(|it| it.parse().ok()).unwrap_or(BYTES_A_THREAD)).min(most_writers);
     let end = pieces.iter().map(|&(offset, bytes)| offset as usize + bytes.len()).max();
     let Some(mapping) = end
         .filter(|_| writers > 1 && bytes >= pieces.len() * LEAST_MEAN_BYTES)

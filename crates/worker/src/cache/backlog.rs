@@ -51,8 +51,8 @@ impl Backlog {
             first_batch: 0,
             decoded: VecDeque::new(),
             bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
-            buffers: Pool::keeping(IDLE_BUFFER_BYTES),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, std::env::var("K_BACKLOG").ok().and_then(|it| it.parse().ok()).unwrap_or(MOST_BYTES)),
+            buffers: Pool::keeping(std::env::var("K_BACKLOG").ok().and_then(|it| it.parse().ok()).unwrap_or(IDLE_BUFFER_BYTES)),
             accepted: 0,
             taken: 0,
         }

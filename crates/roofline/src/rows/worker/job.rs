@@ -53,7 +53,7 @@ impl<'a> Job<'a> {
         flags: &str,
     ) -> Result<Self> {
         let (workers, real_workers, relays, settings) = match transport {
-            Transport::Relay => (8, 1, 2, "--scheme ring"),
+            Transport::Relay => (8, 1, std::env::var("K_RELAYS").ok().and_then(|it| it.parse().ok()).unwrap_or(2usize), "--scheme ring"),
             Transport::Peers => (3, 3, 0, "--transport peers --spare 1"),
         };
         let (folder, worker_dir) = (bench.folder(Medium::Memory)?, bench.folder(medium)?);
@@ -78,7 +78,7 @@ impl<'a> Job<'a> {
                 &format!("--name r{number} --listen {}:0", bench.far.address),
             )?);
         }
-        for number in 0..SENDERS {
+        for number in 0..std::env::var("K_SENDERS").ok().and_then(|it| it.parse().ok()).unwrap_or(SENDERS) {
             nodes.push(bench.start(&bench.far, "sender", &format!("--name s{number} {corpus}"))?);
         }
         Ok(Self { bench, nodes, null_workers: real_workers..workers, slice: None, worker_dir, folder })
@@ -88,7 +88,7 @@ impl<'a> Job<'a> {
     pub fn run<T>(mut self, measure: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let (bench, numbers) = (self.bench, self.null_workers.clone());
         let nulls =
-            NullWorkers { are_deaf: true, company: Some(Company::default()), ..NullWorkers::default() };
+            NullWorkers { are_deaf: true, company: std::env::var("K_ALL").is_err().then(Company::default), ..NullWorkers::default() };
         thread::scope(|scope| {
             let running = scope.spawn(|| nulls.run(bench, numbers, 1, &|_| Vec::new()));
             let outcome = measure(&mut self).and_then(|figures| {

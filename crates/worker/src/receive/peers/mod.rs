@@ -319,7 +319,7 @@ impl Exchange {
             }
             let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
             visit.depth =
-                if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
+                if is_fast && pacer.bits_per_second.is_none() { std::env::var("K_DEPTH").ok().and_then(|it| it.parse().ok()).unwrap_or(4) } else { std::env::var("K_USUAL").ok().and_then(|it| it.parse().ok()).unwrap_or(USUAL_DEPTH) };
             visit.send_receipts(&self.quarantine, cache, out);
         }
         if !cache.backlog_is_full() {
