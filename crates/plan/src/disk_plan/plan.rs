@@ -55,7 +55,7 @@ impl DiskPlan {
     ) -> Self {
         share.owed.sort_unstable();
         let entries = first_entries(&mut share, sizes, Vec::from_iter(held), Vec::from_iter(pinned));
-        let accounts = Accounts::new(entries);
+        let accounts = Accounts::new(entries, share.weights);
         let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes());
         let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
         let mut plan = Self {
