@@ -154,11 +154,12 @@ impl Director {
         // A sender that has yet to hear a worker's needs would leave that worker out.
         able.retain(|link| self.nodes[link].told.unsent_needs.is_empty());
         let Some(delivery) = &mut self.delivery else { return };
-        let overdue = delivery.segments.hand_out_overdue(&able, &awaited);
+        let mut urgent = delivery.segments.hand_out_overdue(&able, &awaited);
+        urgent.extend(delivery.segments.hand_out_awaited(&able, &awaited, segment_limit));
         // Any other urgent chunk would overtake those for which other reads wait already.
         let waited_for = delivery.segments.holders_of(&awaited);
         let fresh = delivery.segments.hand_out(&able, segment_limit);
-        for (link, segments) in overdue {
+        for (link, segments) in urgent {
             self.order(link, Order::SendSegments { segments, is_urgent: true, skips_unreadable }, out);
         }
         for (link, segments) in fresh {

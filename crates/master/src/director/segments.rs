@@ -108,6 +108,32 @@ impl SegmentScheduler {
         handed
     }
 
+    /// Hands a fresh chunk that a read waits for to each sender that has no such chunk, even if it has no room. The next
+    /// sender with room may be busy with another read's.
+    pub fn hand_out_awaited(
+        &mut self,
+        senders: &[LinkId],
+        awaited: &[u32],
+        segment_limit: u32,
+    ) -> Vec<(LinkId, Range<u32>)> {
+        let Some(slow) = self.slow.as_ref().filter(|_| senders.len() > 1) else { return Vec::new() };
+        let busy = self.holders_of(awaited);
+        let free =
+            Vec::from_iter(senders.iter().copied().filter(|it| !slow.contains(it) && !busy.contains(it)));
+        let mut handed = Vec::new();
+        for sender in free {
+            let Some(&first) = awaited.iter().filter(|it| self.fresh.contains(it)).min() else { break };
+            self.next = first;
+            let Some(segments) = self.fresh_chunk(segment_limit) else { break };
+            self.out
+                .entry(sender)
+                .or_default()
+                .push(Chunk { segments: segments.clone(), ..Chunk::default() });
+            handed.push((sender, segments));
+        }
+        handed
+    }
+
     /// The chunks that a sender may have at once. Near the end that is its share, by its speed, of all that
     /// is unsent, so that a slow sender does not finish long after the rest.
     fn quota(&self, sender: LinkId, senders: &[LinkId]) -> usize {
@@ -374,5 +400,14 @@ mod tests {
         scheduler.take_back(gone);
         assert_eq!(scheduler.hand_out_overdue(&[left], &[0, 3]), [(left, 3..4)]);
         assert_eq!(scheduler.hand_out(&[left], SEGMENTS), []);
+    }
+
+    #[test]
+    fn a_chunk_that_a_read_waits_for_goes_at_once_to_a_sender_that_no_read_waits_for() {
+        let senders = [LinkId(1), LinkId(2)];
+        let mut scheduler = SegmentScheduler::in_reading_order(1 << 40, 5000, 0);
+        scheduler.hand_out(&senders, SEGMENTS);
+        assert_eq!(scheduler.hand_out_awaited(&senders, &[0, 700, 500], SEGMENTS), [(senders[1], 500..501)]);
+        assert_eq!(scheduler.hand_out_awaited(&senders, &[0, 700, 500], SEGMENTS), []);
     }
 }
