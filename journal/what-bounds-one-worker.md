@@ -35,7 +35,7 @@ Commit `83bf3a5b` lets the environment choose among variants, and has the script
 | change | gain |
 |---|---|
 | The coming slice is listed while it arrives, each time half of the rest is there. After the last sync its entries only turn readable. | `benchmarks/long_slice.py`, old and new side by side on an overloaded machine: a first epoch's list came 0.25 s after the release, not 7.0 s |
-| A plan's row takes 24 bytes, not 40, and the store's 32, not 40. Plans are built by one merge of sorted lists. | in that job, the worker took 371 and 416 MB in two epochs, not 474 and 456 |
+| A plan's row takes 24 bytes, not 40, and the store's 32, not 40. Plans are built by one merge of sorted lists. | in that job, the worker took 371 and 416 MB in two epochs, not 474 and 456. Under `ring`, with 5.1 million samples held, `make bench-worker` peaked at 855 MB, not 1.2 GB |
 | Short samples are hashed side by side, when decoded and when read back. The index is read in stretches, and no further than its records. Outcomes find their rows with no search. | with the above, `bench --transport peers --workers 2 --samples 1000000 --sample-size 500`: workers took 51 CPU s, not 60. Not measured one by one |
 | Totals spare the passes for fetches, needs and dispensable room. The walk for the segment limit, pins, discards and the sum of moved bytes prefetch their rows. | the walk had been a tenth of all CPU, in single turns. The gain was not measured |
 
