@@ -16,12 +16,15 @@ use tempfile::TempDir;
 
 use crate::{
     bench::{Bench, Medium},
+    company::Company,
     node::Node,
     null_workers::NullWorkers,
     trainer,
 };
 
-const SENDERS: usize = 2;
+/// With two of each, their links set the pace, and not the worker.
+const SENDERS: usize = 4;
+const RELAYS: usize = 4;
 const LONGEST_SLICE: usize = 100_000;
 /// It only bounds a hang.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -52,7 +55,7 @@ impl<'a> Job<'a> {
         flags: &str,
     ) -> Result<Self> {
         let (workers, real_workers, relays, settings) = match transport {
-            Transport::Relay => (8, 1, 2, "--scheme ring"),
+            Transport::Relay => (8, 1, RELAYS, "--scheme ring"),
             Transport::Peers => (3, 3, 0, "--transport peers --spare 1"),
         };
         let (folder, worker_dir) = (bench.folder(Medium::Memory)?, bench.folder(medium)?);
@@ -86,7 +89,8 @@ impl<'a> Job<'a> {
     /// Runs the null workers beside `measure`, and then checks the last slice.
     pub fn run<T>(mut self, measure: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let (bench, numbers) = (self.bench, self.null_workers.clone());
-        let nulls = NullWorkers { are_deaf: true, ..NullWorkers::default() };
+        let nulls =
+            NullWorkers { are_deaf: true, company: Some(Company::default()), ..NullWorkers::default() };
         thread::scope(|scope| {
             let running = scope.spawn(|| nulls.run(bench, numbers, 1, &|_| Vec::new()));
             let outcome = measure(&mut self).and_then(|figures| {
