@@ -109,7 +109,7 @@ the first loop made 65 Gbit/s at best on these cores, at 1.0 to 1.5 CPU seconds 
 So even with no core idle, the sender can reach about 0.63 here. Half of its excess is the kernel's: a receiver holds each datagram's pages, which come back cold and on other cores, where the bare loop reuses a few hot ones. A real card would take neither that nor the interrupts
 in this form. The other part is our second pass through memory, in the XOR and the cipher.
 
-The trials are commit `18c9b1f2`, on the branch `sender-trials`, chosen by letters in the variable `TRY`. One run of 3 s each on a quiet 32-core EPYC with VAES, against the bare loop before it was mended. That drifted from 89 to 108 Gbit/s, so compare shares.
+The trials are commit `18c9b1f2`, chosen by letters in the variable `TRY`. One run of 3 s each on a quiet 32-core EPYC with VAES, against the bare loop before it was mended. That drifted from 89 to 108 Gbit/s, so compare shares.
 
 | trial | 1 MB | 16 KB | MTU 1500, 1% lost | to relays | kept |
 |---|---|---|---|---|---|
