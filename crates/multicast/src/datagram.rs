@@ -174,6 +174,10 @@ pub struct UnsealedBurst {
 }
 
 impl UnsealedBurst {
+    pub fn plaintexts(&self) -> &[u8] {
+        &self.plaintexts
+    }
+
     pub fn datagrams(&self) -> usize {
         self.plaintexts.len().div_ceil(self.plaintext_bytes)
     }

@@ -55,7 +55,7 @@ impl Encoder {
         let (blocks_made, reads_made) = Default::default();
         let pieces =
             PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
-        Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), pieces }
+        Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES << (2 * u8::from(reshuffle_wire::xor::tries(b'h')))), pieces }
     }
 
     /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
@@ -117,13 +117,22 @@ impl Encoder {
     fn encode(&mut self, blocks: &[OpenBlock], batch: &mut Batch) -> Result<(), ReadError> {
         // The disk then has all of the turn's reads in its queue at once.
         for OpenBlock { layout, readers } in blocks {
-            for sample in bits(layout.summed) {
+            for sample in bits(layout.summed).filter(|_| !reshuffle_wire::xor::tries(b'f')) {
                 readers[sample].prefetch(layout.header.span(sample));
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
         }
-        let mut buffer = self.buffers.take(blocks.iter().map(|it| it.layout.message_bytes()).sum());
-        let (mut rest, mut made) = (&mut buffer[..], Vec::with_capacity(blocks.len()));
+        let bytes: usize = blocks.iter().map(|it| it.layout.message_bytes()).sum();
+        let is_huge = reshuffle_wire::xor::tries(b'h') && bytes >= 1 << 20;
+        let rounded = bytes.next_multiple_of(2 << 20);
+        let mut buffer = self.buffers.take(if is_huge { rounded + (2 << 20) } else { bytes });
+        let start = if is_huge { buffer.as_ptr().align_offset(2 << 20) } else { 0 };
+        if is_huge && buffer[0] == 0 {
+            unsafe extern "C" { fn madvise(at: *mut u8, bytes: usize, advice: i32) -> i32; }
+            unsafe { madvise(buffer.as_mut_ptr().add(start), rounded, 14); madvise(buffer.as_mut_ptr().add(start), rounded, 4) };
+            buffer[0] = 1;
+        }
+        let (mut rest, mut made) = (&mut buffer[start..], Vec::with_capacity(blocks.len()));
         let outcome = blocks.chunks(BLOCKS_HASHED_TOGETHER).try_for_each(|blocks| {
             let checked = if batch.has_read_ahead() { None } else { self.read_small_samples(blocks) };
             let mut checked = checked.as_deref();
@@ -149,7 +158,7 @@ impl Encoder {
             }
             Ok(())
         });
-        let mut messages = self.buffers.share(buffer);
+        let mut messages = self.buffers.share(buffer).slice(start..);
         for (OpenBlock { layout, .. }, (id, item)) in blocks.iter().zip(made) {
             let FramedBlock { header, sharding, .. } = layout;
             batch.encoded.push(EncodedBlock {

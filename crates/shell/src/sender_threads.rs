@@ -79,7 +79,18 @@ pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
     waker: Arc<Waker>,
     mut work: impl FnMut(T) -> Option<Done> + Send + 'static,
 ) {
+    let is_encoder = name == "encode";
     let thread = thread::Builder::new().name(name.into()).spawn(move || {
+        use reshuffle_wire::xor::tries;
+        if tries(b'b') || tries(b'e') && is_encoder {
+            unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+        }
+        if tries(b'N') && is_encoder {
+            unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 10) };
+        }
+        if tries(b'M') {
+            unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, if is_encoder { 15 } else { 8 }) };
+        }
         for input in inputs {
             // A panic ends the process. A sender that lost a task would look healthy and never finish.
             let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));

@@ -97,6 +97,7 @@ impl FramedBlock {
                 }
             }
         }
+        unsafe { std::arch::x86_64::_mm_sfence() };
         frames.finish(id);
         Ok(())
     }
@@ -117,7 +118,7 @@ impl Frames<'_> {
             let length = range.end.min((shard + 1) * shard_bytes) - at;
             let target = &mut self.bytes[at + (shard + 1) * self.sharding.header_bytes()..][..length];
             let mut terms = terms.iter().map(|term| term.get(at - range.start..).unwrap_or_default());
-            xor_of(target, terms.next().unwrap_or_default(), terms.next().unwrap_or_default());
+            (if crate::xor::tries(b'n') { crate::xor::xor_streaming } else { xor_of })(target, terms.next().unwrap_or_default(), terms.next().unwrap_or_default());
             terms.for_each(|term| xor(target, term));
             at += length;
         }

@@ -32,7 +32,7 @@ impl<Sequel> Departures<Sequel> {
     }
 
     pub fn has_room(&self, throughput: &Throughput) -> bool {
-        self.bytes < throughput.bytes_in(WINDOW).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        self.bytes < throughput.bytes_in(WINDOW).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES) << u8::from(reshuffle_wire::xor::tries(b'w'))
     }
 
     pub fn add(&mut self, group: Ipv4Addr, burst: UnsealedBurst, throughput: &Throughput, out: &mut Outbox) {

@@ -179,7 +179,7 @@ impl MulticastTransport {
 
     /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
     fn is_paused(&mut self, now: Time) -> bool {
-        self.links.awaits_workers(now) || self.links.must_pause(now, BEHIND_SOONER)
+        self.links.awaits_workers(now) || !reshuffle_wire::xor::tries(b'P') && self.links.must_pause(now, BEHIND_SOONER)
     }
 
     fn measure_share(&mut self, now: Time) {
@@ -302,7 +302,9 @@ impl MulticastTransport {
             if !self.links.has(link) {
                 continue;
             }
-            self.rate.count_announced(link, block.number, frames);
+            if !reshuffle_wire::xor::tries(b'r') {
+                self.rate.count_announced(link, block.number, frames);
+            }
             if let Some(blocks) = self.announcer.add(now, link, block) {
                 self.send_to(link, &FromRelay::Announced(blocks), out);
             }

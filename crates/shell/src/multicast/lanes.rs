@@ -35,10 +35,13 @@ impl SendingLanes {
     pub fn start(sockets: MulticastSender, waker: &Arc<Waker>) -> Self {
         let ((to_send, batches), (done, sent), sockets) =
             (unbounded::<(u64, Bursts)>(), unbounded(), Arc::new(sockets));
-        for _ in 0..thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES) {
+        for _ in 0..thread::available_parallelism().map_or(1, NonZero::get).min(if reshuffle_wire::xor::tries(b'l') { 7 } else { MAX_LANES }) {
             let (sockets, mut sealed) = (sockets.clone(), Vec::new());
             spawn("send", batches.clone(), done.clone(), waker.clone(), move |(batch, bursts)| {
                 let outcome = bursts.into_iter().try_for_each(|(group, burst)| {
+                    if reshuffle_wire::xor::tries(b'p') {
+                        reshuffle_wire::xor::prefetch(burst.plaintexts());
+                    }
                     burst.seal(&mut sealed);
                     sockets.send_within(group, &sealed, burst.datagram_bytes(), LONGEST_WAIT)
                 });

@@ -224,6 +224,9 @@ impl Opener {
 
 impl Sealer {
     fn seal(&mut self, content_type: u8, content: &[u8]) {
+        if reshuffle_wire::xor::tries(b'p') {
+            reshuffle_wire::xor::prefetch(content);
+        }
         let length = content.len() + TRAILER_BYTES;
         let [high, low] = (length as u16).to_be_bytes();
         let (header, nonce) = ([APPLICATION_DATA, 3, 3, high, low], self.key.next_nonce());
