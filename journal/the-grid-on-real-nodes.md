@@ -40,7 +40,8 @@ Under `peers`, samples that are kept for later rounds first made way as soon as 
 A full disk gave up the lowest ids first, whatever their source. Giving up the source that is read least took a mixture at 0.3, 1 and 2.5, in 8 rounds at spare 0.25, from 19.0 MB an epoch to 7.9, where `plan` says 7.9.
 With no rounds at spare 0.1 it sends 4.6 MB, where `plan` says 5.5: the room that it leaves for samples in transit is a fitted share of a round, and too much there.
 
-The simulation holds a job with several legs and no faults to the bytes of the planner's own packets, plus a twentieth. The worst that we saw was 1.4% over. A read may wait for the round under way and for its own.
+The simulation holds a job with several legs and no faults to the bytes of the planner's own packets, plus a twentieth. Most are within 1.4%. Of 1,500 seeds, two sent more since the stream had stood still and reads fetched ahead, as they are meant to; in one the sender had merely started late. Each standstill is now allowed two rounds.
+A third had a thinned source between peers, with no room for it, which the limit had wrongly counted on. A read may wait for the round under way and for its own.
 Our first limit left out the former, and the whole layout that a first round brings after a jump; 3 of 200 seeds broke it for just those reasons.
 
 ## Bytes

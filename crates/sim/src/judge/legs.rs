@@ -1,9 +1,13 @@
 //! What a job with rounds or weights may send, if it has no faults. Its epochs have several legs, and unequal bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use reshuffle_node::Time;
 use reshuffle_plan::{
-    Epoch, Leg, Membership, Needs, Route, SEGMENTS, SampleId, SendingOrder, StorageMap, bits,
+    Epoch, Leg, Membership, Needs, Route, SEGMENTS, SampleId, SendingOrder, StorageMap, bits, grid::Weight,
 };
 use reshuffle_wire::control::{Goal, Release};
 
@@ -11,6 +15,8 @@ use super::{Verdict, ensure, slices::Slices};
 
 /// A disk that a heavy round fills gives up a few records, and a rank that runs ahead fetches a few samples.
 const FETCHED_DIVISOR: u64 = 20;
+
+const STANDS_STILL_AFTER: Duration = Duration::from_millis(1400);
 
 #[derive(Default)]
 pub struct LegWatch {
@@ -20,9 +26,20 @@ pub struct LegWatch {
     read: BTreeSet<SampleId>,
     /// Of those draws, the ones that no peer need have had.
     unkept_bytes: u64,
+    /// The link's count of bytes, and when it will have stood still, unless that has been counted.
+    progress: (u64, Option<Time>),
+    standstills: u64,
 }
 
 impl LegWatch {
+    /// Each time that the stream stands still while trainers read it, they may fetch the two rounds in hand.
+    pub fn follow(&mut self, now: Time, sent_bytes: u64, is_being_read: bool) {
+        if sent_bytes != self.progress.0 || !is_being_read {
+            self.progress = (sent_bytes, Some(now + STANDS_STILL_AFTER));
+        }
+        self.standstills += u64::from(self.progress.1.take_if(|at| now >= *at).is_some());
+    }
+
     pub fn began(&mut self, Goal { stream, epoch, leg, .. }: Goal, members: &Membership, slices: &Slices) {
         self.planned.entry((epoch, leg)).or_insert_with(|| {
             let mut map = StorageMap::new(members.count(), slices.spec.sizes.clone());
@@ -56,14 +73,20 @@ impl LegWatch {
         let (spec, corpus, epoch) = (&slices.spec, &slices.corpus, release.epoch);
         let grid = spec.grid.as_ref().expect("the job has readers");
         let disk_bytes = (grid.unread_slices() + spec.spare) * spec.epoch_bytes() as f64;
-        let is_kept =
-            |sample: &SampleId| self.read.contains(sample) && disk_bytes >= 1.5 * spec.sizes.bytes() as f64;
+        // What a thinned source does not read must fit beside the slice.
+        let is_thinned = grid.sources.iter().any(|source| source.weight < Weight::ONE);
+        let idle_bytes = spec.spare * spec.epoch_bytes() as f64;
+        let corpus_bytes = spec.sizes.bytes() as f64;
+        let has_room = disk_bytes >= 1.5 * corpus_bytes && (!is_thinned || idle_bytes >= corpus_bytes);
+        let is_kept = |sample: &SampleId| has_room && self.read.contains(sample);
         self.unkept_bytes += corpus.bytes_of(drawn.iter().filter(|it| !is_kept(it)));
         self.read.extend(drawn);
 
         let least_bytes = corpus.bytes_of(&self.read) + spec.sizes.validation_bytes();
         let due_bytes = if has_peers { self.unkept_bytes } else { self.planned.values().sum() };
-        let most_bytes = due_bytes + due_bytes / FETCHED_DIVISOR + spec.sizes.validation_bytes();
+        let ahead_bytes = self.standstills * 2 * spec.epoch_bytes() / u64::from(grid.rounds);
+        let most_bytes =
+            due_bytes + due_bytes / FETCHED_DIVISOR + ahead_bytes + spec.sizes.validation_bytes();
         ensure!(
             (least_bytes..=most_bytes).contains(&sent_bytes),
             "legs: up to epoch {epoch} senders sent {sent_bytes} bytes of packets, not {least_bytes} to {most_bytes}"
