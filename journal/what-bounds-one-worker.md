@@ -35,7 +35,7 @@ Commit `83bf3a5b` lets the environment choose among variants, and has the script
 | change | gain |
 |---|---|
 | The coming slice is listed while it arrives, each time half of the rest is there. After the last sync its entries only turn readable. | `benchmarks/long_slice.py`, old and new side by side on an overloaded machine: a first epoch's list came 0.25 s after the release, not 7.0 s |
-| A plan's row takes 24 bytes, not 40, and the store's 32, not 40. Plans are built by one merge of sorted lists. | in that job, the worker took 371 and 416 MB in two epochs, not 474 and 456. Under `ring`, with 5.1 million samples held, `make bench-worker` peaked at 855 MB, not 1.2 GB |
+| A plan's row takes 24 bytes, not 40, and the store's 32, not 40. Plans are built by one merge of sorted lists. | in that job, the worker took 371 and 416 MB in two epochs, not 474 and 456. Under `ring`, with 5.1 million samples held, `make bench-worker` peaked at 876 MB, and at 1,003 MB after its restart. It had taken 1.2 GB |
 | Short samples are hashed side by side, when decoded and when read back. The index is read in stretches, and no further than its records. Outcomes find their rows with no search. | with the above, `bench --transport peers --workers 2 --samples 1000000 --sample-size 500`: workers took 51 CPU s, not 60. Not measured one by one |
 | Totals spare the passes for fetches, needs and dispensable room. The walk for the segment limit, pins, discards and the sum of moved bytes prefetch their rows. | the walk had been a tenth of all CPU, in single turns. The gain was not measured |
 
@@ -44,4 +44,5 @@ The shell now reads a caller that has hung up even then. To accept nobody meanwh
 
 **What is left.** No function has over 8% of a tiny sample's cost. A worker looks each sample up about eight times an epoch in each of two tables, and reads its record twice and its bytes once by a system call each.
 Four times the speed would take one table by row for both, and samples that are served and listed in runs as they lie on the disk. That was not built.
-A restart still scans the index, plans, turns and lists, one after another. The scan now reads 64 KiB at a time, and it was not timed again.
+A restart still scans the index, plans, turns and lists, one after another. The scan now reads 64 KiB at a time.
+The one run since had up to twenty times more work than cores: epochs of 1 KB samples took 178 s, a heartbeat came 7.9 s late, and a restart took 63 s. So neither short turns nor a quicker restart has been shown.
