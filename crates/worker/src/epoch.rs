@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
 use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share, Stream};
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
@@ -346,7 +347,8 @@ impl EpochState {
 
     /// What uncoded delivery would have sent us.
     pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
-        self.newcomers.iter().filter_map(|&sample| cache.plan().size_of(sample)).sum()
+        let some = self.newcomers.chunks(PREFETCHED).inspect(|some| cache.prefetch(some.iter().copied()));
+        some.flatten().filter_map(|&sample| cache.plan().size_of(sample)).sum()
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
@@ -495,7 +497,14 @@ impl EpochState {
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);
         let share = plan.share.and_then(|share| {
-            let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
+            if self.disk.fixed_bytes().is_none() {
+                return Ok(share);
+            }
+            let least_bytes = cache
+                .store()
+                .prefetching(share.slice(), |&it| it.into())
+                .map(least_size)
+                .fold(validation_bytes, u64::saturating_add);
             self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
         });
         self.shortfall = share.as_ref().err().cloned();
