@@ -98,6 +98,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | b6066f3d | seeds 1500023 (from 0.1.0) and 1500024; `bad_files_dropped`, 1500301; `--launches`, 1501012 | 8 | 29 | 422 | G20 in 1 |
 | 9f00a72d | seeds 1500025 to 1500027; `--launches`, 1501013 to 1501015, one from 0.2.0 | 10 | 56 | 649 | none |
 | cd7c3db3 | seeds 1500028 and 1500029 (from 0.2.0); `--launches`, 1501016 | 5 | 22 | 259 | G15 in 1 |
+| bab21fd8 | seeds 1500030 to 1500035, one from 0.1.0; `--launches`, 1501017 to 1501019 | 17 | 81 | 875 | G20 in 1 |
+| 18277fe2 | seeds 1500036 to 1500040, one from each earlier version; `--launches`, 1501020 to 1501023 | 15 | 87 | 924 | G18 in 1 |
+| 56883aa7 | `bad_files_dropped` and `corpus_then_restart` on each transport, seeds 1500041 to 1500043; `--launches`, 1501024 | 7 | 43 | 589 | none |
 
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
