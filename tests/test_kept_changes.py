@@ -96,6 +96,19 @@ def test_with_no_place_for_a_change_the_command_and_the_next_checkpoint_tell(up,
         resumed.set_epoch(0)
 
 
+def test_a_file_that_a_url_names_may_go_once_it_is_dropped(tmp_path, folder):
+    for number in range(3):
+        (folder / f"{number}.jsonl").write_text(f'{{"text": "{number}"}}\n')
+    (tmp_path / "keys").write_text("1.jsonl#0")
+    with serving(folder) as server:
+        flags = ["--corpus", f"{server.url}/{{0..2}}.jsonl", "--readers", 1]
+        launch(tmp_path, [0, f"corpus {tmp_path}/m0 drop --keys {tmp_path}/keys"], *flags, machines=1)
+        (folder / "1.jsonl").unlink()
+        assert sorted(launch(tmp_path, [0], *flags, machines=1)[0][0][0]) == ["0.jsonl#0", "2.jsonl#0"]
+        (folder / "2.jsonl").unlink()
+        assert "2.jsonl went missing" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+
+
 def test_a_start_after_a_change_excuses_just_the_files_that_hold_nothing_else(tmp_path, folder):
     for name in "abc":
         (folder / f"{name}.jsonl").write_text("".join(f'{{"text": "{name}{row}"}}\n' for row in range(3)))
@@ -112,3 +125,17 @@ def test_a_start_after_a_change_excuses_just_the_files_that_hold_nothing_else(tm
     (folder / "b.jsonl").unlink()
     assert "b.jsonl went missing" in refusal("up", *flags, "--dir", tmp_path / "run", "--workers", 1)
     assert "b.jsonl went missing" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+
+
+def test_a_new_head_names_a_job_whose_dropped_file_is_deleted(tmp_path, folder, sources):
+    flags = ["--source", f"a={folder}/a", "--manifest", tmp_path / "manifest"]
+    assert command("index", *flags).returncode == 0
+    flags += ["--readers", 4]
+    (tmp_path / "keys").write_text("a/class0/0.bin")
+    drop = f"corpus {tmp_path}/m0 drop --keys {tmp_path}/keys"
+    first = launch(tmp_path, [0, drop, 1, 2], *flags, machines=2)[0]
+    (folder / "a/class0/0.bin").unlink()
+    for old, new in [("m0", "aside"), ("m1", "m0"), ("aside", "m1")]:
+        (tmp_path / old).rename(tmp_path / new)
+    second = launch(tmp_path, [2], *flags, "--job", "ours", "--launch-timeout", "10s", machines=2)[0]
+    assert second == [it[2:] for it in reversed(first)]

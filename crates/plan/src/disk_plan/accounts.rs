@@ -3,25 +3,28 @@
 
 use super::{
     entry::{Entry, Place},
+    packed::PackedEntry,
     record_map::{RecordMap, Row},
     totals::Totals,
-    victim::{Claim, Class, Victims},
+    victim::{Claim, Class, Victims, Weights},
 };
 use crate::{RecordId, SampleId};
 
 pub(super) struct Accounts {
-    entries: RecordMap<Entry>,
+    entries: RecordMap<PackedEntry>,
     totals: Totals,
     /// No longer of use, but to be freed only once what they yielded is durable.
     spent: Vec<RecordId>,
     /// One for each [`Claim`], built the first time that room is short for it. Entries go stale and
     /// are checked when popped.
     victims: [Option<Victims>; 2],
+    weights: Weights,
 }
 
 impl Accounts {
-    pub fn new(entries: RecordMap<Entry>) -> Self {
-        Self { totals: Totals::of(entries.values()), entries, spent: Vec::new(), victims: [None, None] }
+    pub fn new(entries: RecordMap<PackedEntry>, weights: Weights) -> Self {
+        let totals = Totals::of(entries.values().map(|entry| entry.unpack()));
+        Self { totals, entries, spent: Vec::new(), victims: [None, None], weights }
     }
 
     pub fn totals(&self) -> &Totals {
@@ -32,16 +35,18 @@ impl Accounts {
         self.entries.len()
     }
 
+    #[inline]
     pub fn get(&self, record: RecordId) -> Option<Entry> {
-        self.entries.get(record).copied()
+        self.entries.get(record).map(|entry| entry.unpack())
     }
 
     pub fn is(&self, record: RecordId, test: impl FnOnce(&Entry) -> bool) -> bool {
         self.get(record).is_some_and(|entry| test(&entry))
     }
 
+    #[inline]
     pub fn at(&self, row: Row) -> Entry {
-        self.entries[row]
+        self.entries[row].unpack()
     }
 
     pub fn row_of(&self, record: RecordId) -> Option<Row> {
@@ -50,7 +55,7 @@ impl Accounts {
 
     /// A record that is new has no place, and `size` as its lower bound.
     pub fn row_or_insert(&mut self, record: RecordId, size: impl FnOnce() -> u64) -> Row {
-        self.entries.row_or_insert(record, || Entry::new(size(), Place::None))
+        self.entries.row_or_insert(record, || Entry::new(size(), Place::None).into())
     }
 
     pub fn record_in(&self, row: Row) -> RecordId {
@@ -61,13 +66,19 @@ impl Accounts {
         self.entries.prefetch(records);
     }
 
+    pub fn prefetch_rows(&self, rows: &[Row]) {
+        std::hint::black_box(
+            rows.iter().map(|&row| self.at(row).size ^ u64::from(self.record_in(row).is_xor())).max(),
+        );
+    }
+
     /// See [`RecordMap::kin_of`].
     pub fn kin_of(&self, record: RecordId) -> impl Iterator<Item = (RecordId, Entry)> {
-        self.entries.kin_of(record).map(|(record, &entry)| (record, entry))
+        self.entries.kin_of(record).map(|(record, entry)| (record, entry.unpack()))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (RecordId, Entry)> {
-        self.entries.iter().map(|(record, &entry)| (record, entry))
+        self.entries.iter().map(|(record, entry)| (record, entry.unpack()))
     }
 
     pub fn values(&self) -> impl Iterator<Item = Entry> {
@@ -78,6 +89,11 @@ impl Accounts {
         let mut records = Vec::from_iter(self.iter().filter(|(_, entry)| test(entry)).map(|(id, _)| id));
         records.sort();
         records
+    }
+
+    /// As [`Self::sorted`], with no pass if the totals say that it would find none.
+    pub fn sorted_if_any(&self, at_most: u32, test: impl Fn(&Entry) -> bool) -> Vec<RecordId> {
+        if at_most == 0 { Vec::new() } else { self.sorted(test) }
     }
 
     /// Leaves out XORs.
@@ -102,7 +118,8 @@ impl Accounts {
         let (record, before) = (self.record_in(row), self.at(row));
         let mut after = before;
         let outcome = change(&mut after);
-        self.entries[row] = after;
+        self.entries[row] = after.into();
+        let after = self.at(row);
         self.totals.replace(&before, &after);
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
@@ -138,7 +155,7 @@ impl Accounts {
             return Some(Vec::new());
         }
         let mut victims = self.victims[claim as usize].take().unwrap_or_else(|| {
-            let mut victims = Victims::default();
+            let mut victims = Victims::new(self.weights.clone());
             for (record, entry) in self.iter().filter(|(_, entry)| entry.held) {
                 victims.push(Class::of(&entry, claim), record);
             }
