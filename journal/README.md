@@ -74,6 +74,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [A blank master that is killed before it leads](a-blank-master-that-dies-twice.md): when a lost record counts as found
 - [The size of agreement](the-size-of-agreement.md): why it did not shrink
 - [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU
 - [Two masters, and a master that is cut off](two-masters.md): quorums, and one history

@@ -112,7 +112,7 @@ TIMEOUT = {"error": "Timeout", "message": "still waiting for w2"}
 
 def status(t, **fields):
     members = ["w0", "w1", "w2"]
-    usual = {"term": 2, "members": members, "ready": [], "reporting": members}
+    usual = {"term": 2, "leads": True, "members": members, "ready": [], "reporting": members}
     return {"kind": "status", "began": t - 0.1, "t": t, **usual, **fields}
 
 
@@ -124,7 +124,9 @@ def honest_record():
         {"kind": "disk", "t": 15, "worker": "w0", "sample_bytes": 533, "total_bytes": 9000},
         status(23, epoch=2),
         {"kind": "record lost", "t": 24},
-        status(24.5, epoch=None, term=1, reporting=[]),
+        status(24.5, epoch=None, term=1, leads=False, reporting=[]),
+        status(24.7, epoch=2, leads=False, reporting=[]),
+        status(24.9, epoch=None, term=0, leads=False, reporting=[]),
         status(26, epoch=2),
         {"kind": "empty", "began": 25, "t": 29, "worker": "w1"},
         {"kind": "no senders", "began": 27, "t": 29},
@@ -276,6 +278,8 @@ DOCTORED = {
     "while the disk of w1 was empty": lambda lines: lines.append(status(27, epoch=3)),
     "then a master was at epoch 1": lambda lines: lines.append(status(30, epoch=1)),
     "then a master was at epoch None": lambda lines: lines.remove(first(lines, "record lost")),
+    "and then a master was at epoch None": lambda lines: lines.append(status(30, epoch=None, leads=False)),
+    "and then a master was at epoch 1": lambda lines: lines.append(status(25.5, epoch=1)),
     "obeyed term 1 after term 2": lambda lines: lines.append(status(30, epoch=2, term=1)),
     "went back from epoch 2 to 1": lambda lines: again(lines, "told", epoch=1),
     "took 1.10 passes": lambda lines: first(lines, "fill").update(replaced_masters=0),

@@ -94,7 +94,8 @@ class Drill:
         return self.link_bytes()
 
     def replace_master(self):
-        leader = self.job.etcd.value("/leader") if self.job.etcd else "m0"
+        etcd = self.job.etcd
+        leader = wait_until(lambda: etcd.value("/leader"), "a master has the lead") if etcd else "m0"
         self.cluster.kill(leader)
         self.job.restart(leader)
 

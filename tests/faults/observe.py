@@ -18,7 +18,7 @@ class StatusRecorder:
         self._record.write(
             "status",
             began=began,
-            **{name: status[name] for name in ("epoch", "term", "members", "stragglers")},
+            **{name: status[name] for name in ("epoch", "term", "leads", "members", "stragglers")},
             ready=[worker["name"] for worker in status["workers"] if worker["ready"]],
             reporting=[worker["name"] for worker in status["workers"] if worker["slice_samples"]],
             waiting_for=status["next"]["waiting_for"],
