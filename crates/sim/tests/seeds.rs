@@ -112,6 +112,12 @@ fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_read_waits_for_no_more_than_two_rounds() {
+    faults_of_passing(301_000_400_125..301_000_400_126);
+}
+
+#[test]
 fn the_promises_hold_with_rounds() {
     faults_on_each_transport(FIRST_ROUNDS_SEED, 40);
 }
