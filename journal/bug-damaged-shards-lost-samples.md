@@ -19,13 +19,12 @@ whose length fits the default factor. Others may be refused.
 
 | where the download stopped | what shows |
 |---|---|
-| inside the last entry | it is a text or an image that ends in zeros, and no entry of that field in the middle of any shard does |
-| between the entries of one sample | the last sample lacks a field that all samples in the middle of any shard have, and the zeros have room for it |
+| inside the last entry | it is a text that ends in zeros, and no entry of that field in the middle of any shard does |
 | anywhere, if the writer fills no record, as Go's and Rust's do | more than two blocks of zeros, which fit no factor, or only an odd one while most shards have none |
 
-At first any kind of entry counted, and a sound shard whose last `.bin` ended in zeros was refused. Judging each shard alone was the first plan. A field that one sample in n lacks would then refuse a sound shard of n samples with a chance of about 1/(e n), which adds up over thousands of shards.
+Two wider rules were built, and withdrawn since they refused sound shards. One took any last entry that alone ends in zeros, as a label of 0 or a padded JPEG may. The other took a last sample that alone lacks a field.
 
-**What is left.** A cut at a sample's first header, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
+**What is left.** A cut inside an entry that is no text, or at a header, passes. One at a header, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
 We thought of refusing a shard with fewer samples than its neighbours. But each process of a parallel writer ends on a short shard, and img2dataset's all differ, so right corpora would be refused.
 It is refused only if a list beside it counts more samples. Zeros in the middle of an entry cannot be told from data either.
 

@@ -26,6 +26,24 @@ Ids go by size and a hash of the key, and a packet is the XOR of samples from an
 
 The addresses come from the launch's head and not from the master, which does not exist until there is a manifest.
 
+## Figures
+
+`benchmarks/shares.py` on rows of 2 KB with eight senders, three runs each in turns on an idle VM. [The benchmarks](../docs/benchmarks.md#indexing) compare with one sender.
+
+| | `4fe9088a`, before | `06ae2d23` |
+|---|---|---|
+| until the command starts | 29.4 to 38.1 s | 6.3 to 7.4 s |
+| staged on each machine | 1,808 MB | 226 MB |
+| the second epoch, through a relay | 3.8 to 4.7 s | 2.8 to 2.9 s |
+
+Other work lies between the two commits, so the last row shows only that passing samples on did no great harm on loopback.
+
+**Eight are 3.6 to 4.6 times as fast as one, and the aim was six.** What is not divided is the launch itself and the sort. In one profiled launch on 1 GB, on a busy machine, reading took 2.4 s, the sort 1.3 s and the start 0.4 s.
+The eight also share one VM's memory and disk: before the change they took 29 to 38 s for the work that one did in about 23.
+
+We then cut the sort's three merges to two, wrote hashes in one piece, and merged in smaller batches. What that gained by itself is not known: the one comparison was spoilt, since only the older build had link-time optimisation.
+The next step is to divide the sort too, by ranges of ranks.
+
 ## What is left
 
 - Every machine sorts the whole manifest, and keeps all of it.

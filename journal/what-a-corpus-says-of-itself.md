@@ -74,7 +74,7 @@ The checks had also slowed indexing. These are seconds of user CPU for 60,000 sm
 
 | fault | options | chosen |
 |---|---|---|
-| `shard-8`, `shard-9`, `shard-11` passed | Any hole in any numbers would refuse years, ids and offsets | A count is one that is called a shard, starts at 0, or has half of its steps of 1. Dates and sizes such as `4k` are none. The counter is the last number that varies, so `c4-3.utf8.jsonl` has one |
+| `shard-8`, `shard-9`, `shard-11` passed | Any hole in any numbers would refuse years, ids and offsets | A count is one that is called a shard, starts at 0, or is the name's only number, under 1,000, with half of its steps of 1. Without that limit, dates in a dozen spellings were refused for their weekends. Dates and sizes such as `4k` are none. The counter is the last number that varies, so `c4-3.utf8.jsonl` has one |
 | `best_1_of_10` beside `best_1_of_20` was refused | Comparing rows would let a stale set through whose rows were written anew | Such names are no set if each has a total of its own, and none is padded, numbered 0 or called a shard |
 | A list four folders up, or above a web corpus, held nothing out | A web server may answer a missing path with 500, which cannot be waited out | All folders are asked, four requests at a time: with 32, a small server's backlog cost seconds. A path that fails four times, each followed by a shard that is served, is absent |
 | Energon's exclusions were refused | Only one reading is right, and a user cannot exclude a sample by any flag | They are applied, and kept in the manifest. An excluded shard is a file with no samples, so it is neither new nor a gap. Rows of JSONL are still refused: we do not know that Energon counts them as we do |
@@ -85,6 +85,7 @@ The checks had also slowed indexing. These are seconds of user CPU for 60,000 sm
 
 - **Many containers with plain names.** `0001.npy` of shape (40, 28, 28) is 40 digits or one scan, and `0001.csv` is a table of examples or one recording: the bytes are the same.
   A rule by size, or by the number of rows alone, refuses a right corpus of ten scans or recordings; `test_a_few_recordings_or_documents_are_samples` has such corpora.
-  So a container is refused if it is the only sample, or, among up to 16 files, lies beside its labels or has 1,000 records of text or files. Ten archives of 1,000 video frames each are refused too, wrongly, and need `--format files`.
+  So a container is refused if it is the only sample, or an array beside its labels. We also refused 1,000 records of text or files among up to 16 files, and withdrew that:
+  twelve games of 1,500 moves, recordings with a column of words, and clips of 1,200 frames were all right corpora.
 - **The first and last shards of a count with no total.** `shard-8` to `shard-11` may be all that was written.
 - **A list above a link.** A corpus is named by its real path, so only the folders above that are asked.

@@ -262,8 +262,8 @@ def stopped_at(shard, offset):
     return shard[:offset].ljust(len(shard), b"\0")
 
 
-@pytest.mark.parametrize("lost", [b"19.txt", b"a caption", b"x" * 100])
-def test_a_download_that_stopped_within_its_last_sample_is_refused(folder, lost):
+@pytest.mark.parametrize("lost", [b"a caption", b"caption"])
+def test_a_download_that_stopped_within_its_last_text_is_refused(folder, lost):
     shard = tar_of(captioned(20))
     (folder / "0.tar").write_bytes(shard)
     (folder / "1.tar").write_bytes(stopped_at(shard, shard.rindex(lost)))
@@ -277,6 +277,13 @@ def test_a_last_sample_may_be_odd_in_a_way_that_others_are(folder, caption):
         files = captioned(20) | {odd: caption}
         (folder / name).write_bytes(tar_of({key: data for key, data in files.items() if data}))
     assert indexed(folder)[0] == 40
+
+
+@pytest.mark.parametrize("label", [None, bytes(4)])
+def test_only_the_last_sample_may_lack_a_label_or_have_one_of_zeros(folder, label):
+    files = {key.replace("txt", "cls"): data for key, data in captioned(20).items()} | {"19.cls": label}
+    (folder / "0.tar").write_bytes(tar_of({key: data for key, data in files.items() if data}))
+    assert indexed(folder)[0] == 20
 
 
 @pytest.mark.parametrize("samples", range(5, 10))

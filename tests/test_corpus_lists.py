@@ -338,6 +338,12 @@ def test_a_gap_in_numbered_shards_is_refused_unless_it_is_meant(folder, names, m
         "train-2019.jsonl train-2020.jsonl train-2022.jsonl",
         "2020-01-01.jsonl 2020-01-02.jsonl 2020-01-04.jsonl",
         "train-100.jsonl train-360.jsonl rank0_shard0.jsonl rank1_shard0.jsonl rank1_shard1.jsonl",
+        *(
+            " ".join(f"{form % day}.jsonl" for day in (6, 7, 8, 11, 12))
+            for form in ("01-%02d-2021", "21-01-%02d", "2101%02d", "2021-Jan-%02d", "FY%02d", "books_18%02d")
+        ),
+        "0.jsonl 3.jsonl 2015Q1.jsonl 2015Q2.jsonl 2015Q4.jsonl",
+        "20210104T00.jsonl 20210104T01.jsonl 20210104T03.jsonl",
         "offset-00000.jsonl offset-01000.jsonl part-00000.jsonl part-00002.jsonl",
         "cat/0000.jpg cat/0002.jpg scan/page-00001-of-00003.jpg scan/page-00001-of-00002.jpg",
     ],

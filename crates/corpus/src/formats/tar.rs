@@ -80,11 +80,11 @@ pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Re
         let contents_end = shard.position.saturating_add(member.bytes);
         shard.read_blocks(member.bytes, |piece| sink.write(piece))?;
         let zeros = contents_end.saturating_sub(shard.last_nonzero + 1);
-        watch.entry(&member.name[stem.len()..], current.is_none(), member.bytes, zeros);
+        watch.entry(&member.name[stem.len()..], member.bytes, zeros);
         let start = current.map_or(member.offset, |sample| sample.start);
         current = Some(Sample { stem: stem.into(), start, end: shard.position, junk: Vec::new() });
     }
-    let end = watch.finish(shard.end_padding()?, shard.zeros > END_MARKER_BYTES);
+    let end = watch.finish(shard.end_padding()?);
     match current {
         Some(last) => sink.end_sample(SampleName::Stem(last.stem), last.start)?,
         None if left_out > 0 => {

@@ -12,9 +12,8 @@ const LEAST_SAMPLES: u64 = 16;
 /// Text in UTF-32 ends in three.
 const LEAST_ZEROS: u64 = 4;
 
-/// Formats whose own last bytes are never zeros. An array's or a sound's may well be, in just one sample.
-const ENDINGS_WITHOUT_ZEROS: [&str; 12] =
-    ["caption", "cls", "csv", "gif", "html", "jpeg", "jpg", "json", "png", "text", "txt", "xml"];
+/// Text never ends in zeros. An array, a label or a padded image may, in just one sample.
+const ENDINGS_WITHOUT_ZEROS: [&str; 7] = ["caption", "csv", "html", "json", "text", "txt", "xml"];
 
 /// A set of fields such as `.jpg`, as one bit for each. Two that share a bit can only hide a sign.
 type Fields = u64;
@@ -26,9 +25,6 @@ pub struct TarEnd {
     /// The field of the last entry, if that ends in zeros.
     zeroed: Fields,
     usually_zeroed: Fields,
-    /// What the last sample lacks, if the zeros after it have room for an entry.
-    lacking: Fields,
-    usually_lacking: Fields,
 }
 
 /// The zeros after a shard's end marker.
@@ -49,41 +45,25 @@ pub enum Padding {
 #[derive(Default)]
 pub struct EndWatch {
     end: TarEnd,
-    /// Of the sample that is being read.
-    current: Fields,
-    /// Of any sample before it, and of each.
-    earlier: Option<(Fields, Fields)>,
+    /// Of the entries before the last.
+    earlier: Fields,
+    last: Fields,
 }
 
 impl EndWatch {
     /// The entry has so many `bytes`, and the last `zeros` of them are zero.
-    pub fn entry(&mut self, field: &[u8], starts_a_sample: bool, bytes: u64, zeros: u64) {
-        if starts_a_sample && self.current != 0 {
-            let (any, each) = self.earlier.unwrap_or((0, Fields::MAX));
-            self.earlier = Some((any | self.current, each & self.current));
-            self.current = 0;
-        }
+    pub fn entry(&mut self, field: &[u8], bytes: u64, zeros: u64) {
         let is_zeroed = bytes > 0
             && zeros >= bytes.min(LEAST_ZEROS)
             && ENDINGS_WITHOUT_ZEROS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(extension(field)));
         let field = 1 << (twox_hash::XxHash3_64::oneshot(field) % u64::from(Fields::BITS));
-        self.current |= field;
+        self.earlier |= std::mem::replace(&mut self.last, field);
         self.end.usually_zeroed |= self.end.zeroed;
         self.end.zeroed = if is_zeroed { field } else { 0 };
     }
 
-    pub fn finish(self, padding: Padding, has_room_for_an_entry: bool) -> TarEnd {
-        let (any, each) = self.earlier.unwrap_or_default();
-        let lacking = each & !self.current;
-        // A cut takes entries away, and adds none.
-        let may_be_cut = has_room_for_an_entry && self.current & !any == 0;
-        TarEnd {
-            padding,
-            zeroed: self.end.zeroed & any,
-            usually_zeroed: self.end.usually_zeroed,
-            lacking: if may_be_cut { lacking } else { 0 },
-            usually_lacking: (any & !each) | if may_be_cut { 0 } else { lacking },
-        }
+    pub fn finish(self, padding: Padding) -> TarEnd {
+        TarEnd { padding, zeroed: self.end.zeroed & self.earlier, ..self.end }
     }
 }
 
@@ -92,7 +72,6 @@ impl EndWatch {
 pub struct UsualEnds {
     samples: u64,
     zeroed: Fields,
-    lacking: Fields,
     unpadded_shards: u64,
     shards_with_other_records: u64,
 }
@@ -101,7 +80,6 @@ impl UsualEnds {
     pub fn add(&mut self, end: TarEnd, samples: u64) {
         self.samples += samples;
         self.zeroed |= end.usually_zeroed;
-        self.lacking |= end.usually_lacking;
         self.unpadded_shards += u64::from(end.padding == Padding::Absent);
         self.shards_with_other_records += u64::from(end.padding == Padding::OtherRecord);
     }
@@ -115,9 +93,6 @@ impl UsualEnds {
             }
             _ if self.samples < LEAST_SAMPLES => None,
             _ if end.zeroed & !self.zeroed != 0 => Some("its last entry ends in zeros, unlike the others"),
-            _ if end.lacking & !self.lacking != 0 => {
-                Some("its last sample has zeros in place of an entry that the others have")
-            }
             _ => None,
         }
     }

@@ -86,10 +86,18 @@ impl<'a> Shard<'a> {
         self.digits > self.number.to_string().len()
     }
 
+    /// Whether it is the name's only number, stands apart, and is too short for a year: unlike `21-01-08`, `FY15` and `1855`.
+    fn is_a_plain_number(self) -> bool {
+        self.number < 1000
+            && !self.prefix.last().is_some_and(u8::is_ascii_alphabetic)
+            && !self.prefix.iter().chain(self.suffix).any(u8::is_ascii_digit)
+    }
+
     /// Whether its number is a year, a month or a day, of which any may have no data.
     fn is_a_date(self) -> bool {
-        static DATE: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(r"(?-u)(^|\D)(19|20)\d\d([01]\d|([-_./]\d\d?){0,3})$").unwrap());
+        static DATE: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r"(?-u)(^|\D)(19|20)\d\d([01]\d|([01]\d[0-3]\d)?([-_./TQW]+\d\d?){0,3})$").unwrap()
+        });
         DATE.is_match(&self.path[..folder_of(self.path).len() + self.prefix.len() + self.digits])
     }
 
@@ -235,10 +243,15 @@ fn possible_ranges(first: Shard, present: &BTreeSet<u32>) -> Vec<RangeInclusive<
     let neighbours = present.iter().filter(|&number| present.contains(&(number + 1))).count();
     // Ids and offsets are sparse.
     let is_dense = (last - first.number) as usize <= 2 * present.len();
-    let starts_a_count = first.number == 0 || (first.number == 1 && first.digits >= 5);
+    let is_mostly_there = ((last - first.number) as usize) < 2 * present.len() - 1;
+    let starts_a_count = match first.number {
+        0 => first.is_padded() || is_mostly_there,
+        number => number == 1 && first.digits >= 5,
+    };
+    let is_a_run = first.number > 0 && first.is_a_plain_number() && 2 * neighbours + 1 >= present.len();
     let is_a_counter = match first.is_called_a_shard() {
         true => is_dense || neighbours > 0,
-        false => is_dense && (starts_a_count || 2 * neighbours + 1 >= present.len()),
+        false => is_dense && (starts_a_count || is_a_run),
     };
     // Spark and Hive number their tasks, and one with no rows writes no file.
     let is_a_task =

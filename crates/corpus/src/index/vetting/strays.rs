@@ -17,8 +17,11 @@ use crate::{
 /// Among more files than this, one named `train` may be about trains.
 const MAX_SPLIT_FILES: usize = 16;
 
-/// One sample with so many records, in a corpus of a few files, is the dataset itself.
-const LEAST_RECORDS: u64 = 1000;
+/// A corpus's only file, with so many lines, is the dataset itself.
+const LEAST_LINES: u64 = 1000;
+
+/// Inputs and labels, of two splits.
+const MOST_ARRAYS: usize = 4;
 
 pub fn find(corpus: &Vetting) -> Verdict {
     if corpus.selection.format != Format::Auto {
@@ -76,13 +79,13 @@ fn find_whole_split(corpus: &Vetting) -> Option<Doubt> {
 
 /// Looks into the containers of a corpus that has too few files to be its samples.
 fn find_by_contents(corpus: &Vetting) -> Verdict {
-    if corpus.files.len() > MAX_SPLIT_FILES {
-        return Ok(None);
-    }
     let is_a_note = |file: &&File| {
         ["README", "LICENSE"].iter().any(|it| file_name(&file.path).starts_with(it.as_bytes()))
     };
-    let files = Vec::from_iter(corpus.files.iter().filter(|file| !is_a_note(file)));
+    let files = Vec::from_iter(corpus.files.iter().filter(|file| !is_a_note(file)).take(MOST_ARRAYS + 1));
+    if files.len() > MOST_ARRAYS {
+        return Ok(None);
+    }
     let may_hold_records = |file: &&File| {
         is_one_sample(corpus, file)
             && (is_container(&file.path) || matches!(extension(&file.path), b"json" | b"txt"))
@@ -93,15 +96,14 @@ fn find_by_contents(corpus: &Vetting) -> Verdict {
     let mut found = Vec::from_iter(found.into_iter().flatten());
     found.sort_by_key(|(file, _)| &file.path);
     // As in `images.npy` and `labels.npy`.
-    let has_labels =
-        |rows: u64| files.len() <= 4 && found.iter().any(|(_, it)| *it == Contents::Array(vec![rows]));
+    let has_labels = |rows: u64| found.iter().any(|(_, it)| *it == Contents::Array(vec![rows]));
     let is_alone = files.len() == 1;
     Ok(found.iter().find_map(|(file, contents)| {
         let problem = match contents {
-            Contents::Records(count) if *count >= LEAST_RECORDS || (is_alone && *count > 1) => {
+            Contents::Records(count @ 2..) if is_alone => {
                 format!("holds {count} records or more")
             }
-            Contents::Lines(count @ LEAST_RECORDS..) if is_alone => format!("holds {count} lines or more"),
+            Contents::Lines(count @ LEAST_LINES..) if is_alone => format!("holds {count} lines or more"),
             Contents::Array(shape) => match shape[..] {
                 [rows, _, ..] if rows > 1 && (is_alone || has_labels(rows)) => format!("holds {rows} rows"),
                 _ => return None,
