@@ -103,10 +103,10 @@ The loop that set the target had made 175 Gbit/s, and ours made 95. We ran both 
 | interrupts to other cores | under 0.02 | 0.32 | 0.38 |
 | all | 3.8 | 4.1 to 4.8 | 6.0 |
 
-**Our bare loop was the weaker, by about a tenth,** and flattered us. The far side's packet steering woke another core for each burst that nobody wanted. That is now off while the loop runs, and it counts 3.9. The rest of the gap to 175 is the machine:
-the first loop made 65 Gbit/s at best on these cores, at 1.0 to 1.5 CPU seconds a GB where it had taken 0.70.
+**Our bare loop was the weaker, by a tenth in these profiles and a fifth in rate,** and flattered us. The far side's packet steering woke another core for each burst that nobody wanted. That is now off while the loop runs, and it counts 3.9. The rest of the gap to 175 is probably the machine:
+the first loop made 65 Gbit/s at best on these busy cores, at 1.0 to 1.5 CPU seconds a GB where it had taken 0.70.
 
-So even with no core idle, the sender can reach about 0.63 here. Half of its excess is the kernel's: a receiver holds each datagram's pages, which come back cold and on other cores, where the bare loop reuses a few hot ones. A real card would take neither that nor the interrupts
+So even with no core idle, the sender can reach only 0.63 by these profiles, and 0.54 by its CPU time on a quiet machine. Half of its excess is the kernel's: a receiver holds each datagram's pages, which come back cold and on other cores, where the bare loop reuses a few hot ones. A real card would take neither that nor the interrupts
 in this form. The other part is our second pass through memory, in the XOR and the cipher.
 
 The trials are commit `18c9b1f2`, chosen by letters in the variable `TRY`. One run of 3 s each on a quiet 32-core EPYC with VAES, against the bare loop before it was mended. That drifted from 89 to 108 Gbit/s, so compare shares.
@@ -126,5 +126,16 @@ The trials are commit `18c9b1f2`, chosen by letters in the variable `TRY`. One r
 | `hnM`; with `frP` at 16 KB; `hnw` to relays | 0.60 | 0.45 | 0.49 | 0.73 | |
 
 At 16 KB the loop takes 0.8 of a core, or 7 µs a block, and 11 to 12 cores are busy. Even with all 16, 2.8 s a GB would allow 0.59. No one function has over a tenth of the loop but the interrupts that its writes and wake-ups cause.
+
+With what was kept, in three runs of 3 s each, by turns, on a quiet 32-core EPYC, in Gbit/s:
+
+| | `3b513ea8` | `db92856d` | the mended bare loop | share | aim |
+|---|---|---|---|---|---|
+| 1 MB | 52.6, 55.7, 57.1 | 57.7, 61.1, 62.0 | 123 to 131 | 0.47 | 0.6 |
+| 16 KB | 26.7, 28.3, 29.3 | 29.6, 31.2, 32.7 | 85 to 93 | 0.34 to 0.35 | 0.5 |
+| 1 MB, MTU 1500, 1% lost | not run | 41.8, 41.6, 43.9 | 116 to 119 | 0.36 to 0.37 | 0.4 |
+| 1 MB, to relays | not run | 58.6, 57.4, 61.0 | 82 to 88 | 0.69 to 0.72 | 0.8 |
+
+Two of the 16 cores idle in all but the second row. 110 KB was not run again, and against the mended loop probably misses its 0.5.
 
 With samples of 16 bytes, in a first epoch under `peers`, the profile is flat: 60% in the encoders, 23% in the loop and 17% in the planner, of which half is `Seats::worker`. Nothing was tried there.
