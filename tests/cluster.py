@@ -220,6 +220,11 @@ class Cluster:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
+    def await_address(self, master):
+        """A master posts its address in place, so the file is empty for a moment."""
+        posted = Path(self.nodes[master]["dir"], "master.address")
+        wait_until(lambda: posted.exists() and posted.read_text(), f"{master} is up")
+
     def status(self):
         return json.loads(self.command("status", "--json"))
 

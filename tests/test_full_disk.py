@@ -142,7 +142,7 @@ def test_copies_of_the_job_record_stay_fresh_on_disks_with_no_block_free(up, dis
             disks.set_capacity(folder_of(cluster, worker), 10**9)
         for node in ["m0", *cluster.workers]:
             cluster.restart(node)
-        wait_until((folder_of(cluster, "m0") / "master.address").exists, "the master is up")
+        cluster.await_address("m0")
         wait_until(lambda: "latecomer" in cluster.status()["members"], "the record is restored")
 
 

@@ -227,7 +227,7 @@ def test_a_confirmed_change_of_membership_outlives_the_record(up):
             cluster.kill("m0")
         shutil.rmtree(cluster.nodes["m0"]["dir"])
         cluster.restart("m0")
-        wait_until((Path(cluster.nodes["m0"]["dir"]) / "master.address").exists, "the master is up")
+        cluster.await_address("m0")
         wait_until(lambda: (cluster.status()["next"] or {}).get("epoch") == 1, "the job goes on")
         assert cluster.status()["members"] == confirmed
 
