@@ -149,7 +149,11 @@ impl Attendance {
             Some(Word::Begin { names }) => names.iter().all(|name| self.has(name)).then_some(Quorum::ByWord),
             Some(Word::Keep { names, is_forced }) => count.quorum(grounds).or_else(|| {
                 let kept = self.count(list.iter().filter(|(name, _)| names.contains(*name)));
-                (kept.is_cold(grounds) || *is_forced && kept.names == kept.voters).then_some(Quorum::ByWord)
+                // To remove a minority overrules nothing, so it counts as if it had answered from empty folders.
+                let is_a_minority = 2 * kept.voters > count.voters;
+                let is_cold = kept.is_cold(grounds)
+                    && (!is_a_minority || Count { names: count.voters, ..count }.is_cold(grounds));
+                (is_cold || *is_forced && kept.names == kept.voters).then_some(Quorum::ByWord)
             }),
         }
     }

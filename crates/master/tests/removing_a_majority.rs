@@ -167,3 +167,18 @@ fn a_removal_that_was_cut_short_is_named_and_can_be_repeated() {
     assert!(!job.leads(0) && job.advice(0).contains("`reshuffle members RUN remove w2`"));
     assert!(job.confirms(0, change(&[], &["w2"], false)) && job.releases(1));
 }
+
+/// Only `w1` still has the confirmed change, and it is down.
+#[test]
+fn removing_a_minority_takes_force_if_most_folders_and_the_ledger_are_missing() {
+    let mut job = Job::running(3, 1);
+    job.route(&[2], None);
+    assert!(job.confirms(0, change(&["w3"], &[], false)));
+    job.route(&[1], None);
+    job.wipe(&[0]);
+    job.wipe_master(0);
+    job.route(&[2], Some(0));
+    assert!(!job.confirms(0, change(&[], &["w1"], false)) && job.needs_force());
+    job.route(&[1], Some(0));
+    assert_eq!((job.leads(0), job.members(0).len()), (true, 4));
+}

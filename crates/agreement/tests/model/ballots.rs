@@ -146,10 +146,16 @@ impl Case {
             base.earlier_voters.clear();
         }
         let attempt = next.attempt_mut(master);
-        let word = (self.operator != Operator::Absent).then(|| Word::Keep {
-            names: each(attempt.names()).map(|name| NAMES[name].into()).collect(),
-            is_forced: self.operator == Operator::Forces,
-        });
+        let names = BTreeSet::from_iter(each(attempt.names()).map(|name| NAMES[name].to_owned()));
+        let keeps_most = |it: &Rc<Proposed>| {
+            2 * it.record.voters.keys().filter(|name| names.contains(*name)).count() > it.record.voters.len()
+        };
+        let gives_a_word = match self.operator {
+            Operator::Absent => false,
+            Operator::RemovesAFew => state.records.iter().all(keeps_most),
+            Operator::Removes | Operator::Forces => true,
+        };
+        let word = gives_a_word.then_some(Word::Keep { names, is_forced: self.operator == Operator::Forces });
         let has_foreign_ledger = motion.has_foreign_ledger;
         let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
         let lacks_standby =

@@ -47,6 +47,8 @@ pub enum Operator {
     Absent,
     /// It removes whoever has not answered a ballot.
     Removes,
+    /// Likewise, but only if those are fewer than half of the voters of any record.
+    RemovesAFew,
     Forces,
 }
 

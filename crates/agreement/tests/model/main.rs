@@ -73,6 +73,8 @@ fn survivable() -> Vec<(Case, bool)> {
         (one_machine(OldDisk), false),
         (one_machine(Replacement), false),
         (Case { operator: Operator::Removes, ..Case::new(Two, &[(OldDisk, 1), (Replacement, 1)]) }, false),
+        (Case { operator: Operator::RemovesAFew, ..Case::new(One, &WIPES) }, false),
+        (Case { operator: Operator::RemovesAFew, ..Case::new(One, &LEDGER_FAULTS) }, false),
         (Case { is_converted: true, ..Case::new(Two, &WORKER_FAULTS) }, false),
         (Case { is_converted: true, ..Case::new(Two, &WIPES) }, false),
     ]

@@ -280,7 +280,6 @@ impl BallotWatch {
             ensure!(absent.is_none(), "launch: {master} does not wait for {absent:?}");
             return Ok(Basis::Beginning {
                 had_every_ledger: turnout.has_every_ledger,
-                leaves_some_out: !self.first_members.names().iter().all(|name| members.contains(name)),
                 is_forced: self.setting.changes.iter().any(|it| it.is_forced && it.is_in(members)),
             });
         };
@@ -301,7 +300,7 @@ impl BallotWatch {
         }
         let words =
             self.setting.changes.iter().filter(|change| change.is_in(members)).map(|change| match change {
-                Change { is_forced: true, .. } => Basis::Force,
+                Change { is_forced: true, .. } => Basis::Force { had_every_ledger: turnout.has_every_ledger },
                 Change { remove, .. } if !remove.is_empty() => Basis::Removal,
                 _ => Basis::Quorum,
             });

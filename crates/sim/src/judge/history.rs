@@ -56,7 +56,7 @@ impl History {
                 let parted_at = gained.last().and_then(|entry| entry.base).unwrap_or_default();
                 let ballots = [lost.as_slice(), &gained].concat();
                 ensure!(
-                    may_fork(&ballots, parted_at),
+                    may_fork(&ballots, parted_at, records),
                     "promise 4: {new:?} undoes the committed {head:?}, after {:?}",
                     Vec::from_iter(ballots.iter().map(|entry| (entry.basis, &entry.losses)))
                 );
@@ -89,18 +89,29 @@ fn check_releases(head: BallotNumber, records: &Records) -> Verdict {
 }
 
 /// Whether these ballots, which all followed that record, may have missed each other.
-fn may_fork(ballots: &[&Entry], parted_at: BallotNumber) -> bool {
+fn may_fork(ballots: &[&Entry], parted_at: BallotNumber, records: &Records) -> bool {
     let losses = ballots.iter().flat_map(|entry| &entry.losses);
     let has = |kind| losses.clone().any(|it| it.kind == kind && it.is_of_a_ballot_after(parted_at));
     let ledger_forgot = has(LossKind::WipedLedger) || has(LossKind::OldLedger);
-    let (wiped_worker, outdated_worker) = (has(LossKind::WipedWorker), has(LossKind::OutdatedWorker));
-    ballots.iter().any(|entry| match entry.basis {
-        Basis::Quorum => ledger_forgot && outdated_worker || has(LossKind::OldLedger) && wiped_worker,
-        Basis::Removal => ledger_forgot,
-        Basis::Force | Basis::Beginning { is_forced: true, .. } => true,
-        Basis::Beginning { had_every_ledger, leaves_some_out, .. } => {
-            (wiped_worker || outdated_worker) && (ledger_forgot || !had_every_ledger)
-                || leaves_some_out && ledger_forgot
-        }
-    })
+    let is_within_first_limit = ledger_forgot && has(LossKind::OutdatedWorker)
+        || has(LossKind::OldLedger) && has(LossKind::WipedWorker);
+    let both_were_wiped = ledger_forgot && has(LossKind::WipedWorker);
+    let overrules_half = |removal: &Entry| {
+        let leaves_out_half_of = |other: &Entry| {
+            let (voters, kept) = (&other.record.voters, &removal.record.payload.roster.members);
+            2 * voters.keys().filter(|name| !kept.contains(name)).count() >= voters.len()
+        };
+        ledger_forgot && ballots.iter().copied().chain(records.get(parted_at)).any(leaves_out_half_of)
+    };
+    is_within_first_limit
+        || ballots.iter().any(|entry| match entry.basis {
+            Basis::Quorum => false,
+            Basis::Removal => overrules_half(entry),
+            Basis::Force { had_every_ledger } | Basis::Beginning { had_every_ledger, is_forced: true } => {
+                !had_every_ledger || both_were_wiped || overrules_half(entry)
+            }
+            Basis::Beginning { had_every_ledger, is_forced: false } => {
+                had_every_ledger && both_were_wiped || overrules_half(entry)
+            }
+        })
 }

@@ -17,14 +17,14 @@ use reshuffle_wire::record::Seat;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Basis {
     Quorum,
-    /// A cold quorum, once those that an operator removes are not counted.
+    /// A cold quorum, once those that an operator removes are not counted. A minority counts as wiped.
     Removal,
-    Force,
+    Force {
+        had_every_ledger: bool,
+    },
     /// The founding of a job, or a launch. All the workers that it names have answered.
     Beginning {
         had_every_ledger: bool,
-        /// An operator had removed some of the first members.
-        leaves_some_out: bool,
         is_forced: bool,
     },
 }
@@ -49,10 +49,13 @@ impl Turnout {
         let kept = Vec::from_iter(list.iter().filter(|(name, _)| is_kept(name)));
         if !voters.is_empty() && (self.is_warm(&voters) || self.is_cold(&voters) || self.is_late(&voters)) {
             Some(Basis::Quorum)
-        } else if self.is_cold(&kept) {
+        } else if self.is_cold(&kept) && (kept.len() <= voters.len() / 2 || self.remembers(&voters)) {
             Some(Basis::Removal)
         } else {
-            self.absent(&kept).next().is_none().then_some(Basis::Force)
+            self.absent(&kept)
+                .next()
+                .is_none()
+                .then_some(Basis::Force { had_every_ledger: self.has_every_ledger })
         }
     }
 
@@ -63,9 +66,11 @@ impl Turnout {
     }
 
     fn is_cold(&self, voters: &[Voter]) -> bool {
-        self.has_every_ledger
-            && self.absent(voters).next().is_none()
-            && (self.folders(voters) >= voters.len().div_ceil(2).max(1) || !self.has_blank_ledger)
+        self.has_every_ledger && self.absent(voters).next().is_none() && self.remembers(voters)
+    }
+
+    fn remembers(&self, voters: &[Voter]) -> bool {
+        self.folders(voters) >= voters.len().div_ceil(2).max(1) || !self.has_blank_ledger
     }
 
     fn is_late(&self, voters: &[Voter]) -> bool {
