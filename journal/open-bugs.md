@@ -82,4 +82,3 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_new_seed_keeps_the_samples_with_a_small_spare` | Not traced. [It grows with how much of its last epoch the first job had read](runs-of-the-promise-check.md#launches-with-readers-and-streams). |
-| `test_a_new_head_names_a_job_whose_dropped_file_is_deleted` | Not traced. [The new master takes the workers for those of another corpus](runs-of-the-promise-check.md#launches-with-readers-and-streams), so it seems to index afresh. |

@@ -29,6 +29,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::Manifest;
 use reshuffle_folder::{Folder, copy, create_folder, overwrite};
 use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_program::{host, logging};
@@ -173,6 +174,11 @@ impl MachineFolder {
             .last_launch()
             .is_some_and(|last| last.job == launch.job && launch.follows.contains(&last.id));
         let Some(unnamed) = claims.unnamed.take().filter(|_| is_resumed) else { return Ok(()) };
+        // The unnamed folder has no manifest, or another job's, unless its machine ran a master or a sender.
+        let of_the_job = launch.recipe.as_ref().and_then(|recipe| recipe.digest);
+        if Manifest::open(&self.manifest()).is_ok_and(|kept| Some(kept.digest()) == of_the_job) {
+            fs::rename(self.manifest(), unnamed.path.join(MANIFEST))?;
+        }
         // A rename replaces only an empty folder. The lock goes last, since it marks the others as ours.
         for own in [&self.socket, &self.manifest(), &self.path.join(NEXT_LAST_LAUNCH), &self.path.join(LOCK)]
         {
