@@ -10,9 +10,8 @@ import pytest
 
 import longest_first
 import open_bugs
-from cluster import Cluster, write_corpus
+from cluster import Cluster, Network, Site, write_corpus
 from faults.power import Disks
-from launches import Network, Site
 from no_cloud import close_every_cloud
 from reshuffle import _exit
 

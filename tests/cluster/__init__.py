@@ -1,0 +1,48 @@
+"""The rig: real jobs for tests and benchmarks, driven from outside as a user would.
+
+It has a class for each way in which a user starts a job: `Cluster` for `reshuffle up`, `Site` for
+`reshuffle run`, and `Nodes` for nodes that are started by hand. All are made of `Process`.
+"""
+
+from .by_hand import Nodes
+from .corpora import assert_whole, write_corpus
+from .machines import Machine, Site
+from .network import Network
+from .pids import Pid, await_end, family, is_running, peak_memory_bytes
+from .ports import free_port, launch_port
+from .processes import Process, Processes, output_of, run_reshuffle, status_at, wait_and_kill_group
+from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, start_ranks, torchrun
+from .up import Cluster
+from .waiting import PATIENCE_S, in_parallel, wait_until
+
+__all__ = [
+    "PATIENCE_S",
+    "TORCHRUN",
+    "TORCH_VARIABLES",
+    "Cluster",
+    "Machine",
+    "Network",
+    "Nodes",
+    "Pid",
+    "Process",
+    "Processes",
+    "Site",
+    "assert_whole",
+    "await_end",
+    "family",
+    "free_port",
+    "gloo_threads",
+    "in_parallel",
+    "is_running",
+    "launch_port",
+    "let_gloo_finish",
+    "output_of",
+    "peak_memory_bytes",
+    "run_reshuffle",
+    "start_ranks",
+    "status_at",
+    "torchrun",
+    "wait_and_kill_group",
+    "wait_until",
+    "write_corpus",
+]

@@ -1,0 +1,83 @@
+"""Processes by their ids, which wrap within seconds while many tests run."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+from .waiting import wait_until
+
+
+class Pid(int):
+    """The id of the process that has it now. Ids wrap within seconds, so it may soon be another test's."""
+
+    def __init__(self, pid: int) -> None:
+        self._start_time = start_time(pid)
+
+    def is_reaped(self) -> bool:
+        return self._start_time is None or start_time(self) != self._start_time
+
+    def send_signal(self, number: int) -> None:
+        """Reaches that process, or raises `ProcessLookupError`."""
+        try:
+            handle = os.open(f"/proc/{self}", os.O_DIRECTORY)
+        except FileNotFoundError:
+            raise ProcessLookupError(self) from None
+        try:
+            # The handle stays with whoever had the id before this look.
+            if self.is_reaped():
+                raise ProcessLookupError(self)
+            signal.pidfd_send_signal(handle, number)
+        finally:
+            os.close(handle)
+
+
+def start_time(pid: int) -> str | None:
+    """Tells apart the processes that have had an id. None if none has it now."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    return None
+
+
+def is_running(pid: int) -> bool:
+    """Whether any thread of the process runs.
+
+    It shows as a zombie once its first thread ends, but holds its ports until its last does.
+    """
+    if isinstance(pid, Pid) and pid.is_reaped():
+        return False
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def await_end(pids: Sequence[int]) -> None:
+    wait_until(lambda: not any(map(is_running, pids)), "the processes have ended")
+
+
+def family(pid: int) -> list[Pid]:
+    """A process and its descendants. Torchrun puts each rank in a session of its own."""
+    pid = pid if isinstance(pid, Pid) else Pid(pid)
+    found = [Pid(child) for child in children_of(pid)]
+    # An id may have passed on between the listing and the look at its process.
+    still_listed = children_of(pid)
+    if pid.is_reaped():
+        return []
+    return [pid] + [descendant for child in found if child in still_listed for descendant in family(child)]
+
+
+def children_of(pid: int) -> list[int]:
+    children, threads = [], []
+    with contextlib.suppress(OSError):
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+    for thread in threads:
+        with contextlib.suppress(OSError):
+            children += map(int, (thread / "children").read_text().split())
+    return children
+
+
+def peak_memory_bytes(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])

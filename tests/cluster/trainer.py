@@ -1,0 +1,28 @@
+"""A trainer that a test directs through `Machine.tell`.
+
+It reads a line at a time: an epoch's number and perhaps its members, to which it answers with what it got,
+or `exit CODE`.
+"""
+
+import json
+import sys
+
+from waiting import PATIENCE_S
+
+import reshuffle
+
+
+def main() -> None:
+    for line in sys.stdin:
+        if line.startswith("exit"):
+            sys.exit(int(line.split()[1]))
+        epoch, *members = line.split()
+        part = reshuffle.connect().epoch(int(epoch), PATIENCE_S, members=members or None)
+        samples = [(key, bytes(sample).hex()) for key, sample in zip(part.keys, part, strict=True)]
+        print(
+            json.dumps({"worker": part.worker, "members": list(part.members), "samples": samples}), flush=True
+        )
+
+
+if __name__ == "__main__":
+    main()
