@@ -10,7 +10,8 @@ import pytest
 
 import longest_first
 import open_bugs
-from cluster import Cluster, Network, Site, write_corpus
+from cluster import Cluster, Network, Processes, Site, write_corpus
+from etcd_server import Etcd
 from faults.power import Disks
 from no_cloud import close_every_cloud
 from reshuffle import _exit
@@ -145,6 +146,21 @@ def order(open_dataset):
         dataset.set_epoch(epoch)
         numbers += [item["x"] for item in dataset]
     return numbers
+
+
+@pytest.fixture
+def processes(tmp_path):
+    """Starts processes in the test's folder, which end with the test."""
+    processes = Processes(cwd=tmp_path)
+    yield processes
+    processes.close()
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    server = Etcd(tmp_path / "etcd")
+    yield server
+    server.kill()
 
 
 @pytest.fixture

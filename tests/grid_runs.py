@@ -1,7 +1,6 @@
 """Trainers for jobs with readers, and what to hold their samples against."""
 
 import json
-import shutil
 from pathlib import Path
 
 from cluster import Cluster, in_parallel, wait_until
@@ -49,7 +48,4 @@ def data_file(cluster: Cluster, worker: str) -> Path:
     return Path(cluster.nodes[worker]["dir"]) / "reshuffle.data"
 
 
-def wipe(cluster: Cluster, worker: str) -> None:
-    cluster.kill(worker)
-    shutil.rmtree(cluster.nodes[worker]["dir"])
-    cluster.restart(worker)
+wipe = Cluster.wipe

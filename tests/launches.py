@@ -2,14 +2,14 @@
 
 import json
 
-from cluster import Machine, Network, Site, await_end, family, in_parallel  # noqa: F401
+from cluster import PATIENCE_S, Network, Site, await_end, family, in_parallel  # noqa: F401
 
 
 def train(machines, epoch, corpus):
     """Has all machines read an epoch, which must hold each sample once. Returns their workers' names."""
     for machine in machines:
         machine.tell(epoch)
-    parts = in_parallel(Machine.answer, machines)
+    parts = in_parallel(lambda machine: machine.answer(PATIENCE_S), machines)
     names = [part["worker"] for part in parts]
     assert all(part["members"] == sorted(names) for part in parts), parts[0]["members"]
     samples = [(key, bytes.fromhex(sample)) for part in parts for key, sample in part["samples"]]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from markdown_it import MarkdownIt
 
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, TORCH_VARIABLES
 
 ROOT = Path(__file__).parents[1]
 
@@ -33,11 +33,7 @@ def paste(script, folder):
     """
     (folder / "examples").symlink_to(ROOT / "examples")
     namespaces = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
-    variables = {
-        "PYTHONPATH": str(ROOT / "python"),
-        "XDG_CACHE_HOME": str(folder),
-        "GLOO_SOCKET_IFNAME": "lo",
-    }
+    variables = TORCH_VARIABLES | {"PYTHONPATH": str(ROOT / "python"), "XDG_CACHE_HOME": str(folder)}
     done = subprocess.run(
         [*namespaces, "bash", "-ec", f"ip link set lo up\n{script}"],
         cwd=folder,

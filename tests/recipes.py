@@ -1,10 +1,10 @@
 """What the tests of mixtures, second jobs and changing corpora share."""
 
 import json
-import subprocess
 import sys
 
-from cluster import PATIENCE_S, free_port, in_parallel
+from cluster import in_parallel, launch_port, status_at
+from cluster import run_reshuffle as command
 
 TRANSPORTS = ["relay", "multicast", "peers"]
 
@@ -24,11 +24,6 @@ for epoch in sys.argv[1:]:
         part.discard(position)
 print(json.dumps(epochs))
 """
-
-
-def command(*words):
-    argv = ["reshuffle", *map(str, words)]
-    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
 def refusal(*words):
@@ -53,7 +48,7 @@ def read(job, epoch):
 
 def launch(root, epochs, *flags, machines=4):
     """Reads epochs under `reshuffle run`. Returns each machine's keys, the status and the head's log."""
-    head = ["--head", "127.0.0.1", "--port", free_port(range(2400, 7000, 2)) + 1]
+    head = ["--head", "127.0.0.1", "--port", launch_port()]
 
     def on_machine(rank):
         place = ["--machines", machines, "--machine-rank", rank, *head, "--dir", root / f"m{rank}"]
@@ -62,5 +57,5 @@ def launch(root, epochs, *flags, machines=4):
         return done
 
     ended = in_parallel(on_machine, range(machines))
-    status = json.loads(command("status", root / "m0", "--json").stdout)
+    status = status_at(root / "m0")
     return [json.loads(done.stdout) for done in ended], status, ended[0].stderr

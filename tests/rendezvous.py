@@ -18,6 +18,25 @@ from cluster import PATIENCE_S, wait_until
 
 # For --rdzv-conf. A heartbeat then lasts for weeks.
 NO_EXPIRY = "keep_alive_max_attempt=1000000"
+GATE = """
+import os, pathlib, socket, time, torch
+kind, folder = "rank" if "LOCAL_RANK" in os.environ else "agent", pathlib.Path(__file__).parent
+if kind == "rank":
+    import reshuffle.torch
+(folder / f"{kind}-{socket.gethostname()}").touch()
+while len(list(folder.glob(f"{kind}-*"))) < int(os.environ["HOSTS_AT_THE_GATE"]):
+    time.sleep(0.02)
+"""
+
+
+def start_together(folder, hosts):
+    """Variables under which no agent begins until each host's has imported torch, and likewise no rank.
+
+    On a busy machine those imports end further apart than the rendezvous waits.
+    """
+    (gate := folder / "gate").mkdir()
+    (gate / "sitecustomize.py").write_text(GATE)
+    return {"PYTHONPATH": gate, "HOSTS_AT_THE_GATE": hosts}
 
 
 def expire(port, *pids):

@@ -21,8 +21,8 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 import reshuffle.torch
-from cluster import PATIENCE_S, Cluster, in_parallel, write_corpus
-from launches import Site, finish, train
+from cluster import PATIENCE_S, Cluster, Site, in_parallel, write_corpus
+from launches import finish, train
 
 STORED = Path(__file__).parent / "stored"
 EPOCH = 3

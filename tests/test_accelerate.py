@@ -12,6 +12,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
+from cluster import run_group
 from framework_runs import (
     EPOCHS,
     Linear,
@@ -33,7 +34,6 @@ from framework_runs import (
 )
 from reshuffle import one_for_one
 from reshuffle.torch import EpochLoader
-from test_dataset import run_group
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -10,12 +10,21 @@ import time
 
 import pytest
 
-from cluster import PATIENCE_S, Cluster, Pid, assert_whole, is_running, wait_until, write_corpus
+from cluster import (
+    PATIENCE_S,
+    Cluster,
+    Pid,
+    Process,
+    assert_whole,
+    is_running,
+    run_reshuffle,
+    wait_until,
+    write_corpus,
+)
 
 
 def assert_refused(arguments, *words):
-    argv = ["reshuffle", *map(str, arguments)]
-    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    done = run_reshuffle(*arguments)
     assert done.returncode > 0, done.stderr
     # A node may have logged its start before it learned of the mistake.
     (line,) = [line for line in done.stderr.splitlines() if " INFO " not in line]
@@ -189,18 +198,15 @@ def test_up_under_nohup_outlives_its_terminal(start, corpus, tmp_path):
     run = tmp_path / "run0"
     argv = ["nohup", "reshuffle", *map(str, start)]
     streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
-    with subprocess.Popen(argv, **streams) as job:
-        try:
-            assert any(b"/metrics" in line for line in job.stderr)
-            job.send_signal(signal.SIGHUP)
-            job.stderr.close()
-            # `up` tells of each death, to nobody. It must be there to see the second.
-            nodes = json.loads((run / "cluster.json").read_text())["nodes"][-2:]
-            for pid in [Pid(node["pid"]) for node in nodes]:
-                pid.send_signal(signal.SIGKILL)
-                wait_until(pid.is_reaped, "it is reaped")
-                status = subprocess.check_output(["reshuffle", "status", run, "--json"], timeout=PATIENCE_S)
-                assert json.loads(status)["next"], "the master no longer answers"
-            assert job.poll() is None
-        finally:
-            job.terminate()
+    with Process(argv, **streams) as job:
+        assert any(b"/metrics" in line for line in job.stderr)
+        job.send_signal(signal.SIGHUP)
+        job.stderr.close()
+        # `up` tells of each death, to nobody. It must be there to see the second.
+        nodes = json.loads((run / "cluster.json").read_text())["nodes"][-2:]
+        for pid in [Pid(node["pid"]) for node in nodes]:
+            pid.send_signal(signal.SIGKILL)
+            wait_until(pid.is_reaped, "it is reaped")
+            status = subprocess.check_output(["reshuffle", "status", run, "--json"], timeout=PATIENCE_S)
+            assert json.loads(status)["next"], "the master no longer answers"
+        assert job.poll() is None

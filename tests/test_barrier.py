@@ -4,7 +4,6 @@ import contextlib
 import gc
 import json
 import pickle
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,7 +15,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, is_running, wait_until
+from cluster import PATIENCE_S, Cluster, Process, assert_whole, in_parallel, is_running, wait_until
 
 
 def assert_waits(cluster, worker, epoch, **options):
@@ -112,9 +111,7 @@ def test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it(up, co
 def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_wipe(up, corpus, disks):
     cluster = up(3, environment=disks.environment)
     part, read = go_back_during_a_release(cluster, disks, ["w0"])["w0"], None
-    cluster.kill("w0")
-    shutil.rmtree(cluster.nodes["w0"]["dir"])
-    cluster.restart("w0")
+    cluster.wipe("w0")
     with contextlib.suppress(reshuffle.SliceExpired):
         read = list(part)
     assert read == [corpus[key] for key in part.keys]
@@ -141,19 +138,13 @@ pickle.dump(read, sys.stdout.buffer)
     return pickle.loads(output)
 
 
-def wipe(cluster, worker):
-    cluster.kill(worker)
-    shutil.rmtree(cluster.nodes[worker]["dir"])
-    cluster.restart(worker)
-
-
 def test_a_wiped_worker_serves_other_processes_just_the_slice_that_their_trainer_has(up, corpus, disks):
     cluster = up(3, environment=disks.environment)
     part = go_back_during_a_release(cluster, disks, ["w0"])["w0"]
-    wipe(cluster, "w0")
+    cluster.wipe("w0")
     assert read_elsewhere(pickle.dumps(part)) == [corpus[key] for key in part.keys]
     assert_whole(cluster.epoch(1), corpus)
-    wipe(cluster, "w0")
+    cluster.wipe("w0")
     assert read_elsewhere(pickle.dumps(part)) is None
 
 
@@ -164,7 +155,7 @@ def test_a_trainer_speaks_for_its_slice_though_it_keeps_no_copy(up, corpus, disk
     del part
     gc.collect()
     time.sleep(0.3)
-    wipe(cluster, "w0")
+    cluster.wipe("w0")
     assert read_elsewhere(pickled) == [corpus[key] for key in keys]
 
 
@@ -175,7 +166,7 @@ def test_a_wipe_takes_no_slice_from_a_rank_that_has_yet_to_finish_it(up, corpus,
     _, part = in_parallel(lambda rank: rank.epoch(0, PATIENCE_S), [fast, slow])
     with ThreadPoolExecutor() as threads:
         waited, read = threads.submit(fast.epoch, 1, PATIENCE_S), None
-        wipe(cluster, "w0")
+        cluster.wipe("w0")
         with contextlib.suppress(reshuffle.SliceExpired):
             read = list(part)
         assert read == [corpus[key] for key in part.keys]
@@ -200,17 +191,14 @@ def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container(up,
     go_back_during_a_release(cluster, disks, ["w0"])
     link.unlink()
     argv = ["unshare", "--map-current-user", "--net", sys.executable, "-c", PAUSED_RANK, socket]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow:
-        try:
-            assert slow.stdout.readline()
-            slow.send_signal(signal.SIGSTOP)
-            wipe(cluster, "w0")
-            new, part = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2), None
-            with contextlib.suppress(reshuffle.Timeout):
-                part = new.epoch(1, 30)
-            assert part is None
-        finally:
-            slow.kill()
+    with Process(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow:
+        assert slow.stdout.readline()
+        slow.send_signal(signal.SIGSTOP)
+        cluster.wipe("w0")
+        new, part = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2), None
+        with contextlib.suppress(reshuffle.Timeout):
+            part = new.epoch(1, 30)
+        assert part is None
 
 
 @pytest.mark.parametrize("comes_back", [True, False])
@@ -223,21 +211,18 @@ def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused(up, disks, tmp_pat
     go_back_during_a_release(cluster, disks, ["w0"])
     link.unlink()
     streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", PAUSED_RANK, socket], **streams) as slow:
-        try:
-            assert slow.stdout.readline()
-            slow.send_signal(signal.SIGSTOP)
-            wipe(cluster, "w0")
-            new = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2)
-            with pytest.raises(reshuffle.Timeout):
-                new.epoch(1, 4)
-            if comes_back:
-                slow.send_signal(signal.SIGCONT)
-                slow.communicate(b"\n", PATIENCE_S)
-                assert slow.returncode == 0
-                return
-        finally:
-            slow.kill()
+    with Process([sys.executable, "-c", PAUSED_RANK, socket], **streams) as slow:
+        assert slow.stdout.readline()
+        slow.send_signal(signal.SIGSTOP)
+        cluster.wipe("w0")
+        new = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2)
+        with pytest.raises(reshuffle.Timeout):
+            new.epoch(1, 4)
+        if comes_back:
+            slow.send_signal(signal.SIGCONT)
+            slow.communicate(b"\n", PATIENCE_S)
+            assert slow.returncode == 0
+            return
     assert new.epoch(1, PATIENCE_S).epoch == 1
 
 

@@ -12,7 +12,7 @@ from html import unescape
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, is_running, wait_until, write_corpus
+from cluster import PATIENCE_S, Process, assert_whole, is_running, wait_until, write_corpus
 
 
 def assert_blocked(cluster, trainer_at, epoch, *words):
@@ -227,9 +227,7 @@ def test_two_senders_with_partial_copies_block_the_job_only_with_a_file_that_bot
     key = next(key for key in part.keys if key >= "class2")
     for name in cluster.named("sender"):
         (tmp_path / name / key).unlink()
-    cluster.kill("w0")
-    shutil.rmtree(cluster.nodes["w0"]["dir"])
-    cluster.restart("w0")
+    cluster.wipe("w0")
     with ThreadPoolExecutor() as threads:
         threads.submit(list, part)
         try:
@@ -265,9 +263,7 @@ def test_a_file_that_only_a_repair_needs_is_waited_for_too(up, tmp_path, corpus)
     cluster = up(1)
     parts, key = cluster.epoch(0), min(corpus)
     (tmp_path / "corpus" / key).unlink()
-    cluster.kill("w0")
-    shutil.rmtree(cluster.nodes["w0"]["dir"])
-    cluster.restart("w0")
+    cluster.wipe("w0")
     assert_blocked(cluster, "w0", 0, f"{key} went missing")
     (tmp_path / "corpus" / key).write_bytes(corpus[key])
     assert_whole(parts, corpus)
@@ -275,14 +271,14 @@ def test_a_file_that_only_a_repair_needs_is_waited_for_too(up, tmp_path, corpus)
 
 def test_bench_ends_when_a_file_changes(tmp_path, corpus):
     argv = ["reshuffle", "bench", "--corpus", tmp_path / "corpus", "--workers", 5, "--epochs", 10**6]
-    with subprocess.Popen(list(map(str, argv)), stderr=subprocess.PIPE, text=True) as bench:
+    with Process(argv, stderr=subprocess.PIPE, text=True) as bench:
         try:
             assert any("epoch 0:" in line for line in bench.stderr)
             (tmp_path / "corpus" / min(corpus)).unlink()
             assert f"{min(corpus)} went missing" in bench.communicate(timeout=PATIENCE_S)[1].splitlines()[-1]
             assert bench.returncode == 2
         finally:
-            bench.terminate()
+            bench.stop()  # so that it deletes its folder
 
 
 def test_bench_ends_when_a_later_slice_outgrows_the_disk(tmp_path):

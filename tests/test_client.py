@@ -154,9 +154,7 @@ def test_a_waiting_trainer_rides_out_its_workers_restart(up, corpus):
 def test_a_reader_rides_out_a_restart_on_a_wiped_disk(up, corpus):
     cluster = up(2)
     part = cluster.epoch(0)["w0"]
-    cluster.kill("w0")
-    shutil.rmtree(cluster.nodes["w0"]["dir"])
-    cluster.restart("w0")
+    cluster.wipe("w0")
     assert list(part) == [corpus[key] for key in part.keys]
 
 

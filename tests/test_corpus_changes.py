@@ -28,9 +28,7 @@ def under(name, corpus):
 
 
 def lose_the_master(job):
-    job.kill("m0")
-    shutil.rmtree(job.nodes["m0"]["dir"])
-    job.restart("m0")
+    job.wipe("m0")
 
 
 def holders(folder, samples):
@@ -116,9 +114,7 @@ def test_a_job_with_a_validation_split_grows_and_keeps_that_split(up, folder, tr
 
     assert (read(job, 0), validated()) == (sorted(old.items()), sorted(split.items()))
     assert change(job, "add", f"b={folder}/b") == 1
-    job.kill("w1")
-    shutil.rmtree(job.nodes["w1"]["dir"])
-    job.restart("w1")
+    job.wipe("w1")
     assert (read(job, 1), validated()) == (sorted((old | new).items()), sorted(split.items()))
     (folder / "a/class0/late.bin").write_bytes(b"late")
     (folder / "a/class1/late.bin").write_bytes(b"late")

@@ -2,7 +2,6 @@
 
 import atexit
 import copy
-import gc
 import itertools
 import os
 import signal
@@ -19,7 +18,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, gloo_threads, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, gloo_threads, in_parallel, run_group, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, load_loader_state
 
 BATCH = 8
@@ -342,24 +341,6 @@ def test_a_subclass_may_override_getitem(up):
     dataset = Keys(up(1).socket("w0"), tail="drop")
     dataset.set_epoch(0)
     assert list(next(iter(DataLoader(dataset, BATCH)))) == dataset.part.keys[:BATCH]
-
-
-def run_group(tmp_path, check, sockets):
-    """Runs `check(rank, socket)` in a real process group, with one rank for each socket."""
-    arguments = (f"file://{tmp_path}/rendezvous", check, sockets)
-    torch.multiprocessing.spawn(join_group, arguments, nprocs=len(sockets))
-
-
-def join_group(rank, rendezvous, check, sockets):
-    # Its default arguments would keep the group alive, and PyTorch imports it with the first optimizer.
-    import torch.distributed.nn  # noqa: F401
-
-    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=len(sockets))
-    check(rank, sockets[rank])
-    dist.barrier()
-    gc.collect()
-    dist.destroy_process_group()
-    wait_until(lambda: not gloo_threads(), "Gloo's threads have ended, since they may abort the exit")
 
 
 def keep_a_split_models_loader(rank, socket):

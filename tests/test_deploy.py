@@ -10,27 +10,21 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, free_port, in_parallel, wait_until
+from cluster import PATIENCE_S, free_port, in_parallel, launch_port, wait_until
 
 DEPLOY = Path(__file__).parents[1] / "deploy"
 
 
 @pytest.fixture
-def start(tmp_path):
+def start(tmp_path, processes):
     """`start(argv, **variables)` runs a process that ends with the test."""
-    processes = []
 
     def start(argv, **variables):
-        environment = os.environ | {"XDG_CACHE_HOME": tmp_path / "cache"} | variables
-        environment = {name: str(value) for name, value in environment.items()}
-        processes.append(subprocess.Popen(argv, env=environment, cwd=tmp_path))
-        return processes[-1]
+        return processes.start(
+            len(processes), argv, variables={"XDG_CACHE_HOME": tmp_path / "cache"} | variables
+        )
 
-    yield start
-    for process in processes:
-        process.terminate()
-    for process in processes:
-        process.wait(PATIENCE_S)
+    return start
 
 
 @pytest.fixture
@@ -100,7 +94,7 @@ def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path
         "PATH": f"{tmp_path}:{os.environ['PATH']}",
         "PYTHON": "train",
         "RESHUFFLE_CORPUS": "corpus",
-        "RESHUFFLE_PORT": str(free_port()),
+        "RESHUFFLE_PORT": str(launch_port()),
         "SLURM_JOB_ID": "1",
         **dict.fromkeys(["SLURM_SUBMIT_DIR", "LOCAL_DISK", "XDG_CACHE_HOME"], str(tmp_path)),
     }

@@ -2,7 +2,6 @@
 
 import json
 import random
-import shutil
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice, product
@@ -97,9 +96,7 @@ def test_dropping_files_that_have_gone_bad_frees_the_epoch_in_hand(up, tmp_path,
         del corpus[key]
     if way == "wiped":
         for name in job.workers:
-            job.kill(name)
-            shutil.rmtree(job.nodes[name]["dir"])
-            job.restart(name)
+            job.wipe(name)
             wait_until(lambda name=name: job.worker_status(name)["presence"] == "live", "it is back")
     else:
         job.epoch(0, early_start=True)

@@ -13,9 +13,9 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, run_group, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
-from test_dataset import keys_of, run_group
+from test_dataset import keys_of
 
 
 def set_members(cluster, members):

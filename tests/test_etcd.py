@@ -14,18 +14,21 @@ from pathlib import Path
 import pytest
 import trustme
 
-from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, wait_until
+from cluster import (
+    PATIENCE_S,
+    Cluster,
+    assert_whole,
+    describe_copy,
+    free_port,
+    in_parallel,
+    set_flag,
+    wait_until,
+)
+from cluster import run_reshuffle as reshuffle
 from etcd_server import Etcd
 from launches import train
 from reshuffle import Timeout
-from test_two_masters import await_advice, describe_copy, list_masters, set_flag, slices_within, status_of
-
-
-@pytest.fixture
-def etcd(tmp_path):
-    server = Etcd(tmp_path / "etcd")
-    yield server
-    server.kill()
+from test_two_masters import await_advice, list_masters, slices_within, status_of
 
 
 @pytest.fixture
@@ -74,11 +77,6 @@ def hangs_up(cluster, name):
             return link.recv(1) == b""
         except ConnectionResetError:
             return True
-
-
-def reshuffle(*arguments):
-    argv = ["reshuffle", *map(str, arguments)]
-    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
 def test_standbys_take_over_from_killed_leaders_one_after_another(job, etcd, corpus):

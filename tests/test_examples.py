@@ -1,100 +1,35 @@
 """The examples under real torchrun agents, each of which stands for one machine."""
 
-import contextlib
 import json
-import os
 import re
-import signal
-import subprocess
-import sys
 from pathlib import Path
 
 import torch
 
 import record_elastic
 import rendezvous
-from cluster import PATIENCE_S, free_port, is_running, wait_until
-from launches import await_end, family
+from cluster import Agents, wait_until
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 TRAINING_SAMPLES = 1497
 
 
-class Training:
-    """Torchrun agents that write to one log. At first there is one for each member."""
-
+class Training(Agents):
     def __init__(self, cluster, log, agent_flags, script_flags, script=EXAMPLES / "train.py"):
-        self.log, self.agents = log, []
-        self._cluster, self.port = cluster, free_port()
-        self._agent_flags, self._script = agent_flags, [script, *script_flags]
-        for worker in cluster.status()["members"]:
-            self.start(worker)
-
-    def start(self, worker):
-        node = self._cluster.workers.index(worker)
-        flags = self._agent_flags.format(port=self.port, node=node, is_host=int(node == 0)).split()
-        argv = [sys.executable, "-m", "torch.distributed.run", *flags, *self._script]
-        variables = {
-            "RESHUFFLE_SOCKET": self._cluster.socket(worker),
-            "GLOO_SOCKET_IFNAME": "lo",
-            "OMP_NUM_THREADS": "1",
-            "PYTHONFAULTHANDLER": "1",
-        }
-        with self.log.open("ab") as output:
-            self.agents.append(
-                subprocess.Popen(argv, env=os.environ | variables, stdout=output, stderr=output)
-            )
-
-    def wait_for(self, line):
-        wait_until(lambda: line in self.log.read_text() or self.agents[0].poll() is not None, line)
-        assert line in self.log.read_text()
-
-    def kill(self, agent):
-        if agent.poll() is None:
-            for pid in family(agent.pid):
-                with contextlib.suppress(ProcessLookupError):
-                    pid.send_signal(signal.SIGKILL)
-            agent.wait()
-        self.agents.remove(agent)
+        super().__init__(cluster, log, agent_flags, [script, *script_flags])
 
     def finish(self):
         """Returns the accuracy on held-out digits."""
-        assert [agent.wait(PATIENCE_S) for agent in self.agents] == [0] * len(self.agents)
+        assert [agent.exit_code() for agent in self.agents] == [0] * len(self.agents)
         return float(re.search(r"accuracy ([\d.]+)", self.log.read_text())[1])
 
-    def __enter__(self):
-        return self
-
-    def __exit__(self, failure, *_):
+    def describe(self):
+        super().describe()
         try:
-            if failure:
-                self._show_state()
-        finally:
-            for agent in list(self.agents):
-                self.kill(agent)
-            print(self.log.read_text())
-
-    def _show_state(self):
-        """Prints what the job and the agents believe. Then ends each process, which logs its stacks."""
-        print("exit codes of the agents:", {agent.pid: agent.poll() for agent in self.agents})
-        for ask in (lambda: self._cluster.command("status"), lambda: rendezvous.describe(self.port)):
-            try:
-                print(ask())
-            except Exception as error:
-                print(f"no answer: {error!r}")
-        processes = [(it.pid, pid) for it in self.agents if it.poll() is None for pid in family(it.pid)]
-        # All are stopped first, so that none sees another end.
-        for _, pid in processes:
-            with contextlib.suppress(ProcessLookupError):
-                pid.send_signal(signal.SIGSTOP)
-        for agent, pid in reversed(processes):
-            if is_running(pid):
-                with self.log.open("a") as log:
-                    print(f"--- process {pid} of agent {agent}", file=log)
-                pid.send_signal(signal.SIGABRT)
-                pid.send_signal(signal.SIGCONT)
-                await_end([pid])
+            print(rendezvous.describe(self.port))
+        except Exception as error:
+            print(f"the rendezvous does not answer: {error!r}")
 
 
 def test_ddp_learns_and_after_a_kill_resumes_to_the_same_weights(up, digits, tmp_path):

@@ -2,15 +2,13 @@
 
 import contextlib
 import json
-import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import free_port
+from cluster import TORCH_VARIABLES, Process, free_port
 from training_record import assert_each_once, labels_of, take_record
 
 EPOCHS = 3
@@ -24,16 +22,14 @@ def example(digits, tmp_path):
 
         def start(name, epochs=EPOCHS):
             script = Path(__file__).with_name("launch_example.py")
-            launcher = subprocess.Popen(
+            launcher = Process(
                 [sys.executable, script, name, tmp_path, digits, tmp_path / "output", f"--epochs={epochs}"],
-                env=os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"},
+                variables=TORCH_VARIABLES,
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
-                start_new_session=True,
             )
             stack.enter_context(launcher)
-            stack.callback(os.killpg, launcher.pid, signal.SIGKILL)
 
             def launch(sockets, ranks, checkpoint_after=None, crash_in_save=None):
                 """Each rank's steps that count: to the end, or to a checkpoint that a crash then follows."""

@@ -4,15 +4,12 @@ Those that have a module of ours for a fix go on in test_framework_examples.py.
 """
 
 import json
-import os
 import subprocess
-import sys
 from dataclasses import dataclass
-from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, free_port, write_corpus
+from cluster import PATIENCE_S, start_ranks, write_corpus
 
 SAMPLES = 100
 FIXED = ("--fix-division", "--fix-epochs")
@@ -43,15 +40,10 @@ def train(up, tmp_path):
     cluster = up(2, corpus=tmp_path / "corpus")
 
     def run(framework, *flags, ranks=2):
-        torchrun = f"-m torch.distributed.run --nproc-per-node {ranks} --master-port {free_port()}".split()
-        script = [Path(__file__).with_name("train_with.py"), framework, tmp_path]
-        argv = [sys.executable, *torchrun, *script, *map(cluster.socket, cluster.workers), *flags]
-        variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
-        with subprocess.Popen(argv, env=variables, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as agent:
-            try:
-                log = agent.communicate(timeout=2 * PATIENCE_S)[0].decode()
-            finally:
-                agent.terminate()  # a kill would leave its ranks running
+        arguments = [framework, tmp_path, *map(cluster.socket, cluster.workers), *flags]
+        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        with start_ranks(ranks, "train_with.py", *arguments, **streams) as agent:
+            log = agent.communicate(timeout=2 * PATIENCE_S)[0].decode()
         print(log)
         steps = []
         for record in sorted(tmp_path.glob("rank*.jsonl")):

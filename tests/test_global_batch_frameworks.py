@@ -1,7 +1,6 @@
 """FSDP2 and our modules for frameworks, in a job with readers."""
 
 import re
-import sys
 from functools import partial
 from itertools import chain, islice
 
@@ -9,7 +8,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
-from cluster import free_port
+from cluster import TORCHRUN, free_port
 from conftest import opener
 from framework_runs import Linear, numbers_in
 from reshuffle.torch import Dataset, EpochLoader
@@ -147,7 +146,7 @@ def test_fsdp_that_is_killed_and_resumed_on_other_machines_and_ranks_has_the_sam
     def launch(hosts, ranks, output, kill_after=None):
         script = [EXAMPLES / "train_fsdp.py", digits, tmp_path / output, "--epochs", 2]
         script += ["--step-s", 0.1 * bool(kill_after)]
-        command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node", ranks, *script]
+        command = [*TORCHRUN, "--nproc-per-node", ranks, *script]
         variables = {"RESHUFFLE_CORPUS": digits / "train", "MASTER_PORT": free_port(), "OMP_NUM_THREADS": 1}
         machines = site.launch(hosts, "--readers", 16, "--transport", "relay", command=command, **variables)
         if kill_after:

@@ -1,30 +1,15 @@
 """`--job` keeps jobs apart, and only `reshuffle init` founds a named one."""
 
-import json
-import shutil
-import subprocess
-
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, assert_whole, free_port, in_parallel, wait_until, write_corpus
-from etcd_server import Etcd
+from cluster import PATIENCE_S, Cluster, Nodes, assert_whole, free_port, wait_until, write_corpus
 
 WORKERS = ["w0", "w1"]
 
 
-class Nodes:
-    """Nodes that are started by hand, as docs/operating.md says."""
-
-    def __init__(self, folder):
-        self.folder, self.address, self.processes = folder, f"127.0.0.1:{free_port()}", {}
-
-    def start(self, role, name, *flags):
-        if name in self.processes:
-            self.stop(name)
-        with (self.folder / f"{name}.log").open("a") as log:
-            argv = ["reshuffle", role, "--name", name, *map(str, flags)]
-            self.processes[name] = subprocess.Popen(argv, stderr=log, cwd=self.folder)
+class Job(Nodes):
+    """One master, one sender and two workers."""
 
     def master(self, *flags):
         place = ("--dir", "m0", "--listen", self.address, "--metrics", "127.0.0.1:0")
@@ -35,33 +20,8 @@ class Nodes:
         for name in WORKERS:
             self.start("worker", name, "--master", self.address, "--dir", name, *flags)
 
-    def stop(self, *names, wiped=False):
-        for name in names:
-            self.processes[name].kill()
-            self.processes.pop(name).wait()
-            if wiped:
-                shutil.rmtree(self.folder / name)
-
-    def command(self, verb, *arguments):
-        argv = ["reshuffle", verb, self.address, *arguments]
-        return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
-
-    def status(self):
-        return json.loads(wait_until(lambda: self.command("status", "--json").stdout, "the master answers"))
-
     def await_advice(self, words):
         wait_until(lambda: words in (self.status()["next"]["blocked"] or ""), f"status says {words}")
-
-    def await_log(self, name, words):
-        wait_until(lambda: words in (self.folder / f"{name}.log").read_text(), f"{name} says {words}")
-
-    def epoch(self, epoch, timeout=PATIENCE_S):
-        def ask(name):
-            return reshuffle.connect(self.folder / name / "worker.sock", timeout=PATIENCE_S).epoch(
-                epoch, timeout
-            )
-
-        return dict(zip(WORKERS, in_parallel(ask, WORKERS), strict=True))
 
     def found(self, *flags):
         self.master("--job", "a", "--corpus", "corpus", *flags)
@@ -72,22 +32,15 @@ class Nodes:
 
 @pytest.fixture
 def nodes(tmp_path, corpus, folder):
-    nodes = Nodes(tmp_path)
+    nodes = Job(tmp_path)
     yield nodes
-    nodes.stop(*nodes.processes)
-    for log in tmp_path.glob("*.log"):
-        print(log.name, log.read_text()[-3000:])
+    nodes.close()
 
 
 @pytest.fixture(params=["a file", "etcd"])
-def ledger(request, tmp_path):
+def ledger(request):
     """A master's flags for it."""
-    if request.param == "a file":
-        yield []
-        return
-    etcd = Etcd(tmp_path / "etcd")
-    yield ["--etcd", etcd.url]
-    etcd.kill()
+    return ["--etcd", request.getfixturevalue("etcd").url] if request.param == "etcd" else []
 
 
 def test_a_named_job_begins_only_by_init_and_is_never_begun_again(nodes, corpus):

@@ -7,7 +7,6 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -15,9 +14,8 @@ import pytest
 
 import record_elastic
 import rendezvous
-from cluster import PATIENCE_S, free_port, wait_until
-from etcd_server import Etcd
-from launches import assert_refused_by_all, family, finish, run_an_epoch, train, write_as_the_first_release
+from cluster import PATIENCE_S, TORCHRUN, family, free_port, status_at, wait_until
+from launches import assert_refused_by_all, finish, run_an_epoch, train, write_as_the_first_release
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -28,13 +26,6 @@ def credentials(tmp_path):
     """Makes the folders `all`, and `worker` with only that part."""
     subprocess.run(["reshuffle", "credentials", tmp_path / "all"], check=True)
     shutil.copytree(tmp_path / "all/worker", tmp_path / "worker/worker")
-
-
-@pytest.fixture
-def etcd(tmp_path):
-    server = Etcd(tmp_path / "etcd")
-    yield server
-    server.kill()
 
 
 def test_a_minority_goes_on_under_its_names_without_the_masters_machine(site, corpus):
@@ -74,7 +65,7 @@ def test_training_resumes_in_mid_epoch_on_the_machines_that_are_left(site, digit
             "--checkpoint",
             tmp_path / "model.pt",
         ]
-        command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node", ranks, *script]
+        command = [*TORCHRUN, "--nproc-per-node", ranks, *script]
         command += ["--elastic", "--epochs", 3]
         return site.launch(hosts, "--corpus", digits / "train", command=command, MASTER_PORT=free_port())
 
@@ -393,14 +384,7 @@ def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so
 def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_later(site, digits, tmp_path):
     torchrun = f"--nnodes 2:3 --max-restarts 3 --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{free_port()}"
     command = [
-        *(
-            sys.executable,
-            "-m",
-            "torch.distributed.run",
-            *torchrun.split(),
-            "--rdzv-conf",
-            f"last_call_timeout=1,{rendezvous.NO_EXPIRY}",
-        ),
+        *(*TORCHRUN, *torchrun.split(), "--rdzv-conf", f"last_call_timeout=1,{rendezvous.NO_EXPIRY}"),
         *(EXAMPLES / "train.py", digits, "--checkpoint", tmp_path / "model.pt", "--elastic"),
         *("--epochs", "1000", "--step-s", "0.02"),
     ]
@@ -419,7 +403,7 @@ def test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspen
         "--rdzv-conf last_call_timeout=1,keep_alive_interval=2"
     )
     command = [
-        *(sys.executable, "-m", "torch.distributed.run", *torchrun.split()),
+        *(*TORCHRUN, *torchrun.split()),
         *(EXAMPLES / "train.py", digits, "--checkpoint", tmp_path / "model.pt", "--elastic"),
         *("--epochs", "1000", "--step-s", "0.02"),
     ]
@@ -475,7 +459,7 @@ def test_a_newcomer_that_was_removed_is_not_added_again_by_a_standby_that_missed
     masters = re.search(r"reshuffle status (\S+)`", machines[0].log.read_text())[1]
 
     def members():
-        return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
+        return status_at(masters)["members"]
 
     machines[1].process.send_signal(signal.SIGSTOP)
     newcomer = start(3)
@@ -499,7 +483,7 @@ def start_with_room_for_a_fourth(site, corpus, masters):
 
 
 def members_at(masters):
-    return json.loads(subprocess.check_output(["reshuffle", "status", masters, "--json"]))["members"]
+    return status_at(masters)["members"]
 
 
 def remove_a_newcomer_unseen_by_a_standby(site, corpus):

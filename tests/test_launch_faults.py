@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import rendezvous
-from cluster import PATIENCE_S, wait_until, write_corpus
+from cluster import PATIENCE_S, TORCHRUN, Process, wait_until, write_corpus
 from launches import assert_refused_by_all, finish, train
 
 SOON = {"PET_RDZV_CONF": "last_call_timeout=1"}
@@ -494,27 +494,24 @@ def test_a_machine_whose_indexing_stands_still_ends_once_the_others_are_lost(sit
         assert_refused_by_all([head], "1 of 2 have")
 
 
-def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, corpus, tmp_path):
+def test_a_short_silence_of_the_head_does_not_cut_a_long_indexing_short(site, corpus, tmp_path, request):
     # The head waits for another process that is indexing, and that is stopped.
     with (tmp_path / "corpus/huge").open("wb") as file:
         file.truncate(64 << 30)
-    variables = os.environ | {"XDG_CACHE_HOME": str(tmp_path / "cache")}
-    with subprocess.Popen(["reshuffle", "index", tmp_path / "corpus"], env=variables) as indexer:
-        try:
-            wait_until(lambda: any((tmp_path / "cache").rglob("*.*")), "indexing has begun")
-            indexer.send_signal(signal.SIGSTOP)
-            head, _ = machines = site.launch("ab", "--launch-timeout", "10s")
-            files = Path(f"/proc/{head.process.pid}/fd")
-            wait_until(lambda: "/cache/" in subprocess.getoutput(f"ls -l {files}"), "the head waits for it")
-            time.sleep(1)
-            head.process.send_signal(signal.SIGSTOP)
-            time.sleep(3.7)  # It counts as silent, and its link holds.
-            head.process.send_signal(signal.SIGCONT)
-            time.sleep(11)
-            assert [machine.process.poll() for machine in machines] == [None, None]
-        finally:
-            indexer.kill()
-            (tmp_path / "corpus/huge").unlink()
+    request.addfinalizer((tmp_path / "corpus/huge").unlink)
+    variables = {"XDG_CACHE_HOME": tmp_path / "cache"}
+    with Process(["reshuffle", "index", tmp_path / "corpus"], variables=variables) as indexer:
+        wait_until(lambda: any((tmp_path / "cache").rglob("*.*")), "indexing has begun")
+        indexer.send_signal(signal.SIGSTOP)
+        head, _ = machines = site.launch("ab", "--launch-timeout", "10s")
+        files = Path(f"/proc/{head.process.pid}/fd")
+        wait_until(lambda: "/cache/" in subprocess.getoutput(f"ls -l {files}"), "the head waits for it")
+        time.sleep(1)
+        head.process.send_signal(signal.SIGSTOP)
+        time.sleep(3.7)  # It counts as silent, and its link holds.
+        head.process.send_signal(signal.SIGCONT)
+        time.sleep(11)
+        assert [machine.process.poll() for machine in machines] == [None, None]
 
 
 @pytest.mark.parametrize("transport", ["peers", "relay"])
@@ -566,6 +563,9 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
     # At other stages the lost machine may have no heartbeat yet, so there the wall clock has to decide.
     expires_by_hand = (kind, stage, lost) == ("elastic", "training", "c")
 
+    # Before these stages the lost machine may never start its agent, so the others cannot wait for it.
+    together = rendezvous.start_together(tmp_path, 3) if stage in ("training", "ending") else {}
+
     def start(host):
         place = {
             "static": f"--nnodes 3 --node-rank {'abc'.index(host)} --master-addr a --rdzv-conf timeout=40",
@@ -573,11 +573,11 @@ def test_under_torchrun_every_machine_goes_on_or_ends_whenever_one_is_lost(
             "--rdzv-conf last_call_timeout=10,join_timeout=40,read_timeout=20,keep_alive_interval=2"
             + (f",{rendezvous.NO_EXPIRY}" if expires_by_hand else ""),
         }[kind]
-        torchrun = [sys.executable, "-m", "torch.distributed.run", *place.split(), "train.py"]
+        torchrun = [*TORCHRUN, *place.split(), "train.py"]
         # The machine that is lost at the end lingers there.
         lingers = ["sh", "-c", '"$@" && touch lingers && sleep 600', "sh"] if host == lost else []
         flags = ["--evict-after", "8s", "--launch-timeout", "25s"]
-        return network.start(host, *flags, command=[*lingers, *torchrun])
+        return network.start(host, *flags, command=[*lingers, *torchrun], **together)
 
     lock = hold_the_index(tmp_path)
     if stage != "indexing":

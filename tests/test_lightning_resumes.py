@@ -5,6 +5,7 @@ from itertools import repeat
 
 import pytest
 
+from cluster import run_group
 from framework_runs import (
     ahead,
     at_once,
@@ -20,7 +21,6 @@ from framework_runs import (
     samples,
     start_workers,
 )
-from test_dataset import run_group
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

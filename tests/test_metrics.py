@@ -41,9 +41,9 @@ def restart_with_metrics(cluster, name):
 
 
 @pytest.fixture
-def prometheus(tmp_path):
+def prometheus(tmp_path, processes):
     """`prometheus(targets)` starts one, and returns `query(expression, label)` -> {label's value: value}."""
-    servers, address = [], free_address()
+    address = free_address()
 
     def query(expression, label="job"):
         status, body = get(address, "/api/v1/query?" + urllib.parse.urlencode({"query": expression}))
@@ -57,14 +57,11 @@ def prometheus(tmp_path):
             "scrape_configs": [{"job_name": "job", "static_configs": [{"targets": targets}], **options}],
         }
         (tmp_path / "prometheus.yml").write_text(json.dumps(config))
-        servers.append(subprocess.Popen(["prometheus", *flags], cwd=tmp_path))
+        processes.start("prometheus", ["prometheus", *flags])
         return query
 
     flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
-    yield start
-    for server in servers:
-        server.kill()
-        server.wait()
+    return start
 
 
 @pytest.mark.parametrize("transport", ["relay", "peers"])

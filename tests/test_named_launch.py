@@ -1,14 +1,13 @@
 """`reshuffle run --job NAME`, and `--members`."""
 
-import json
 import re
 import subprocess
 import sys
 
 import pytest
 
+from cluster import status_at
 from launches import assert_refused_by_all, finish, run_an_epoch, train
-from test_launch import etcd  # noqa: F401
 
 # It saves a checkpoint after five samples, or goes on from that.
 RESUMES = """
@@ -23,12 +22,8 @@ if not saved.exists():
 """
 
 
-def status_of(folder):
-    return json.loads(subprocess.check_output(["reshuffle", "status", folder, "--json"]))
-
-
 def epochs_in(folder):
-    return [figures["epoch"] for figures in status_of(folder)["epochs"]]
+    return [figures["epoch"] for figures in status_at(folder)["epochs"]]
 
 
 def go_on(site, corpus, hosts, epoch, *flags, **options):
@@ -42,7 +37,7 @@ def test_jobs_that_differ_only_in_their_names_each_keep_their_folder_and_record(
     go_on(site, corpus, "ba", 5, "--job", "two")
     assert go_on(site, corpus, "ab", 6, "--job", "two") == ["w1", "w0"]
     assert go_on(site, corpus, "ab", 1, "--job", "one") == ["w0", "w1"]
-    one, two = (status_of(tmp_path / "a" / name) for name in ("one", "two"))
+    one, two = (status_at(tmp_path / "a" / name) for name in ("one", "two"))
     assert [(it["job"], it["epoch"]) for it in (one, two)] == [("one", 1), ("two", 6)]
     assert one["run"] != two["run"]
     assert "several jobs" in subprocess.getoutput(f"reshuffle status {tmp_path}/a")
@@ -66,11 +61,11 @@ def test_the_first_launch_with_a_name_adopts_the_job_with_its_record_and_disks(
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     flags = ["--manifest", "manifest", *(["--etcd", request.getfixturevalue("etcd").url] if has_etcd else [])]
     go_on(site, corpus, "ab", 3, *flags)
-    before = status_of(tmp_path / "a")
+    before = status_at(tmp_path / "a")
     # With no sender, the samples can only be those on the disks.
     assert go_on(site, corpus, "ab", 3, *flags, "--job", "mine", "--senders", 0) == ["w0", "w1"]
     go_on(site, corpus, "ab", 4, *flags, "--job", "mine")
-    after = status_of(tmp_path / "a/mine")
+    after = status_at(tmp_path / "a/mine")
     assert (after["job"], after["run"], epochs_in(tmp_path / "a")) == ("mine", before["run"], [3, 4])
     assert not list(tmp_path.glob("?/run-0"))
 
@@ -112,7 +107,7 @@ def test_machines_that_missed_a_new_job_do_not_bring_the_deleted_one_back(site, 
     go_on(site, grown, "adb", 1, "--job", "mine")
 
 
-def test_a_new_name_on_new_machines_takes_nothing_from_an_unnamed_job_in_etcd(site, corpus, etcd):  # noqa: F811
+def test_a_new_name_on_new_machines_takes_nothing_from_an_unnamed_job_in_etcd(site, corpus, etcd):
     go_on(site, corpus, "a", 0, "--etcd", etcd.url, "--members", "w7")
     assert go_on(site, corpus, "b", 0, "--etcd", etcd.url, "--job", "mine") == ["w0"]
 
@@ -143,11 +138,11 @@ def test_a_new_head_keeps_a_job_under_flags_that_select_the_same_samples(site, c
     go_on(site, corpus, "ab", 0, *flags)
     (tmp_path / "corpus/new").write_bytes(b"new")
     go_on(site, corpus, "cb", 1, *flags, "--exclude", "new", XDG_CACHE_HOME=tmp_path / "empty")
-    before, after = (status_of(tmp_path / host) for host in "ac")
+    before, after = (status_at(tmp_path / host) for host in "ac")
     assert (after["run"], after["spec"]) == (before["run"], before["spec"])
 
 
-def test_new_machines_find_a_named_job_in_etcd(site, corpus, tmp_path, etcd):  # noqa: F811
+def test_new_machines_find_a_named_job_in_etcd(site, corpus, tmp_path, etcd):
     flags = ["--job", "mine", "--etcd", etcd.url]
     go_on(site, corpus, "ab", 0, *flags, "--members", "x,y")
     assert all(key.startswith("/reshuffle/mine/") for key in etcd.list_keys())

@@ -224,9 +224,7 @@ def test_a_confirmed_change_of_membership_outlives_the_record(up):
         argv = [cluster.program, "members", cluster.run, change, "w2"]
         with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as command:
             confirmed = command.stdout.readline().strip().split(",")
-            cluster.kill("m0")
-        shutil.rmtree(cluster.nodes["m0"]["dir"])
-        cluster.restart("m0")
+            cluster.wipe("m0")
         cluster.await_address("m0")
         wait_until(lambda: (cluster.status()["next"] or {}).get("epoch") == 1, "the job goes on")
         assert cluster.status()["members"] == confirmed

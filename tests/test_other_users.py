@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, assert_whole, free_port, wait_until
+from cluster import PATIENCE_S, assert_whole, launch_port, wait_until
 from reshuffle import Unreachable, connect
 from test_security import mode, refusal, reshuffle, running
 
@@ -110,9 +110,9 @@ def test_nothing_is_said_to_another_user_on_a_dead_masters_port(up, corpus):
 @pytest.mark.root
 def test_a_launch_does_not_follow_another_users_head(corpus, tmp_path):
     with socket_of_another_user() as impostor:
-        impostor.bind(("127.0.0.1", port := free_port()))
+        impostor.bind(("127.0.0.1", (port := launch_port()) - 1))
         impostor.listen()
-        place = ("--machines", 2, "--machine-rank", 1, "--head", "127.0.0.1", "--port", port + 1)
+        place = ("--machines", 2, "--machine-rank", 1, "--head", "127.0.0.1", "--port", port)
         job = ("--corpus", tmp_path / "corpus", "--dir", tmp_path / "disk", "--launch-timeout", "20s")
         assert "another user's process listens" in reshuffle("run", *job, *place, "--", "true").stderr
 
@@ -122,7 +122,7 @@ def test_a_launch_does_not_follow_another_users_head(corpus, tmp_path):
 def test_no_command_works_in_what_another_user_has_planted(corpus, tmp_path, public, precious, planted):
     job = ("--corpus", tmp_path / "corpus")
     for name, command in {
-        "launch.lock": ("run", *job, "--port", free_port()),
+        "launch.lock": ("run", *job, "--port", launch_port()),
         "reshuffle.run": ("up", *job, "--workers", 1),
         "master.address": ("master", *job, "--workers", 1, "--listen", "127.0.0.1:0"),
         "lease": ("worker", "--name", "w0", "--master", "127.0.0.1:1"),
@@ -197,7 +197,7 @@ def test_nothing_is_taken_from_credentials_settings_or_a_manifest_that_another_u
     give_away(theirs)
     job = ("--corpus", tmp_path / "corpus", "--manifest", theirs / "manifest")
     for command in [
-        ("run", *job, "--dir", tmp_path / "disk", "--port", free_port(), "--", "true"),
+        ("run", *job, "--dir", tmp_path / "disk", "--port", launch_port(), "--", "true"),
         ("sender", *job, "--master", "127.0.0.1:1"),
         ("credentials", theirs / "keys"),
         ("status", "127.0.0.1:1", "--credentials", theirs / "keys"),
@@ -254,7 +254,7 @@ def test_a_teams_folder_a_shared_one_and_a_mounted_volume_can_be_used(corpus, tm
         give_away(theirs)
     mounted = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', volume]
     for prefix, folder in [([], team / "mine"), ([], public), (mounted, volume)]:
-        job = ["--corpus", tmp_path / "corpus", "--dir", folder, "--port", str(free_port())]
+        job = ["--corpus", tmp_path / "corpus", "--dir", folder, "--port", str(launch_port())]
         subprocess.run([*prefix, "reshuffle", "run", *job, "--", "true"], check=True, timeout=PATIENCE_S)
     assert list((public / "run-0").iterdir()) == []
 
@@ -327,7 +327,7 @@ def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
 
 
 def test_no_umask_lets_everybody_change_a_launchs_files(corpus, tmp_path):
-    job = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "disk", "--port", str(free_port())]
+    job = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "disk", "--port", str(launch_port())]
     subprocess.run(["reshuffle", "run", *job, "--", "true"], umask=0, check=True, timeout=PATIENCE_S)
     files = [path for path in (tmp_path / "disk").rglob("*") if not path.is_symlink()]
     assert any(path.name == "job.json" for path in files)

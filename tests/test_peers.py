@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import random
-import shutil
 import signal
 import subprocess
 import time
@@ -72,9 +71,7 @@ def test_a_wiped_worker_costs_its_two_slices_and_a_paused_one_what_it_owes(tmp_p
     corpus = write_corpus(tmp_path / "corpus", 600, 10_000)
     with Cluster(tmp_path / "corpus", tmp_path / "run", 6, *PEERS, "--spare", 0.1) as cluster:
         cluster.epoch(0)
-        cluster.kill("w2")
-        shutil.rmtree(cluster.nodes["w2"]["dir"])
-        cluster.restart("w2")
+        cluster.wipe("w2")
         assert_whole(cluster.epoch(0), corpus)
         assert_whole(cluster.epoch(1), corpus)
         assert 1.5 < figures(cluster, 1)["link_bytes"] / slice_bytes(corpus, cluster) < 2.5

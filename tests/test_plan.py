@@ -2,19 +2,18 @@
 
 import json
 import re
-import subprocess
 from xml.etree import ElementTree
 
 import pytest
 
-from cluster import PATIENCE_S
+from cluster import run_reshuffle
 
 JOB = "--workers 6 --samples 1200 --sample-size 16KB"
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
 
 
 def run(words):
-    return subprocess.run(["reshuffle", *words.split()], capture_output=True, text=True, timeout=PATIENCE_S)
+    return run_reshuffle(*words.split())
 
 
 def ask(words):

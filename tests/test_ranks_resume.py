@@ -6,7 +6,7 @@ import sys
 from contextlib import nullcontext
 from functools import partial
 from itertools import islice
-from subprocess import PIPE, Popen
+from subprocess import PIPE
 from unittest.mock import patch
 
 import pytest
@@ -15,9 +15,9 @@ import torch.distributed.checkpoint as dcp
 from torch.utils.data import DataLoader
 
 import reshuffle
+from cluster import Process, run_group
 from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, new_loader, places_in
 from reshuffle.torch import EpochLoader, _counts, _group
-from test_dataset import run_group
 from test_epoch_loader import passing_over_errors, raising_at, train
 from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
 from wrappers import ahead, pipe, without
@@ -182,17 +182,14 @@ def save_while_the_store_is_frozen(rank, socket):
     _group.SAVE_PATIENCE_S = 0.2
     trained = train(loader := new_loader(socket, batch_size=4), 3)
     serve = "import torch; print((s := torch.distributed.TCPStore('127.0.0.1', 0, 1, True)).port); input()"
-    with Popen([sys.executable, "-uc", serve], stdin=PIPE, stdout=PIPE) as server:
-        try:
-            store = dist.TCPStore("127.0.0.1", int(server.stdout.readline()))
-            server.send_signal(signal.SIGSTOP)
-            os.waitpid(server.pid, os.WUNTRACED)
-            with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
-                assert loader.dataset.state_dict(consumed=12)["start"] == 12
-                with pytest.warns(UserWarning, match="only this rank"):
-                    state = loader.state_dict()
-        finally:
-            server.kill()
+    with Process([sys.executable, "-uc", serve], stdin=PIPE, stdout=PIPE) as server:
+        store = dist.TCPStore("127.0.0.1", int(server.stdout.readline()))
+        server.send_signal(signal.SIGSTOP)
+        os.waitpid(server.pid, os.WUNTRACED)
+        with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
+            assert loader.dataset.state_dict(consumed=12)["start"] == 12
+            with pytest.warns(UserWarning, match="only this rank"):
+                state = loader.state_dict()
     assert trained + places_in(new_loader(socket, state)) == [it % 101 for it in range(rank, 102, 2)]
 
 

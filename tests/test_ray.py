@@ -12,7 +12,14 @@ import pytest
 
 import reshuffle
 import reshuffle.ray
-from cluster import PATIENCE_S, free_port, wait_and_kill_group, wait_until
+from cluster import (
+    PATIENCE_S,
+    TORCH_VARIABLES,
+    Process,
+    launch_port,
+    wait_and_kill_group,
+    wait_until,
+)
 from no_cloud import CLOSED_PORT
 from reshuffle._launch import MachineLaunch
 from run_on_ray import CHECKPOINT_AFTER, EPOCHS, LOST_STEPS
@@ -39,20 +46,19 @@ def test_ray_restarts_our_nodes_and_every_sample_is_trained_on_once(digits, tmp_
         variables = {
             "PYTHONPATH": str(TESTS),
             "FOLDER": str(tmp_path),
-            "RESHUFFLE_PORT": str(free_port()),
+            "RESHUFFLE_PORT": str(launch_port()),
             "RAY_TMPDIR": ray_folder,
             "HOME": ray_folder,  # where Ray writes a token
             "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",  # keeps Ray on the loopback address
             "RAY_USAGE_STATS_ENABLED": "0",
             "http_proxy": CLOSED_PORT,  # Ray still asks each cloud's metadata address where it runs
             "RAY_TRAIN_HEALTH_CHECK_INTERVAL_S": "0.2",
-            "GLOO_SOCKET_IFNAME": "lo",
         }
         # Ray kills processes by id, and ids wrap within seconds. So it must not see those of other tests.
         namespace = ["unshare", "--map-current-user", "--pid", "--kill-child", "--mount-proc"]
         script = '"$0" "$1" "$2" "$FOLDER"; "$0" -c "import test_ray; test_ray.await_no_nodes()"; true'
         argv = [*namespace, "bash", "-ec", script, sys.executable, TESTS / "run_on_ray.py", digits]
-        driver = subprocess.Popen(argv, env=os.environ | variables, start_new_session=True)
+        driver = Process(argv, variables=TORCH_VARIABLES | variables, start_new_session=True)
         assert wait_and_kill_group(driver) == 0
 
     *failed, last = (take_record(tmp_path / f"attempt{number}") for number in range(3))
@@ -81,7 +87,7 @@ def test_one_machine_needs_no_credentials_whatever_its_address(corpus, tmp_path,
         execute=lambda call, *arguments: [call(*arguments)],
         execute_single_async=lambda _, call, *arguments: call(*arguments),
     )
-    flags = ["--dir", tmp_path / "disk", "--port", str(free_port())]
+    flags = ["--dir", tmp_path / "disk", "--port", str(launch_port())]
     reshuffle.ray._Backend().on_start(
         workers, reshuffle.ray.TorchConfig(corpus=tmp_path / "corpus", flags=flags)
     )

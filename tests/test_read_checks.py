@@ -28,9 +28,8 @@ from torch.utils.data import (
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
+from cluster import PATIENCE_S, in_parallel, run_group, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
-from test_dataset import run_group
 
 BATCH = 4
 SAMPLES = 101

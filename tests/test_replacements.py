@@ -9,18 +9,18 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, Cluster, assert_whole, wait_until, write_corpus
-from etcd_server import Etcd
-from test_two_masters import (
-    NAMED,
-    describe_second_master,
+from cluster import (
+    PATIENCE_S,
+    Cluster,
+    Process,
+    assert_whole,
+    drop_flags,
     flag,
-    list_masters,
-    restart,
     set_flag,
-    slices_within,
-    status_of,
+    wait_until,
+    write_corpus,
 )
+from test_two_masters import NAMED, describe_second_master, list_masters, restart, slices_within, status_of
 from web_store import serving
 
 # With the usual spare each worker would hold the whole corpus, and the sender have nothing to read.
@@ -28,13 +28,8 @@ NO_SPARE = ("--spare", 0)
 
 
 @pytest.fixture
-def etcd_flags(request, tmp_path):
-    if not request.param:
-        yield []
-        return
-    etcd = Etcd(tmp_path / "etcd")
-    yield ["--etcd", etcd.url]
-    etcd.kill()
+def etcd_flags(request):
+    return ["--etcd", request.getfixturevalue("etcd").url] if request.param else []
 
 
 def add_a_file(_corpus, folder):
@@ -51,12 +46,6 @@ def change_a_file(corpus, folder):
 def await_refusal_of_w0(cluster):
     log = cluster.run / "logs/w0.log"
     wait_until(lambda: "belongs to another job" in log.read_text(), "w0 is turned away")
-
-
-def drop_flags(cluster, name, *options):
-    argv = cluster.nodes[name]["argv"]
-    for option in options:
-        del argv[argv.index(option) : argv.index(option) + 2]
 
 
 def index(tmp_path, *flags):
@@ -402,13 +391,10 @@ def test_a_sender_with_no_manifest_waits_for_a_mount_while_no_master_runs(up, tm
     reboot_the_head_before_the_mount(up, tmp_path, "s0")
 
 
-def exit_code_within(seconds, process):
-    try:
+def exit_code_within(seconds, argv):
+    with Process(argv) as process, contextlib.suppress(subprocess.TimeoutExpired):
         return process.wait(seconds)
-    except subprocess.TimeoutExpired:
-        process.terminate()
-        process.wait()
-        return None
+    return None
 
 
 def test_a_master_goes_on_though_a_sender_has_made_their_manifest_of_the_changed_corpus(up, corpus, tmp_path):
@@ -467,7 +453,7 @@ def test_up_refuses_a_changed_corpus_though_its_manifest_was_made_again(up, corp
         ["reshuffle", "index", folder, "--manifest", flag(cluster, "m0", "--manifest")], check=True
     )
     argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3"]
-    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    assert exit_code_within(30, argv) == 2
 
 
 @pytest.mark.parametrize("chooser", ["up", "index"])
@@ -487,7 +473,7 @@ def test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it(
         subprocess.run(["reshuffle", "index", folder, "--manifest", manifest], check=True)
         cluster.kill("m0")
         argv = cluster.nodes["m0"]["argv"]
-    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    assert exit_code_within(30, argv) == 2
 
 
 def test_a_master_goes_on_though_a_standby_has_made_their_manifest_of_the_changed_corpus(
@@ -515,7 +501,7 @@ def test_up_refuses_a_changed_corpus_though_its_folder_has_lost_the_manifest(up,
     Path(flag(cluster, "m0", "--manifest")).unlink()
     add_a_file(corpus, tmp_path / "corpus")
     argv = ["reshuffle", "up", "--corpus", tmp_path / "corpus", "--dir", cluster.run, "--workers", "3"]
-    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    assert exit_code_within(30, argv) == 2
 
 
 @pytest.mark.parametrize("mistake", ["a stray", "another corpus", "other settings", "a stray, and no master"])
@@ -533,7 +519,7 @@ def test_up_resumes_after_it_was_refused_in_a_folder_that_had_lost_the_manifest(
     folder = tmp_path / ("other" if mistake == "another corpus" else "corpus")
     flags = ["--exclude", "stray"] if mistake == "other settings" else []
     argv = ["reshuffle", "up", "--corpus", folder, "--dir", cluster.run, "--workers", "3", *flags]
-    assert exit_code_within(30, subprocess.Popen(argv)) == 2
+    assert exit_code_within(30, argv) == 2
     undo()
     with Cluster(tmp_path / "corpus", cluster.run, 3) as again:
         assert {name: list(part.keys) for name, part in again.epoch(0).items()} == before
@@ -898,4 +884,4 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
 def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
     job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
-    assert exit_code_within(45, subprocess.Popen(["reshuffle", "master", *place, *job])) == 2
+    assert exit_code_within(45, ["reshuffle", "master", *place, *job]) == 2

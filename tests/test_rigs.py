@@ -1,19 +1,18 @@
 """The tests' own tools cannot harm another test."""
 
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, wait_and_kill_group
-from launches import await_end, family
+from cluster import PATIENCE_S, Process, await_end, family, free_port, is_running, wait_and_kill_group
 
 GIVES_AN_ID_TWICE = """
 import contextlib, pathlib, signal, subprocess, time
-from cluster import Pid, is_running
-from launches import family
+from cluster import Pid, family, is_running
 
 first = subprocess.Popen(["sleep", "inf"])
 pid = Pid(first.pid)
@@ -54,3 +53,19 @@ def test_a_group_is_killed_whether_its_leader_ends_or_not():
         with pytest.raises(subprocess.TimeoutExpired):
             wait_and_kill_group(leader, 0)
         assert leader.returncode == -signal.SIGKILL
+
+
+def test_a_process_ends_with_its_descendants_in_other_sessions():
+    with Process(["sh", "-c", "setsid sleep 600 & echo; wait"], stdout=subprocess.PIPE) as shell:
+        shell.stdout.readline()
+        pids = shell.family()
+    assert [is_running(pid) for pid in pids] == [False, False]
+
+
+def test_a_port_is_not_free_while_a_closed_connection_lingers_on_it(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()):
+        lingering = server.getsockname()[1]
+        server.accept()[0].close()
+    choices = iter([lingering, *range(10_000, 32_000)])
+    monkeypatch.setattr("random.SystemRandom.choice", lambda *_: next(choices))
+    assert free_port() != lingering

@@ -13,8 +13,8 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import free_port, is_running, wait_until, write_corpus
-from launches import assert_refused_by_all, await_end, family, finish, train, write_as_the_first_release
+from cluster import TORCHRUN, await_end, family, free_port, is_running, wait_until, write_corpus
+from launches import assert_refused_by_all, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 from web_store import serving
 
@@ -47,7 +47,7 @@ def test_torchrun_trains_through_a_dead_master_and_leaves_a_report(site, digits,
     machines = site.launch(
         "ab",
         *("--corpus", digits / "train", "--credentials", "credentials", "--report", "report.html"),
-        command=[sys.executable, "-m", "torch.distributed.run", *script],
+        command=[*TORCHRUN, *script],
         MASTER_PORT=free_port(),
     )
     wait_until((tmp_path / "a/run-0/master/job.json").exists, "the master is up")

@@ -6,11 +6,10 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import in_parallel
+from cluster import in_parallel, run_group
 from framework_runs import refusals, start_workers
 from loop_judge import COUNTS, EPOCHS, MARKS, SAMPLES, UNTOLD, Places, Run, new_loader, places_in
 from reshuffle.torch import EpochLoader
-from test_dataset import run_group
 from test_loops import WRAPPERS, accumulating, plain, way_of
 
 with_wrappers = pytest.mark.parametrize("wrapper", ["none", "one ahead"])

@@ -18,16 +18,12 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, free_port, in_parallel, wait_until
+from cluster import PATIENCE_S, Process, free_port, in_parallel, wait_until
+from cluster import run_reshuffle as reshuffle
 from reshuffle import Timeout, connect
 
 ROLES = ["master", "sender", "relay", "worker", "operator", "monitor"]
 SECRET = "s3cr3tW0rd"
-
-
-def reshuffle(*arguments):
-    argv = ["reshuffle", *map(str, arguments)]
-    return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
 def refusal(*arguments):
@@ -37,13 +33,8 @@ def refusal(*arguments):
     return line
 
 
-@contextlib.contextmanager
 def running(*arguments):
-    with subprocess.Popen(["reshuffle", *map(str, arguments)], stderr=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
+    return Process(["reshuffle", *arguments], stderr=subprocess.PIPE, text=True)
 
 
 def mode(path):
@@ -131,11 +122,8 @@ def test_up_says_why_a_job_cannot_start(up, ours, theirs, tmp_path):
         "--credentials",
         theirs,
     ]
-    with first.log.open("w") as log, subprocess.Popen(argv, cwd=tmp_path, stderr=log) as again:
-        try:
-            wait_until(lambda: "keep --force" in first.log.read_text(), "it gives the remedy")
-        finally:
-            again.terminate()
+    with first.log.open("w") as log, Process(argv, cwd=tmp_path, stderr=log):
+        wait_until(lambda: "keep --force" in first.log.read_text(), "it gives the remedy")
 
 
 def test_each_command_takes_its_own_part_and_says_so_if_given_another(up, commands, ours, tmp_path):

@@ -2,12 +2,11 @@
 
 import json
 import shutil
-import subprocess
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, assert_whole, wait_until
+from cluster import Cluster, Process, assert_whole, output_of, run_reshuffle, wait_until
 from test_bad_input import assert_refused
 
 EXCLUDE = ("--exclude", "/class0")
@@ -23,11 +22,6 @@ def _own_cache(tmp_path, monkeypatch):
 @pytest.fixture
 def selected(corpus):
     return {key: sample for key, sample in corpus.items() if not key.startswith("class0/")}
-
-
-def output_of(*arguments):
-    argv = ["reshuffle", *map(str, arguments)]
-    return subprocess.run(argv, stdout=subprocess.PIPE, text=True, timeout=PATIENCE_S, check=True).stdout
 
 
 def without(argv, *prefixes):
@@ -98,13 +92,10 @@ def test_a_sender_with_other_settings_is_told_the_jobs(up, tmp_path, selected):
     argv[argv.index("--name") + 1] = "s1"
     argv[argv.index("--manifest") + 1] = str(tmp_path / "its-own-manifest")
     log = tmp_path / "s1.log"
-    with log.open("w") as stderr, subprocess.Popen(argv, stderr=stderr) as sender:
-        try:
-            wait_until(lambda: RECORDED in log.read_text(), "the sender says what the job's settings are")
-            assert_whole(cluster.epoch(0), selected)
-            assert "s1" not in [node["name"] for node in cluster.status()["nodes"]]
-        finally:
-            sender.kill()
+    with Process(argv, log=log):
+        wait_until(lambda: RECORDED in log.read_text(), "the sender says what the job's settings are")
+        assert_whole(cluster.epoch(0), selected)
+        assert "s1" not in [node["name"] for node in cluster.status()["nodes"]]
 
 
 def test_a_file_of_many_samples_is_taken_whole_only_on_request(up, tmp_path, corpus):
@@ -123,8 +114,7 @@ def write_files(folder, paths):
 
 def indexed(folder, *flags):
     """How many training samples `reshuffle index` finds, and its warnings."""
-    argv = ["reshuffle", "index", folder, *map(str, flags)]
-    done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+    done = run_reshuffle("index", folder, *flags)
     assert done.returncode == 0, done.stderr
     return int(done.stdout.split()[0]), done.stderr
 

@@ -1,16 +1,15 @@
 """Settings from flags, the environment and a file, and structured logs, on real processes."""
 
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, wait_until
+from cluster import run_reshuffle, wait_until
 
 
 def refusal(*argv):
-    done = subprocess.run(["reshuffle", *map(str, argv)], capture_output=True, text=True, timeout=PATIENCE_S)
+    done = run_reshuffle(*argv)
     assert done.returncode == 2
     (line,) = done.stderr.splitlines()
     return line

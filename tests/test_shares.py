@@ -11,7 +11,7 @@ from collections import Counter
 
 import pytest
 
-from cluster import free_port, in_parallel, wait_until
+from cluster import Nodes, free_port, in_parallel, wait_until
 from launches import finish, train
 from web_store import serving
 
@@ -225,29 +225,24 @@ def test_a_sender_that_is_killed_while_it_indexes_costs_only_time(site, folder, 
         return count(request)
 
     store.interfere = hold
-    master, *senders = (f"127.0.0.1:{free_port()}" for _ in range(4))
+    senders, nodes = [f"127.0.0.1:{free_port()}" for _ in range(3)], Nodes(site.folder)
 
-    def start(name, role, *flags):
-        cache = ["env", f"XDG_CACHE_HOME={site.folder}/cache-{name}"]
-        shared = ["--name", name, "--corpus", corpus, "--senders-at", ",".join(senders)]
-        return subprocess.Popen([*cache, "reshuffle", role, *shared, *map(str, flags)])
+    def start(role, name, *flags):
+        shared = ["--corpus", corpus, "--senders-at", ",".join(senders)]
+        nodes.start(role, name, *shared, *flags, XDG_CACHE_HOME=site.folder / f"cache-{name}")
 
-    nodes = [
-        start(name, "sender", "--master", master, "--answer-at", at)
-        for name, at in zip("abc", senders, strict=True)
-    ]
-    nodes.append(start("m", "master", "--listen", master, "--dir", site.folder / "m", "--workers", 1))
     try:
+        for name, at in zip("abc", senders, strict=True):
+            start("sender", name, "--master", nodes.address, "--answer-at", at)
+        start("master", "m", "--listen", nodes.address, "--dir", "m", "--workers", 1)
         in_parallel(lambda _: begun.acquire(timeout=60), range(SHARDS // 3 * 2 + 1))
-        nodes[1].kill()
+        nodes.stop("b")
         may_end.set()
         manifests = [site.folder / f"cache-{name}/reshuffle/manifests" for name in "acm"]
         wait_until(lambda: all(list(it.glob("*.manifest")) for it in manifests), "all have the manifest")
     finally:
         may_end.set()
-        for node in nodes:
-            node.kill()
-            node.wait()
+        nodes.close()
     assert store.reads.total() <= SHARDS + SHARDS // 3
     assert [len(copies(site.folder, name)) for name in "bm"] == [0, 0]
     assert {digest_in(site.folder / f"cache-{name}") for name in "acm"} == {digest_of(site.folder, corpus)}

@@ -11,6 +11,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
+from cluster import run_group
 from framework_runs import (
     EPOCHS,
     Linear,
@@ -20,7 +21,6 @@ from framework_runs import (
     wrapped,
 )
 from reshuffle.torch import Dataset
-from test_dataset import run_group
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -17,7 +17,7 @@ from html import unescape
 import pytest
 
 import reshuffle
-from cluster import free_port, wait_until
+from cluster import Process, free_port, wait_until
 
 HOME = "\x1b[H"
 FAULT_COLOUR = "#D55E00"
@@ -28,7 +28,7 @@ def watching(cluster, rows, columns):
     """Yields a function that waits for a whole picture that holds some text, and returns its lines."""
     screen, terminal = pty.openpty()
     fcntl.ioctl(terminal, termios.TIOCSWINSZ, struct.pack("4H", rows, columns, 0, 0))
-    watch = subprocess.Popen(["reshuffle", "status", cluster.run, "--watch", "--every=0.1"], stdout=terminal)
+    watch = Process(["reshuffle", "status", cluster.run, "--watch", "--every=0.1"], stdout=terminal)
     os.close(terminal)
     unread = b""
 
@@ -45,8 +45,7 @@ def watching(cluster, rows, columns):
     try:
         yield lambda text: picture_with(text).splitlines()
     finally:
-        watch.kill()
-        watch.wait()
+        watch.kill_family()
         os.close(screen)
 
 
@@ -134,9 +133,7 @@ def test_the_report_puts_a_fault_and_its_cost_in_their_epoch(up, tmp_path):
     cluster = up(4)
     for epoch in range(5):
         if epoch == 3:
-            cluster.kill("w2")
-            shutil.rmtree(cluster.nodes["w2"]["dir"])
-            cluster.restart("w2")
+            cluster.wipe("w2")
         cluster.epoch(epoch)
     cluster.stop()
     path = tmp_path / "report.html"

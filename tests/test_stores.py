@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 import trustme
 
-from cluster import assert_whole, free_port, wait_until, write_corpus
+from cluster import Process, assert_whole, free_port, wait_until, write_corpus
 from test_bad_input import assert_refused
 from test_formats import received, write_text_parquet
 from test_selection import indexed, plan_of, write_files
@@ -50,12 +50,9 @@ def running(argv, port):
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    with subprocess.Popen(list(map(str, argv)), stdout=subprocess.DEVNULL) as server:
-        try:
-            wait_until(listens, "the server listens")
-            yield
-        finally:
-            server.kill()
+    with Process(argv, stdout=subprocess.DEVNULL) as server:
+        wait_until(listens, "the server listens")
+        yield
 
 
 def assert_served(up, bucket, contents):

@@ -7,7 +7,7 @@ import sys
 import pytest
 import torch
 
-from cluster import free_port
+from cluster import TORCHRUN, free_port
 from test_examples import EXAMPLES
 
 
@@ -21,7 +21,7 @@ def test_the_language_model_learns_and_after_a_power_cut_ends_with_the_same_weig
 
     def launch(checkpoint, *flags):
         script = [EXAMPLES / "train_language_model.py", "--checkpoint", checkpoint, "--steps", 260, *flags]
-        command = [sys.executable, "-m", "torch.distributed.run", *script]
+        command = [*TORCHRUN, *script]
         job = ["--transport", transport, "--readers", 8, "--repeat=code=0.5", "--repeat=docstrings=2.5"]
         job += [f"--source={it.name}={it}" for it in (tmp_path / "corpus").iterdir()]
         return site.launch("ab", *job, command=command, MASTER_PORT=free_port(), RESHUFFLE_CORPUS=None)

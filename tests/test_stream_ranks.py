@@ -14,11 +14,10 @@ import pytest
 import torch.distributed as dist
 
 import reshuffle
-from cluster import wait_until
+from cluster import run_group, wait_until
 from reshuffle import _progress
 from reshuffle.torch._stream import laggards, share
 from streams import BUCKET, PACK, PLACES, flat, open_stream, slice_keys, tokens_of, train, write_documents
-from test_dataset import run_group
 from wrappers import ahead
 
 

@@ -9,6 +9,7 @@ import pytest
 import torch
 
 import reshuffle
+from cluster import run_group
 from framework_runs import (
     EPOCHS,
     Linear,
@@ -31,7 +32,6 @@ from framework_runs import (
 )
 from reshuffle import one_for_one
 from reshuffle.torch import EpochLoader
-from test_dataset import run_group
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

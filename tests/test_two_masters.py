@@ -19,7 +19,18 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, free_port, in_parallel, wait_until, write_corpus
+from cluster import (
+    PATIENCE_S,
+    assert_whole,
+    describe_copy,
+    flag,
+    free_port,
+    in_parallel,
+    launch_port,
+    set_flag,
+    wait_until,
+    write_corpus,
+)
 
 EVICT_AFTER_S = 4
 EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
@@ -27,28 +38,11 @@ EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
 NAMED = ("--job", "a")
 
 
-def flag(cluster, name, option):
-    argv = cluster.nodes[name]["argv"]
-    return argv[argv.index(option) + 1]
-
-
-def set_flag(cluster, name, option, value):
-    argv = cluster.nodes[name]["argv"]
-    argv[argv.index(option) + 1] = str(value)
-
-
 def restart(cluster, name, wiped=False):
     cluster.kill(name)
     if wiped:
         shutil.rmtree(cluster.nodes[name]["dir"])
     cluster.restart(name)
-
-
-def describe_copy(cluster, name, copy, /, **flags):
-    """Describes a node like another, for `restart` to start."""
-    cluster.nodes[copy] = {**cluster.nodes[name], "argv": list(cluster.nodes[name]["argv"])}
-    for option, value in {"name": copy, **flags}.items():
-        set_flag(cluster, copy, f"--{option}", value)
 
 
 def describe_second_master(cluster, address=None):
@@ -614,7 +608,7 @@ def test_a_standby_with_the_record_of_a_longer_run_lures_no_worker(up, corpus):
 def test_the_folder_of_a_launch_that_released_nothing_does_not_rewrite_the_job(up, corpus, tmp_path):
     argv = ["reshuffle", "run", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "trial"]
     connect = "import reshuffle; reshuffle.connect().job()"
-    argv += ["--transport", "relay", "--port", str(free_port()), "--", sys.executable, "-c", connect]
+    argv += ["--transport", "relay", "--port", str(launch_port()), "--", sys.executable, "-c", connect]
     subprocess.run(argv, env=os.environ | {"XDG_CACHE_HOME": str(tmp_path)}, check=True, timeout=PATIENCE_S)
     cluster = up(3)
     cluster.epoch(0)

@@ -15,10 +15,9 @@ import torchvision
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, in_parallel, torchrun, wait_until, write_corpus
+from cluster import PATIENCE_S, assert_whole, in_parallel, run_group, torchrun, wait_until, write_corpus
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
-from test_dataset import run_group
 from test_elastic import leave_only
 from test_image_folder import write_images
 
@@ -86,9 +85,7 @@ def test_it_survives_a_kill_damage_a_wipe_and_a_change_of_membership(up, corpus,
     with data.open("r+b") as file:
         file.seek(data.read_bytes().index(parts["w0"][3]))
         file.write(b"damage")
-    cluster.kill("w2")
-    shutil.rmtree(cluster.nodes["w2"]["dir"])
-    cluster.restart("w2")
+    cluster.wipe("w2")
     assert_whole(parts, split)
     assert keys_of(validation(cluster)) == before
 

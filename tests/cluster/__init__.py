@@ -4,14 +4,16 @@ It has a class for each way in which a user starts a job: `Cluster` for `reshuff
 `reshuffle run`, and `Nodes` for nodes that are started by hand. All are made of `Process`.
 """
 
+from .agents import Agents
 from .by_hand import Nodes
 from .corpora import assert_whole, write_corpus
+from .flags import describe_copy, drop_flags, flag, set_flag
 from .machines import Machine, Site
 from .network import Network
 from .pids import Pid, await_end, family, is_running, peak_memory_bytes
 from .ports import free_port, launch_port
 from .processes import Process, Processes, output_of, run_reshuffle, status_at, wait_and_kill_group
-from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, start_ranks, torchrun
+from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, run_group, start_ranks, torchrun
 from .up import Cluster
 from .waiting import PATIENCE_S, in_parallel, wait_until
 
@@ -19,6 +21,7 @@ __all__ = [
     "PATIENCE_S",
     "TORCHRUN",
     "TORCH_VARIABLES",
+    "Agents",
     "Cluster",
     "Machine",
     "Network",
@@ -29,7 +32,10 @@ __all__ = [
     "Site",
     "assert_whole",
     "await_end",
+    "describe_copy",
+    "drop_flags",
     "family",
+    "flag",
     "free_port",
     "gloo_threads",
     "in_parallel",
@@ -38,7 +44,9 @@ __all__ = [
     "let_gloo_finish",
     "output_of",
     "peak_memory_bytes",
+    "run_group",
     "run_reshuffle",
+    "set_flag",
     "start_ranks",
     "status_at",
     "torchrun",

@@ -28,8 +28,8 @@ class Machine:
         """Gives an order to the trainer of trainer.py."""
         print(line, file=self.process.stdin, flush=True)
 
-    def answer(self) -> dict[str, Any]:
-        assert select.select([self.process.stdout], [], [], PATIENCE_S)[0], "the trainer does not answer"
+    def answer(self, patience_s: float = PATIENCE_S) -> dict[str, Any]:
+        assert select.select([self.process.stdout], [], [], patience_s)[0], "the trainer does not answer"
         line = self.process.stdout.readline()
         assert line, self.log.read_text()
         return json.loads(line)

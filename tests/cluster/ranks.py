@@ -1,8 +1,10 @@
-"""PyTorch's ranks, under torchrun."""
+"""PyTorch's ranks, under torchrun or as a group of spawned processes."""
 
 import contextlib
+import gc
 import sys
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +13,7 @@ from .processes import Process
 from .waiting import PATIENCE_S, wait_until
 
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run"]
-# By default each rank has an OpenMP thread for each core. They spin, so on a busy machine a step takes seconds.
+# By default a rank has an OpenMP thread for each core. They spin, so on a busy machine a step takes seconds.
 TORCH_VARIABLES = {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
 
 
@@ -26,6 +28,30 @@ def torchrun(ranks: int, script: str, *arguments: object, timeout: float | None 
     """Runs a script of tests/ on so many ranks, all of which must succeed."""
     with start_ranks(ranks, script, *arguments) as agent:
         assert agent.wait(timeout) == 0
+
+
+def run_group(folder: Path, check: Callable[[int, Any], None], sockets: Sequence[Any]) -> None:
+    """Runs `check(rank, socket)` in a real process group, with one rank for each socket."""
+    import torch.multiprocessing
+
+    arguments = (f"file://{folder}/rendezvous", check, sockets)
+    torch.multiprocessing.spawn(_join_group, arguments, nprocs=len(sockets))
+
+
+def _join_group(
+    rank: int, rendezvous: str, check: Callable[[int, Any], None], sockets: Sequence[Any]
+) -> None:
+    import torch.distributed as dist
+
+    # Its default arguments would keep the group alive, and PyTorch imports it with the first optimizer.
+    import torch.distributed.nn  # noqa: F401
+
+    dist.init_process_group("gloo", rendezvous, rank=rank, world_size=len(sockets))
+    check(rank, sockets[rank])
+    dist.barrier()
+    gc.collect()
+    dist.destroy_process_group()
+    wait_until(lambda: not gloo_threads(), "Gloo's threads have ended, since they may abort the exit")
 
 
 def gloo_threads() -> dict[str, str]:

@@ -112,15 +112,6 @@ class Cluster:
         shutil.rmtree(self.nodes[name]["dir"])
         self.restart(name)
 
-    def flag(self, name: str, option: str) -> str:
-        argv = self.nodes[name]["argv"]
-        return argv[argv.index(option) + 1]
-
-    def set_flag(self, name: str, option: str, value: object) -> None:
-        """It takes effect when the node is restarted."""
-        argv = self.nodes[name]["argv"]
-        argv[argv.index(option) + 1] = str(value)
-
     def exit_status(self, name: str) -> int | None:
         """How a restarted node ended: its exit code, or minus the signal. `up` logs those of its own."""
         return self._restarted.ended().get(name)

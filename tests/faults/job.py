@@ -3,13 +3,12 @@
 import contextlib
 import json
 import signal
-import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
-from cluster import PATIENCE_S, Cluster, wait_until
+from cluster import Cluster, Processes, run_reshuffle, wait_until
 from etcd_server import Etcd
 from faults import trainer
 from faults.observe import StatusRecorder, disk_usage
@@ -51,7 +50,7 @@ class RecordedJob:
         self.record = trainer.Record(records / "operator.jsonl")
         self.members = set(cluster.workers)
         self.status, self._trainer_flags, self._status_lock = None, [], threading.Lock()
-        self._trainers, self._statuses = {}, StatusRecorder(self.record)
+        self._trainers, self._statuses = Processes(), StatusRecorder(self.record)
         self.restarted_at = {}
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
@@ -63,8 +62,7 @@ class RecordedJob:
 
     def __exit__(self, *exception):
         self._stopping.set()
-        for worker, rank in list(self._trainers):
-            self.kill_trainer(worker, rank)
+        self._trainers.close()
         for watcher in self._watchers:
             watcher.join()
 
@@ -114,12 +112,10 @@ class RecordedJob:
         argv = [sys.executable, trainer.__file__, self.cluster.socket(worker)]
         argv += [self.records / f"{worker}.{rank}.jsonl", *self._trainer_flags]
         argv += ["--rank", rank, "--ranks", self.ranks(worker)]
-        self._trainers[worker, rank] = subprocess.Popen(list(map(str, argv)))
+        self._trainers.start((worker, rank), argv)
 
     def kill_trainer(self, worker, rank):
-        process = self._trainers.pop((worker, rank))
-        process.kill()
-        process.wait()
+        self._trainers.kill((worker, rank))
 
     def change_members(self, change, name):
         """Adds or removes a member, repeating the request until a master has answered it."""
@@ -151,7 +147,7 @@ class RecordedJob:
         def released():
             dead = [name for name in self.cluster.nodes if not self.cluster.is_running(name)]
             dead = [f"{name} (exit status {self.cluster.exit_status(name)})" for name in dead]
-            dead += [f"the trainer of {who}" for who, it in self._trainers.items() if it.poll() is not None]
+            dead += [f"the trainer of {who}" for who in self._trainers.ended()]
             assert not dead, f"died with no fault: {', '.join(dead)}"
             epoch = self.status and self.status["epoch"]
             return -1 if epoch is None else epoch
@@ -160,8 +156,7 @@ class RecordedJob:
         wait_until(lambda: released() >= goal, f"epoch {goal} is released")
 
     def _run_command(self, verb, *arguments):
-        argv = [self.cluster.program, verb, self.cluster.run, *arguments]
-        done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+        done = run_reshuffle(verb, self.cluster.run, *arguments, program=self.cluster.program)
         return done.stdout if done.returncode == 0 else None
 
     def _watch_status(self):
