@@ -67,7 +67,11 @@ impl Nodes {
                 ..Default::default()
             };
             let state = State::Down { until: Instant::now() };
-            nodes.push(Supervised { entry, state, pause: FIRST_PAUSE, died_at: None });
+            let mut node = Supervised { entry, state, pause: FIRST_PAUSE, died_at: None };
+            if start.is_late() {
+                node.mark_as_rejoining();
+            }
+            nodes.push(node);
         }
         let mut nodes = Self { nodes, bear_refusals_for: launch.args.launch_timeout };
         nodes.keep_running()?;
@@ -92,6 +96,13 @@ impl Nodes {
 }
 
 impl Supervised {
+    fn mark_as_rejoining(&mut self) {
+        let flag = "--rejoins".to_owned();
+        if self.entry.role == Role::Worker.name() && !self.entry.argv.contains(&flag) {
+            self.entry.argv.push(flag);
+        }
+    }
+
     fn keep_running(&mut self, bear_refusals_for: Duration) -> Result<()> {
         let now = Instant::now();
         let ending = match &mut self.state {
@@ -117,6 +128,7 @@ impl Supervised {
             Err(error) => return Err(error),
         };
         logging::warning(&format!("{line}; starting {} again", self.entry.name));
+        self.mark_as_rejoining();
         self.state = State::Down { until: now + self.pause };
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
         Ok(())

@@ -20,7 +20,7 @@ use reshuffle_wire::{
     status::LaunchReport,
 };
 
-use crate::Master;
+use crate::{Master, director::clipped};
 
 /// Each `reshuffle run` asks well within these two together.
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
@@ -71,7 +71,12 @@ impl Master {
         self.council.is_launch_pending().then(|| match some_of(missing) {
             names if !names.is_empty() => format!("{names} to join the launch"),
             _ if self.spec().is_none() => "the master to index the corpus".into(),
-            _ => "a master to lead".into(),
+            _ => match self.council.missing_master() {
+                Some((address, false)) if !self.council.has_heard_the_other_masters(now) => {
+                    format!("the master at {} to answer", clipped(address.clone()))
+                }
+                _ => "a master to lead".into(),
+            },
         })
     }
 

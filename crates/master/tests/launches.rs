@@ -2,7 +2,8 @@
 
 mod common;
 
-use common::{Job, change};
+use common::{Job, change, named};
+use reshuffle_master::MasterConfig;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::Standing, control::LaunchId};
 
@@ -81,4 +82,20 @@ fn a_master_whose_launch_was_cut_short_shows_that_launch_and_the_new_workers_tha
     job.run_for(10);
     let Standing { has_quorum, has_settled_workers, record, .. } = job.standing(0);
     assert_eq!((has_quorum, has_settled_workers, record.launch), (false, true, LaunchId(7)));
+}
+
+#[test]
+fn a_launch_whose_workers_were_all_wiped_does_not_take_effect_again_while_a_master_is_silent() {
+    let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
+    job.stop_master(1);
+    assert!(job.leads(0) && job.confirms(0, change(&[], &["w1"], false)));
+    job.stop_master(0);
+    job.restart_master(1);
+    job.wipe(&[0, 1]);
+    job.workers.iter_mut().for_each(|worker| worker.info.rejoins = true);
+    job.route(&[0, 1], Some(1));
+    assert!(!job.leads(1));
+    job.restart_master(0);
+    job.run_for(5);
+    assert_eq!(job.members(1), ["w0"]);
 }

@@ -193,6 +193,9 @@ pub struct WorkerInfo {
     pub disk: DiskLimit,
     /// The launch that it was started for, if any.
     pub launch: Option<LaunchId>,
+    /// It is not the first process under its name in that launch, and so may have forgotten that the launch took effect.
+    #[serde(default)]
+    pub rejoins: bool,
     /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
     pub folder_secret: u64,
     pub holder: HolderSummary,

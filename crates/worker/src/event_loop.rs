@@ -46,6 +46,7 @@ const WAIT_TO_SHRINK: Duration = ms(500);
 pub struct Worker {
     name: String,
     launch: Option<LaunchId>,
+    rejoins: bool,
     disk: DiskLimit,
     memory: Memory,
     fresh_store_identity: u64,
@@ -104,6 +105,7 @@ impl Worker {
         });
         Ok(Self {
             launch: config.launch,
+            rejoins: config.rejoins,
             disk: limit,
             memory,
             fresh_store_identity,
@@ -542,6 +544,7 @@ impl Machine for Worker {
             RoleInfo::Worker(WorkerInfo {
                 disk: self.disk,
                 launch: self.launch,
+                rejoins: self.rejoins,
                 folder_secret: self.folder_secret,
                 holder: HolderSummary::of(self.record.holder()),
                 course: self.course.clone(),

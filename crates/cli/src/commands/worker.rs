@@ -51,6 +51,9 @@ pub struct Args {
     /// The launch that it is started for. `reshuffle run` gives this
     #[arg(long, value_name = "ID", hide = true)]
     launch: Option<LaunchId>,
+    /// That launch has started this worker before. `reshuffle run` gives this
+    #[arg(long, requires = "launch", hide = true)]
+    rejoins: bool,
     #[command(flatten)]
     node: node::FollowerFlags,
 }
@@ -118,6 +121,7 @@ pub fn run(args: Args) -> Result<()> {
         job,
         masters,
         launch: args.launch,
+        rejoins: args.rejoins,
         disk: args.disk.limit(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),

@@ -256,7 +256,7 @@ impl Council {
         // etcd speaks for all masters, unless it has been put back along with the workers' disks. So the other masters are
         // asked only while the workers cannot rule that out.
         let may_be_put_back = self.latest().is_some() && !self.is_launch_pending() && !self.has_warm_quorum();
-        if !self.has_etcd() || may_be_put_back {
+        if !self.has_etcd() || may_be_put_back || self.may_repeat_the_launch() {
             listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
         }
         let (job, label) = (self.job_name().cloned(), self.records.latest_label());

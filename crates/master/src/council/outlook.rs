@@ -114,8 +114,18 @@ impl Council {
         self.remotes.values().filter(brings_it).filter_map(Remote::name)
     }
 
-    /// Whether every listed master that runs has said what it holds.
+    /// Whether the pending launch may have taken effect at another master, since no worker has run throughout it.
+    pub(super) fn may_repeat_the_launch(&self) -> bool {
+        let is_named =
+            |remote: &&Remote| remote.name().is_some_and(|name| self.config.members.contains(name));
+        self.is_launch_pending() && self.remotes.values().filter(is_named).all(|remote| remote.rejoins)
+    }
+
+    /// Whether every listed master has said what it holds. A first beginning can do without those that do not run.
     pub fn has_heard_the_other_masters(&self, now: Time) -> bool {
+        if self.may_repeat_the_launch() {
+            return self.missing_master().is_none();
+        }
         self.other_ledgers().is_none_or(|peers| peers.have_had_their_chance(now))
     }
 

@@ -21,6 +21,8 @@ pub struct Remote {
     pub summary: HolderSummary,
     /// The other masters that a worker lists.
     pub other_masters: Vec<String>,
+    /// As [`WorkerInfo::rejoins`].
+    pub rejoins: bool,
     pub came_at: Time,
     pub heard_at: Time,
     /// When it was asked for its record, until it has sent that.
@@ -52,6 +54,7 @@ impl Remote {
             party: Party::Ledger,
             summary,
             other_masters: Vec::new(),
+            rejoins: false,
             came_at: now,
             heard_at: now,
             fetching_since: None,
@@ -69,6 +72,7 @@ impl Remote {
         Self {
             party: Party::Worker { name, seat: seat_of(info.folder_secret, incarnation) },
             other_masters: others.map(|(_, address)| address).collect(),
+            rejoins: info.rejoins,
             ..Self::ledger(now, info.holder)
         }
     }
