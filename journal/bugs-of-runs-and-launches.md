@@ -34,6 +34,19 @@ Of 2,400 seeds in five families, the first version of this failed two that had p
 
 - A master sets a goal before its ledger has it, so that no save holds the link up. The judge asks instead that workers tell the next master, and have it on disk within a second.
 - A proposal's base is not on the wire. The judge takes any of the three latest records that the master knows, provided that no holder which answered had a later one.
-- A second founding, or a launch that takes effect twice, is excused if its workers had lost their folders while a master was silent, even if no ledger has lost anything. Neither waits for a silent master.
-- Limit 2 speaks of removing most workers. At a founding, the judge excuses leaving out any, if a ledger has lost its record.
 - A disk that the simulation has once touched may forget at any later time.
+
+## Two forks that the judge had excused
+
+Three of its excuses were still wider than the fault model. Two of them hid real bugs, which we found by asking what each excuse let through.
+
+| the judge excused | what got through | now |
+|---|---|---|
+| any removal by an operator's word, once a ledger had forgotten | Of three workers, w0 and w1 save a change. w0 is wiped with the master, and w1 is down. A plain `members remove w1` passed on w2's folder, as half of the two that were kept, and undid the change | A minority that is removed counts as wiped, so this takes `--force`. Without that, the model's `RemovesAFew` forks within 1,361 states |
+| a second beginning, if workers had forgotten while a master was silent | A standby that had missed a launch made it take effect again, though no ledger had lost anything. Seed 500300752 showed it, 1 of 1,500 | `run` tells each worker that it starts a second time. If all say so, the launch waits for every master |
+| any `--force` | nothing that we found | only behind a cut, after wipes of both, or as a removal of half |
+
+A launch could have waited for every master always. But then a standby behind a firewall would stop jobs that run today.
+
+The fault model's text was wrong in two places, and no rule can make it right. It said that removing *most* workers is an operator's word, but half is enough: in a job of two, remove w1 while it is down, and then
+wipe w0 with the master. No disk has the removal, and one machine of two must be replaceable with no operator. And it promised to outlast any number of wipes, even of every copy.

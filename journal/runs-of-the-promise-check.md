@@ -221,7 +221,7 @@ The weights' rule knew only one corpus, read once an epoch by ranks in step. So 
 | hand | A job that waited for missing files still waited once they were dropped | fixed by e6437e22 |
 | hand | A source named like a top folder of `--corpus` gave 50 keys two samples each | refused since e6437e22 |
 | seeds 1500301, 1500033 | The same wait in an early start: a fetch of the dropped sample stayed in front of good ones, also after all trainers had restarted | fixed by 2f02fe97 to 56883aa7 |
-| seed 1501021 | A launch that named the job, on a new head and after a dropped file was deleted, turned every worker away. The manifest was untouched, and the earlier head worked | a [known issue](../docs/known-issues.md#the-corpus) |
+| seed 1501021 | A launch that named the job, on a new head and after a dropped file was deleted, turned every worker away. The manifest was untouched, and the earlier head worked | fixed: renaming the job's folder had deleted the launch's copy of the manifest, so the master indexed afresh |
 | seeds 1500102, 1501004, 1501016 | Between peers, a new seed cost 0.05 and 0.34 passes at a spare of 0.3, and another order 0.10 at a spare of 0. By hand at 0.3 it was 0.02, 0.17 and 0.25 after a fifth, three fifths and all of the last epoch, and 0 at a spare of 1 or 2 | a [known issue](../docs/known-issues.md#bytes-and-forecasts) |
 
 **Not the product's.** In seed 1501003 a DataLoader with a `batch_size` saved between two steps, and was rightly refused on other machines. The check now makes such batches whole steps.
