@@ -46,6 +46,8 @@ Three of its excuses were still wider than the fault model. Two of them hid real
 | a second beginning, if workers had forgotten while a master was silent | A standby that had missed a launch made it take effect again, though no ledger had lost anything. Seed 500300752 showed it, 1 of 1,500 | `run` tells each worker that it starts a second time. If all say so, the launch waits for every master |
 | any `--force` | nothing that we found | only behind a cut, after wipes of both, or as a removal of half |
 
+Seeds 11000301076 and 11000301294 were the judge's mistake. It lost track at an upgrade of what each folder had saved, and so missed an old disk beside a ledger that had forgotten.
+
 A launch could have waited for every master always. But then a standby behind a firewall would stop jobs that run today.
 
 The fault model's text was wrong in two places, and no rule can make it right. It said that removing *most* workers is an operator's word, but half is enough: in a job of two, remove w1 while it is down, and then

@@ -100,6 +100,7 @@ impl Victim {
         let config = WorkerConfig {
             job: None,
             launch: None,
+            rejoins: false,
             identity,
             masters,
             disk: Default::default(),

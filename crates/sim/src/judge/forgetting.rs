@@ -67,9 +67,11 @@ impl Forgetting {
         self.losses.push((process, Loss { kind: LossKind::OutdatedWorker, latest: None }));
     }
 
-    /// All records have been converted, and no vote has outlasted that.
-    pub fn forget_votes(&mut self) {
-        self.vouched.values_mut().for_each(|vouched| *vouched = Default::default());
+    /// All records have been converted. No promise has outlasted that, and of each record only what `kept` gives.
+    pub fn convert(&mut self, kept: impl Fn(BallotNumber) -> Option<BallotNumber>) {
+        for vouched in self.vouched.values_mut() {
+            *vouched = (BallotNumber::default(), vouched.1.and_then(&kept));
+        }
     }
 
     /// A launch has a history of its own, in which no earlier loss counts.
@@ -106,8 +108,12 @@ impl Forgetting {
 
     fn greets(&mut self, worker: Host, [last, folder]: [u64; 2], shown: Vouched) -> Verdict {
         let [of_last, of_this] = [last, folder].map(|it| self.vouched.get(&it).copied());
+        // Converted records are ranked by other rules, so a later one may have the lower number.
+        let has_voted = |(promised, _): &Vouched| *promised != BallotNumber::default();
         ensure!(
-            of_last.is_none_or(|(_, record)| record <= shown.1 && (record.is_none() || last == folder))
+            of_last
+                .filter(has_voted)
+                .is_none_or(|(_, record)| record <= shown.1 && (record.is_none() || last == folder))
                 || self.tampered_with.contains(&worker),
             "promise 4: {worker} has forgotten {of_last:?}, though nothing has happened to its disk"
         );
