@@ -365,6 +365,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
+- [Reads pushed out each other's samples, and a late plan took too much room](bug-reads-pushed-out-each-other.md)
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 

@@ -380,3 +380,13 @@ fn a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source() {
 fn a_read_of_a_repeated_source_does_not_wait_long_after_a_wipe_in_an_early_start() {
     faults_of_passing(200_000_014_574..200_000_014_575);
 }
+
+#[test]
+fn a_store_that_opens_late_takes_no_room_for_a_source_that_has_no_goal_yet() {
+    assert_eq!(run(402_390_010_127).err(), None);
+}
+
+#[test]
+fn ranks_can_read_on_a_disk_that_holds_only_one_of_their_samples() {
+    assert_eq!(run(301_390_003_135).err(), None);
+}

@@ -352,12 +352,7 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(
-        &mut self,
-        record: Option<JobRecord>,
-        directive: &Directive,
-        mut must_plan_anew: bool,
-    ) {
+    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
         if let Some(JobRecord { number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
@@ -370,7 +365,7 @@ impl EpochState {
             if payload.spec.order_id() != self.spec.order_id() {
                 self.target = None;
             }
-            must_plan_anew |= mem::replace(&mut self.spec, payload.spec) != self.spec;
+            self.spec = payload.spec;
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -404,7 +399,8 @@ impl EpochState {
         let leg = self.goal.map(|goal| goal.leg).unwrap_or_default();
         let origin = if is_early && leg.round == 0 { self.earlier_release.clone() } else { release.clone() };
         let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
-        let target = Target { release, readable, members, goal, leg, is_filling, origin };
+        let target =
+            Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
         let is_new_release =
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
@@ -434,7 +430,7 @@ impl EpochState {
     pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
-            spec: self.spec.clone(),
+            spec: target.spec.clone(),
             heritage: heritage.cloned(),
             worker: self.name.clone(),
             memory: self.memory,

@@ -5,7 +5,10 @@ mod votes;
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
 use reshuffle_node::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms};
-use reshuffle_plan::{DiskLimit, JobSpec, Label, Membership, Portion, SchemeKind, SizeProfile, Stream};
+use reshuffle_plan::{
+    DiskLimit, JobSpec, Label, Membership, Portion, SampleId, SchemeKind, SizeProfile, Stream,
+    grid::{CorpusChange, GridSpec},
+};
 use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
     access::Role,
@@ -846,4 +849,26 @@ fn an_earlier_request_that_still_waits_takes_no_slice_from_a_later_one() {
     stage.ask_on(LinkId(1001), 7);
     stage.release_epoch_7(to_epoch_8());
     assert_eq!(stage.last_report().asking, None);
+}
+
+#[test]
+fn a_change_of_the_corpus_is_planned_for_with_the_next_goal_however_late_the_store_opens() {
+    let spec = JobSpec { scheme: SchemeKind::Grid, grid: Some(GridSpec::new(1, 0)), ..spec() };
+    let changed =
+        spec.changed(&CorpusChange::Drop([SampleId(2)].into_iter().collect()), Some((1, 7))).unwrap();
+    let mut stage =
+        Stage::start(&disk_with_the_corpus_of(&spec), |it| matches!(it, Task::Open { .. })).unwrap();
+    stage.record.payload.spec = spec.clone();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.record.payload.spec = changed.clone();
+    for (goal, expected) in [(None, spec), (to_epoch_8(), changed)] {
+        stage.direct(None, None, goal);
+        stage.is_stuck = |task| matches!(task, Task::Plan(_));
+        stage.wait(200);
+        assert!(matches!(&stage.pool.0.borrow().0[..], [Task::Plan(task)] if task.spec == expected));
+        let holds_plans_back = std::mem::replace(&mut stage.is_stuck, |_| false);
+        stage.wait(200);
+        stage.is_stuck = holds_plans_back;
+    }
 }

@@ -63,6 +63,8 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    /// The samples that trainers' reads wait for.
+    awaited_by_reads: Vec<SampleId>,
     erasure: Erasure,
     plans: u64,
     /// Those that have come alone.
@@ -114,6 +116,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            awaited_by_reads: Vec::new(),
             erasure: Erasure::default(),
             plans: 0,
             labels: Vec::new(),
@@ -319,10 +322,17 @@ impl SampleCache {
         self.contents.changes += 1;
     }
 
-    /// See [`DiskPlan::unpin_until_all_fits`].
+    pub fn set_awaited_by_reads(&mut self, samples: Vec<SampleId>) {
+        self.awaited_by_reads = samples;
+    }
+
+    /// See [`DiskPlan::unpin_until_all_fits`]. A sample that a read waits for stays. Otherwise two reads whose samples do
+    /// not fit together could each push out the other's before it is durable, for ever.
     pub fn unpin_until_all_fits(&mut self, last_first: impl IntoIterator<Item = SampleId>) {
         let pinned_bytes = self.plan().pinned_bytes();
-        self.contents.plan.unpin_until_all_fits(last_first);
+        self.contents
+            .plan
+            .unpin_until_all_fits(last_first.into_iter().filter(|it| !self.awaited_by_reads.contains(it)));
         self.contents.changes += u64::from(self.plan().pinned_bytes() < pinned_bytes);
     }
 

@@ -81,7 +81,7 @@ impl Rig {
     }
 
     /// As after a release.
-    fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[u64]) {
+    pub fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[u64]) {
         self.follow_within(share, Budget::Fixed(budget_bytes), readable);
     }
 

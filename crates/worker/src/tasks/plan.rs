@@ -17,6 +17,7 @@ use crate::{heritage::Heritage, trainers::Repeats};
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Target {
+    pub spec: JobSpec,
     pub release: Option<Release>,
     /// The release whose slice trainers may read: that one, unless they have yet to leave an earlier.
     pub readable: Option<Release>,

@@ -1,7 +1,5 @@
 //! The worker as a holder in ballots.
 
-use reshuffle_plan::SampleId;
-use reshuffle_plan::grid::{CorpusChange, GridSpec};
 use reshuffle_wire::ballot::{FromHolder, ToHolder};
 
 use super::*;

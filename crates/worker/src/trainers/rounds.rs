@@ -173,3 +173,35 @@ fn make_room_for(
     cache.unpin_until_all_fits(slice.samples.iter().rev().copied().filter(|&other| other != sample));
     Admission::Answer
 }
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::Share;
+    use reshuffle_store::MemoryDisk;
+
+    use super::*;
+    use crate::cache::tests::Rig;
+
+    #[test]
+    fn reads_whose_samples_do_not_fit_together_take_turns() {
+        let mut rig = Rig::new(MemoryDisk::new(), 3, 100);
+        rig.follow(Share { has_rounds: true, ..Share::NONE }, 100, &[]);
+        rig.settle();
+        let slice = ArrivingSlice { samples: &[0, 1, 2].map(SampleId), begun: 3, early: &[] };
+        let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
+        let mut wait_for = |positions: &[usize], rig: &mut Rig| {
+            rig.cache.set_awaited_by_reads(positions.iter().map(|&it| slice.samples[it]).collect());
+            for &position in positions {
+                rounds.admit(position, slice, &discards, &mut rig.cache);
+            }
+        };
+        for arrival in [2, 1] {
+            wait_for(&[1, 2], &mut rig);
+            rig.deliver(arrival, 0);
+            assert_eq!(rig.cache.plan().held(), [2]);
+        }
+        wait_for(&[1], &mut rig);
+        rig.deliver(1, 0);
+        assert_eq!(rig.cache.plan().held(), [1]);
+    }
+}
