@@ -19,12 +19,14 @@ whose length fits the default factor. Others may be refused.
 
 | where the download stopped | what shows |
 |---|---|
-| inside the last entry | it is a text that ends in zeros, and no entry of that field in the middle of any shard does |
+| inside an entry whose format marks its end, or before any known format's signature | the entry ends in zeros and not in that mark. Seven in eight of its field's other entries are well formed, and none in the middle of a shard is broken so |
+| inside any entry but a sample's last | the entry ends in zeros, as no other of its field does, and the sample also lacks a field that all before it have |
 | anywhere, if the writer fills no record, as Go's and Rust's do | more than two blocks of zeros, which fit no factor, or only an odd one while most shards have none |
 
 Two wider rules were built, and withdrawn since they refused sound shards. One took any last entry that alone ends in zeros, as a label of 0 or a padded JPEG may. The other took a last sample that alone lacks a field.
+The first two rows are what is sound of them: a padded JPEG still has its `FF D9` before the zeros, a binary label's neighbours are no text, and a right sample has no reason to show both oddities at once.
 
-**What is left.** A cut inside an entry that is no text, or at a header, passes. One at a header, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
+**What is left.** A cut inside a sample's last entry passes if that is a raw array, a sound or a video: a whole one may end in silence. So does a cut between entries. That, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
 We thought of refusing a shard with fewer samples than its neighbours. But each process of a parallel writer ends on a short shard, and img2dataset's all differ, so right corpora would be refused.
 It is refused only if a list beside it counts more samples. Zeros in the middle of an entry cannot be told from data either.
 

@@ -87,5 +87,6 @@ The checks had also slowed indexing. These are seconds of user CPU for 60,000 sm
   A rule by size, or by the number of rows alone, refuses a right corpus of ten scans or recordings; `test_a_few_recordings_or_documents_are_samples` has such corpora.
   So a container is refused if it is the only sample, or an array beside its labels. We also refused 1,000 records of text or files among up to 16 files, and withdrew that:
   twelve games of 1,500 moves, recordings with a column of words, and clips of 1,200 frames were all right corpora.
+  A count now needs a second witness: a card that hands the files to `load_dataset`, a name that only writers of shards give, or columns that only whole examples have. The four largest such files are looked into.
 - **The first and last shards of a count with no total.** `shard-8` to `shard-11` may be all that was written.
 - **A list above a link.** A corpus is named by its real path, so only the folders above that are asked.

@@ -4,6 +4,7 @@ import gzip
 import io
 import json
 import lzma
+import pickle
 import random
 import re
 import shutil
@@ -15,6 +16,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from PIL import Image
 from pyarrow import feather
 
 import streaming_library
@@ -271,6 +273,49 @@ def test_a_download_that_stopped_within_its_last_text_is_refused(folder, lost):
     assert indexed(folder, "--train-on", "1.tar")[0] == 40
 
 
+def encoded(field, seed):
+    """A few kB of noise, from the usual writer of a format."""
+    pixels, written = np.random.default_rng(seed).integers(1, 256, (24, 24, 3), "u1"), io.BytesIO()
+    if field in ("jpeg", "png", "gif"):
+        Image.fromarray(pixels).save(written, field)
+    elif field in ("npy", "npz"):
+        (np.save if field == "npy" else np.savez)(written, pixels)
+    others = {
+        "pyd": pickle.dumps(pixels),
+        "gz": gzip.compress(pixels.tobytes()),
+        "cls": b"%d" % (seed + 1000),
+    }
+    return others.get(field, written.getvalue())
+
+
+@pytest.mark.parametrize("field", ["jpeg", "png", "gif", "npz", "pyd", "gz", "cls"])
+def test_a_download_that_stopped_within_an_entry_that_marks_its_end_is_refused(folder, field):
+    files = {f"{number}.{field}": encoded(field, number) for number in range(10)}
+    shard, last = tar_of(files), files[f"9.{field}"]
+    (folder / "0.tar").write_bytes(shard)
+    assert indexed(folder)[0] == 10
+    for kept in {0, 1, len(last) // 2, max(len(last) - 7, 0)}:
+        (folder / f"cut-{kept}").mkdir()
+        (folder / f"cut-{kept}/0.tar").write_bytes(stopped_at(shard, shard.rindex(last) + kept))
+        assert_refused(["index", folder / f"cut-{kept}"], "0.tar", "cut short", "--train-on")
+
+
+@pytest.mark.parametrize("field", ["jpeg", "png", "npy"])
+def test_only_the_last_entry_may_be_padded_or_end_in_silence(folder, field):
+    files = {f"{number}.{field}": encoded(field, number) for number in range(20)}
+    files[f"19.{field}"] += bytes(600)
+    (folder / "0.tar").write_bytes(tar_of(files))
+    assert indexed(folder)[0] == 20
+
+
+@pytest.mark.parametrize(("fields", "kept"), [(["npy"], 0), (["npy", "cls"], 1000)])
+def test_a_cut_array_shows_by_its_lost_start_or_a_lost_label(folder, fields, kept):
+    files = {f"{number}.{field}": encoded(field, number) for number in range(10) for field in fields}
+    shard = tar_of(files)
+    (folder / "0.tar").write_bytes(stopped_at(shard, shard.rindex(files["9.npy"]) + kept))
+    assert_refused(["index", folder], "0.tar", "cut short", "--train-on")
+
+
 @pytest.mark.parametrize("caption", [None, bytes(8)])
 def test_a_last_sample_may_be_odd_in_a_way_that_others_are(folder, caption):
     for name, odd in [("0.tar", "3.txt"), ("1.tar", "19.txt")]:
@@ -281,7 +326,9 @@ def test_a_last_sample_may_be_odd_in_a_way_that_others_are(folder, caption):
 
 @pytest.mark.parametrize("label", [None, bytes(4)])
 def test_only_the_last_sample_may_lack_a_label_or_have_one_of_zeros(folder, label):
-    files = {key.replace("txt", "cls"): data for key, data in captioned(20).items()} | {"19.cls": label}
+    fields = {"jpg": b"x" * 3000, "cls": (7).to_bytes(4, "little")}
+    files = {f"{number}.{field}": data for number in range(20) for field, data in fields.items()}
+    files["19.cls"] = label
     (folder / "0.tar").write_bytes(tar_of({key: data for key, data in files.items() if data}))
     assert indexed(folder)[0] == 20
 

@@ -137,6 +137,7 @@ def archive(files):
     return written.getvalue()
 
 
+CARD = b"---\nconfigs:\n- config_name: default\n  data_files: '*.csv'\n---\n"
 DATASETS = {
     "lone json": {"alpaca.json": [{"text": "a"}, {"text": "b"}], "README.md": b"# Alpaca"},
     "lone h5": {"data.h5": b"\x89HDF\r\n\x1a\n"},
@@ -146,6 +147,12 @@ DATASETS = {
     "csv": {"a.csv.gz": gzip.compress(b"text,label\n" + b"a fine film,1\n" * 1000)},
     "zip": {"a.zip": archive(1000)},
     "npy": {"images.npy": array(20, 8, 8), "labels.npy": array(20)},
+    "labelled": {f"{name}.csv": b"id,Text,label\n" + b"1,a fine film,1\n" * 100 for name in "abcdef"},
+    "chats": {f"{number}.json": [{"messages": [{"role": "user"}]}] * 100 for number in range(20)},
+    "instructions": {f"{name}.json": [{"instruction": "a", "output": "b"}] * 100 for name in "ab"},
+    "parts": {f"part_{number}.zip": archive(100) for number in range(20)},
+    "numbered split": {f"train-{number}.json": [{"text": "a"}] * 100 for number in range(3)},
+    "card": {f"{name}.csv": b"title\n" + b"some words\n" * 5 for name in "ab"} | {"README.md": CARD},
 }
 
 

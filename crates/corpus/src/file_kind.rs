@@ -98,6 +98,11 @@ pub fn is_container(path: &[u8]) -> bool {
     ENDINGS.iter().any(|known| known.as_bytes() == ending || known.as_bytes() == extension(path))
 }
 
+/// Whether a file is a table or an archive whose records can be counted.
+pub fn is_countable(path: &[u8]) -> bool {
+    matches!(extension(split_compression(path).0), b"csv" | b"json" | b"tsv") || extension(path) == b"zip"
+}
+
 /// The starts of `path` that mark the file as no data: a name or a folder that starts with a dot.
 ///
 /// Among rows and tokens, files that describe them count too. As for pyarrow and Spark, that includes all whose name

@@ -5,6 +5,7 @@ mod arrow_ipc;
 mod arrow_rows;
 mod containers;
 mod encoding;
+mod entry_edges;
 mod error;
 mod exclusions;
 mod gzip;
@@ -33,7 +34,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-pub use containers::Contents;
+pub use containers::{Columns, Contents};
 pub use encoding::Encoding;
 pub use error::FormatError;
 pub use exclusions::{Excluded, Exclusions};

@@ -10,6 +10,7 @@ use tar::{EntryType, Header, PaxExtensions};
 
 use super::{
     Context, Encoding, Found,
+    entry_edges::EntryEdges,
     error::FormatError,
     input::read_pieces,
     sink::Sink,
@@ -77,10 +78,14 @@ pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Re
             sink.write(&sample.junk)?;
         }
         sink.write(&member.headers)?;
-        let contents_end = shard.position.saturating_add(member.bytes);
-        shard.read_blocks(member.bytes, |piece| sink.write(piece))?;
-        let zeros = contents_end.saturating_sub(shard.last_nonzero + 1);
-        watch.entry(&member.name[stem.len()..], member.bytes, zeros);
+        let (mut edges, mut unread) = (EntryEdges::default(), member.bytes);
+        shard.read_blocks(member.bytes, |piece| {
+            let contents = &piece[..unread.min(piece.len() as u64) as usize];
+            edges.add(contents);
+            unread -= contents.len() as u64;
+            sink.write(piece)
+        })?;
+        watch.entry(&member.name[stem.len()..], current.is_none(), &edges);
         let start = current.map_or(member.offset, |sample| sample.start);
         current = Some(Sample { stem: stem.into(), start, end: shard.position, junk: Vec::new() });
     }

@@ -5,15 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::file_kind::extension;
+use super::entry_edges::EntryEdges;
 
 /// Fewer samples do not show what is usual in a corpus.
-const LEAST_SAMPLES: u64 = 16;
-/// Text in UTF-32 ends in three.
-const LEAST_ZEROS: u64 = 4;
-
-/// Text never ends in zeros. An array, a label or a padded image may, in just one sample.
-const ENDINGS_WITHOUT_ZEROS: [&str; 7] = ["caption", "csv", "html", "json", "text", "txt", "xml"];
+const LEAST_SAMPLES: u64 = 8;
+/// Entries of a field are expected to be well formed if so many are for each that is not.
+const WELL_FORMED_FOR_EACH_OTHER: i64 = 7;
 
 /// A set of fields such as `.jpg`, as one bit for each. Two that share a bit can only hide a sign.
 type Fields = u64;
@@ -24,7 +21,19 @@ pub struct TarEnd {
     padding: Padding,
     /// The field of the last entry, if that ends in zeros.
     zeroed: Fields,
-    usually_zeroed: Fields,
+    /// The same, if the last entry is not well formed either.
+    broken: Fields,
+    /// Whether the last sample lacks a field that all before it have.
+    lacks_a_field: bool,
+    earlier: Habits,
+}
+
+/// The fields in which entries before a shard's last show each trait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Habits {
+    zeroed: Fields,
+    broken: Fields,
+    mostly_well_formed: Fields,
 }
 
 /// The zeros after a shard's end marker.
@@ -42,28 +51,47 @@ pub enum Padding {
 }
 
 /// Follows the entries of one shard.
-#[derive(Default)]
 pub struct EndWatch {
     end: TarEnd,
-    /// Of the entries before the last.
-    earlier: Fields,
-    last: Fields,
+    /// For each field, above 0 if its entries before the last are mostly well formed.
+    scores: [i64; Fields::BITS as usize],
+    /// The last entry's field, and what it will add to that field's score.
+    last_score: (usize, i64),
+    in_last_sample: Fields,
+    in_each_earlier_sample: Option<Fields>,
+}
+
+impl Default for EndWatch {
+    fn default() -> Self {
+        let (end, last_score, in_last_sample, in_each_earlier_sample) = Default::default();
+        Self { end, scores: [0; Fields::BITS as usize], last_score, in_last_sample, in_each_earlier_sample }
+    }
 }
 
 impl EndWatch {
-    /// The entry has so many `bytes`, and the last `zeros` of them are zero.
-    pub fn entry(&mut self, field: &[u8], bytes: u64, zeros: u64) {
-        let is_zeroed = bytes > 0
-            && zeros >= bytes.min(LEAST_ZEROS)
-            && ENDINGS_WITHOUT_ZEROS.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(extension(field)));
-        let field = 1 << (twox_hash::XxHash3_64::oneshot(field) % u64::from(Fields::BITS));
-        self.earlier |= std::mem::replace(&mut self.last, field);
-        self.end.usually_zeroed |= self.end.zeroed;
-        self.end.zeroed = if is_zeroed { field } else { 0 };
+    pub fn entry(&mut self, field: &[u8], starts_a_sample: bool, edges: &EntryEdges) {
+        if starts_a_sample && self.in_last_sample != 0 {
+            *self.in_each_earlier_sample.get_or_insert(Fields::MAX) &=
+                std::mem::take(&mut self.in_last_sample);
+        }
+        self.scores[self.last_score.0] += self.last_score.1;
+        self.end.earlier.zeroed |= self.end.zeroed;
+        self.end.earlier.broken |= self.end.broken;
+
+        let bit = (twox_hash::XxHash3_64::oneshot(field) % u64::from(Fields::BITS)) as usize;
+        let is_well_formed = edges.is_well_formed();
+        let score = if is_well_formed { i64::from(!edges.is_empty()) } else { -WELL_FORMED_FOR_EACH_OTHER };
+        self.last_score = (bit, score);
+        self.in_last_sample |= 1 << bit;
+        self.end.zeroed = Fields::from(edges.zeros() > 0) << bit;
+        self.end.broken = if is_well_formed { 0 } else { self.end.zeroed };
     }
 
-    pub fn finish(self, padding: Padding) -> TarEnd {
-        TarEnd { padding, zeroed: self.end.zeroed & self.earlier, ..self.end }
+    pub fn finish(mut self, padding: Padding) -> TarEnd {
+        let bits = self.scores.iter().enumerate().map(|(bit, score)| Fields::from(*score > 0) << bit);
+        self.end.earlier.mostly_well_formed = bits.sum();
+        let lacks_a_field = self.in_each_earlier_sample.is_some_and(|each| each & !self.in_last_sample != 0);
+        TarEnd { padding, lacks_a_field, ..self.end }
     }
 }
 
@@ -71,7 +99,7 @@ impl EndWatch {
 #[derive(Default)]
 pub struct UsualEnds {
     samples: u64,
-    zeroed: Fields,
+    habits: Habits,
     unpadded_shards: u64,
     shards_with_other_records: u64,
 }
@@ -79,7 +107,9 @@ pub struct UsualEnds {
 impl UsualEnds {
     pub fn add(&mut self, end: TarEnd, samples: u64) {
         self.samples += samples;
-        self.zeroed |= end.usually_zeroed;
+        self.habits.zeroed |= end.earlier.zeroed;
+        self.habits.broken |= end.earlier.broken;
+        self.habits.mostly_well_formed |= end.earlier.mostly_well_formed;
         self.unpadded_shards += u64::from(end.padding == Padding::Absent);
         self.shards_with_other_records += u64::from(end.padding == Padding::OtherRecord);
     }
@@ -92,7 +122,12 @@ impl UsualEnds {
                 Some("it ends in more zeros than the other shards' writer leaves")
             }
             _ if self.samples < LEAST_SAMPLES => None,
-            _ if end.zeroed & !self.zeroed != 0 => Some("its last entry ends in zeros, unlike the others"),
+            _ if end.broken & !self.habits.broken & self.habits.mostly_well_formed != 0 => {
+                Some("its last entry has zeros in place of its end, unlike the others")
+            }
+            _ if end.lacks_a_field && end.zeroed & !self.habits.zeroed != 0 => {
+                Some("its last sample ends in zeros and lacks an entry, unlike the others")
+            }
             _ => None,
         }
     }

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Sidecar, file_name},
+    file_kind::{FileKind, Sidecar, file_name, is_countable},
     formats::{Excluded, Exclusions, Input},
     index::{listing::names, records::under},
     parallel::on_threads,
@@ -30,6 +30,8 @@ pub struct Applied<'a> {
     record: String,
     folder: &'a [u8],
     is_damaged: bool,
+    /// Whether it is a card whose training files are all tables or archives, which its own reader divides.
+    names_tables: bool,
     shards: Vec<(&'a File, Option<Role>)>,
     required: Vec<String>,
     counts: Vec<(String, u64)>,
@@ -118,10 +120,13 @@ fn apply<'a>(
     let is_judged = |(file, role): &(&File, Option<Role>)| {
         corpus.kind(&file.path) != FileKind::Whole || matches!(role, Some(Role::HeldOut(_)))
     };
+    let mut training =
+        roles.clone().filter(|(file, role)| *role == Some(Role::Training) && file.path != b"README.md");
     Ok(Some(Applied {
         record,
         folder,
         is_damaged: false,
+        names_tables: kind == Sidecar::DatasetCard && training.all(|(file, _)| is_countable(&file.path)),
         shards: roles.filter(is_judged).collect(),
         required,
         counts,
@@ -160,6 +165,10 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
         Sidecar::CommitMark => FileList::of_commit_marks(documents),
         _ => FileList::of_shard_index(first),
     }
+}
+
+pub fn card_names_tables(lists: &[Applied]) -> bool {
+    lists.iter().any(|list| list.names_tables)
 }
 
 /// Finds shards that would be trained on, though a list holds them out, or no list has them.

@@ -67,7 +67,7 @@ impl Vetting<'_> {
         let checks: [&dyn Fn() -> Verdict; 9] = [
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
-            &|| strays::find(self),
+            &|| strays::find(self, listed_files::card_names_tables(&lists)),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
             &|| other_configs.find_repeated(self),

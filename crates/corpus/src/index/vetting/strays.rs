@@ -1,11 +1,18 @@
 //! Finds plain files that would each be one sample, though the files beside them show that they are none.
 
+use std::{cmp::Reverse, sync::LazyLock};
+
+use regex::bytes::Regex;
+
 use super::{Verdict, Vetting, if_readable};
 use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Sidecar, extension, file_name, is_container, is_litdata_chunk},
-    formats::Contents,
+    file_kind::{
+        FileKind, Sidecar, extension, file_name, is_container, is_countable, is_litdata_chunk,
+        split_compression,
+    },
+    formats::{Columns, Contents},
     index::{
         held_out::{is_training, names_a_split},
         records::under,
@@ -20,16 +27,19 @@ const MAX_SPLIT_FILES: usize = 16;
 /// A corpus's only file, with so many lines, is the dataset itself.
 const LEAST_LINES: u64 = 1000;
 
+/// With fewer records, a file that only its name or its columns speak against may be one sample.
+const LEAST_RECORDS: u64 = 100;
+
 /// Inputs and labels, of two splits.
 const MOST_ARRAYS: usize = 4;
 
-pub fn find(corpus: &Vetting) -> Verdict {
+pub fn find(corpus: &Vetting, card_names_tables: bool) -> Verdict {
     if corpus.selection.format != Format::Auto {
         return Ok(None);
     }
     find_chunks(corpus)
         .or_else(|| find_whole_split(corpus))
-        .map_or_else(|| find_by_contents(corpus), |it| Ok(Some(it)))
+        .map_or_else(|| find_by_contents(corpus, card_names_tables), |it| Ok(Some(it)))
 }
 
 fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
@@ -77,30 +87,53 @@ fn find_whole_split(corpus: &Vetting) -> Option<Doubt> {
     Some(Doubt::new(DoubtKind::UnreadFormat, corpus.source.name(&split.path), problem))
 }
 
-/// Looks into the containers of a corpus that has too few files to be its samples.
-fn find_by_contents(corpus: &Vetting) -> Verdict {
+/// Whether a file is named as writers name the pieces of a dataset. `train_0001.csv` may be one of many recordings.
+fn is_named_like_a_piece(file: &File, is_one_of_few: bool) -> bool {
+    static PIECE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i-u)^((data|dataset|train)[-_.])?(batch|chunk|part|shard|split)[-_.]?\d+([-_]\d+)?\.")
+            .unwrap()
+    });
+    static SPLIT: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"(?i-u)^(dataset|train)[-_.]?\d*\.").unwrap());
+    PIECE.is_match(file_name(&file.path)) || is_one_of_few && SPLIT.is_match(file_name(&file.path))
+}
+
+/// Looks into the largest containers. Many records alone prove nothing, since a recording has many too.
+fn find_by_contents(corpus: &Vetting, card_names_tables: bool) -> Verdict {
     let is_a_note = |file: &&File| {
         ["README", "LICENSE"].iter().any(|it| file_name(&file.path).starts_with(it.as_bytes()))
     };
-    let files = Vec::from_iter(corpus.files.iter().filter(|file| !is_a_note(file)).take(MOST_ARRAYS + 1));
-    if files.len() > MOST_ARRAYS {
-        return Ok(None);
-    }
+    let files = corpus.files.iter().filter(|file| !is_a_note(file));
+    let count = files.clone().count();
+    let (is_alone, is_one_of_few) = (count == 1, count <= MAX_SPLIT_FILES);
     let may_hold_records = |file: &&File| {
         is_one_sample(corpus, file)
-            && (is_container(&file.path) || matches!(extension(&file.path), b"json" | b"txt"))
+            && (is_container(&file.path)
+                || matches!(extension(split_compression(&file.path).0), b"json" | b"txt"))
     };
     let look_into = |file| if_readable(Contents::of(corpus.input(file))).map(|it| Some((file, it??)));
-    let candidates = files.iter().copied().filter(may_hold_records).collect();
+    // Among many files, only a table or an archive can be refused, and none of a few hundred bytes.
+    let may_be_refused = |file: &&File| {
+        count <= MOST_ARRAYS || is_countable(&file.path) && (is_one_of_few || file.stamp.bytes > 512)
+    };
+    let mut candidates = Vec::from_iter(files.filter(may_be_refused).filter(may_hold_records));
+    candidates.sort_by_key(|file| Reverse(file.stamp.bytes));
+    candidates.truncate(MOST_ARRAYS);
     let found = on_threads(corpus.source.useful_concurrency(), candidates, look_into)?;
     let mut found = Vec::from_iter(found.into_iter().flatten());
     found.sort_by_key(|(file, _)| &file.path);
     // As in `images.npy` and `labels.npy`.
     let has_labels = |rows: u64| found.iter().any(|(_, it)| *it == Contents::Array(vec![rows]));
-    let is_alone = files.len() == 1;
+    let holds_samples = |file, records, columns| {
+        let is_hinted =
+            is_named_like_a_piece(file, is_one_of_few) || is_one_of_few && columns == Columns::Labelled;
+        is_alone
+            || card_names_tables
+            || records >= LEAST_RECORDS && (is_hinted || columns == Columns::FineTuning)
+    };
     Ok(found.iter().find_map(|(file, contents)| {
         let problem = match contents {
-            Contents::Records(count @ 2..) if is_alone => {
+            &Contents::Records(count @ 2.., columns) if holds_samples(file, count, columns) => {
                 format!("holds {count} records or more")
             }
             Contents::Lines(count @ LEAST_LINES..) if is_alone => format!("holds {count} lines or more"),
