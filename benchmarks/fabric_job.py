@@ -15,6 +15,7 @@ import resource
 import shutil
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +24,10 @@ from pathlib import Path
 import fabric as fabrics
 from fabric import CREDENTIALS, SENDER, SENDER_ENDPOINT
 
+sys.path.append(str(Path(__file__).parents[1] / "tests"))
+
 import reshuffle
+from cluster import Processes
 
 RUN = Path("/run/job")
 # It only bounds a hang.
@@ -92,7 +96,7 @@ def stores_in(folder):
 
 class Job:
     def __init__(self, fabric, options, master_flags):
-        self.fabric, self._commands, self._processes = fabric, {}, {}
+        self.fabric, self._processes = fabric, Processes(stdout=subprocess.DEVNULL)
         self._killed_sender_ticks = 0
         fabrics.run(f"reshuffle credentials {CREDENTIALS}")
         RUN.mkdir(exist_ok=True)
@@ -130,23 +134,18 @@ class Job:
             f"{CREDENTIALS}/{role}",
             *map(str, flags),
         ]
-        self._commands[name] = self.fabric.command_on(host, *command)
-        self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
+        self._processes.start(name, self.fabric.command_on(host, *command))
 
     def restart(self, name, wipes):
         if name.startswith("s"):
             self._killed_sender_ticks += cpu_ticks(self._processes[name].pid)
-        self._processes[name].kill()
-        self._processes[name].wait()
+        command = self._processes.kill(name)
         if wipes:
             shutil.rmtree(RUN / name)
-        self._processes[name] = subprocess.Popen(self._commands[name], stdout=subprocess.DEVNULL)
+        self._processes.start(name, command)
 
     def stop(self):
-        for process in self._processes.values():
-            process.kill()
-        for process in self._processes.values():
-            process.wait()
+        self._processes.close()
 
     def status(self):
         """None while no master answers. It asks from behind the link, so that its own bytes do not count."""

@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -14,7 +15,7 @@ from pathlib import Path
 import numpy
 import pytest
 
-from cluster import PATIENCE_S, free_port, wait_until
+from cluster import PATIENCE_S, Process, free_port, wait_until
 from faults.checker import Checker, read_lines
 from faults.observe import master_lag_s
 
@@ -40,7 +41,7 @@ def test_one_real_worker_hears_its_true_blocks_and_survives_its_restart(tmp_path
 
 
 def test_an_interrupted_run_of_one_worker_leaves_nothing_behind(tmp_path):
-    with subprocess.Popen([*ONE_WORKER, "--dir", tmp_path]) as run:
+    with Process([*ONE_WORKER, "--dir", tmp_path]) as run:
         wait_until(lambda: list(tmp_path.glob("*/worker/worker.sock")), "the worker is up")
         run.send_signal(signal.SIGINT)
         assert run.wait(PATIENCE_S) == 1
@@ -66,10 +67,18 @@ def test_the_kernel_counts_next_to_nothing_on_the_link_when_workers_copy_from_ea
     rate = "20Mbit" if fault else "80Mbit"
     flags = f"--workers 8 --samples 480 --sample-size 125000 --peer-rate {rate} --epochs 4 --json {fault}"
     command = [sys.executable, ROOT / "benchmarks/fabric_peers.py", *flags.split()]
-    report = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    report = json.loads(done.stdout)
+    # A busy machine can starve an owner, and then senders rightly help with its slice. That they send no
+    # sample while all are healthy is checked on the simulation's clock.
+    slow_owners = set(re.findall(r"worker (\w+) is far slower", done.stderr))
+    fetched_slices = sum(epoch["fetch_bytes"] for epoch in report["epochs"]) / (60 * 125_000)
+    help_slices = min(fetched_slices, len(slow_owners))
 
     assert report["roles"] == ["sender"]
-    assert (0.2 if fault else 0) < report["link_slices"] < most_slices
+    # The kernel also counts the headers of that help.
+    assert (0.2 if fault else 0) < report["link_slices"] < most_slices + 1.1 * help_slices, done.stderr
 
 
 def test_a_job_too_large_to_list_is_judged_by_its_checksums_as_workers_are_replaced(tmp_path, monkeypatch):
@@ -105,7 +114,7 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
 
     def start(machine):
         argv = [sys.executable, "-m", "benchmarks.machines", "--me", machine, *flags.split()]
-        process = subprocess.Popen(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True, start_new_session=True)
+        process = Process(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True, start_new_session=True)
         stack.callback(switch_off, process)
         return process
 

@@ -5,6 +5,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from cluster import Cluster, assert_whole, wait_until, write_corpus
 
 
@@ -54,20 +56,23 @@ def test_a_worker_on_a_larger_folder_comes_within_its_disk_while_no_master_speak
         assert_whole(cluster.epoch(epoch), corpus)
 
 
-def test_with_no_spare_the_index_keeps_to_its_allowance(up, tmp_path):
+@pytest.mark.timeout(900)  # each epoch has a limit of its own
+def test_with_no_spare_the_index_keeps_to_its_allowance(tmp_path, memory_path):
     """The case `disk/index_passes_its_allowance`: uneven samples are cut into more pieces in each epoch."""
     rng, workers, samples = random.Random(3), 4, 4000
     sizes = {f"{it:060}": int(600 * rng.lognormvariate(0, 1)) + 1 for it in range(workers * samples)}
     (tmp_path / "uneven").mkdir()
     for key, size in sizes.items():
         (tmp_path / "uneven" / key).write_bytes(rng.randbytes(size))
-    cluster, largest_slice = up(workers, "--spare", 0, corpus=tmp_path / "uneven"), 0
-    for epoch in range(25):
-        parts = cluster.epoch(epoch)
-        largest_slice = max(largest_slice, *(sum(map(sizes.get, part.keys)) for part in parts.values()))
-        for worker in parts:
-            total = sum(file.stat().st_size for file in Path(cluster.nodes[worker]["dir"]).iterdir())
-            assert total - largest_slice <= 128 * samples + (256 << 10), f"in epoch {epoch}"
+    largest_slice = 0
+    # With no spare, a repack takes a sync for every few samples that it moves.
+    with Cluster(tmp_path / "uneven", memory_path / "run", workers, "--spare", 0) as cluster:
+        for epoch in range(25):
+            parts = cluster.epoch(epoch)
+            largest_slice = max(largest_slice, *(sum(map(sizes.get, part.keys)) for part in parts.values()))
+            for worker in parts:
+                total = sum(file.stat().st_size for file in Path(cluster.nodes[worker]["dir"]).iterdir())
+                assert total - largest_slice <= 128 * samples + (256 << 10), f"in epoch {epoch}"
 
 
 def test_a_worker_takes_only_one_kind_of_budget(tmp_path):

@@ -4,12 +4,12 @@ import contextlib
 import itertools
 import multiprocessing
 import shutil
-import subprocess
 import threading
 import time
 from argparse import Namespace
 from typing import Any
 
+from tests.cluster import Processes
 from tests.faults.observe import disk_usage
 from tests.faults.trainer import Trainer
 
@@ -22,37 +22,33 @@ LOOK_EVERY_S = 1
 LOOKS_A_DISK_LOOK = 4
 
 
-class Processes:
+class LocalNodes:
     """A machine's nodes. One thread may look at them while another replaces one."""
 
     def __init__(self, args: Namespace, mine: list[nodes.Node]) -> None:
-        self._commands = {node.name: nodes.command(args, node) for node in mine}
-        self._dir, self._lock = args.dir, threading.Lock()
-        self._running = {name: subprocess.Popen(command) for name, command in self._commands.items()}
+        self._dir, self._lock, self._running = args.dir, threading.Lock(), Processes()
+        for node in mine:
+            self._running.start(node.name, nodes.command(args, node))
 
     def look(self) -> tuple[dict[str, int], dict[str, Any]]:
         """The status of each node that has ended by itself since the last look, and the others' usage."""
         with self._lock:
-            ended = [name for name, process in self._running.items() if process.poll() is not None]
-            statuses = {name: self._running.pop(name).wait() for name in ended}
+            statuses = self._running.ended()
+            for name in statuses:
+                self._running.kill(name)
             pids = [process.pid for process in self._running.values()]
             figures = {"counters": usage.counters(pids), "peak_memory_bytes": usage.peak_memory_bytes(pids)}
             return statuses, figures
 
     def replace(self, worker: str) -> None:
         with self._lock:
-            self._stop(worker)
+            command = self._running.kill(worker)
             shutil.rmtree(self._dir / worker, ignore_errors=True)
-            self._running[worker] = subprocess.Popen(self._commands[worker])
+            self._running.start(worker, command)
 
     def close(self) -> None:
         with self._lock:
-            for name in list(self._running):
-                self._stop(name)
-
-    def _stop(self, name: str) -> None:
-        with self._running.pop(name) as process:
-            process.kill()
+            self._running.close()
 
 
 def run(args):
@@ -66,7 +62,7 @@ def run(args):
         hosts = sorted(set(args.hosts[: args.workers]))
         record.write("listing", samples=synthetic_listing(args.corpus, hosts.index(args.me), len(hosts)))
     record.await_start()
-    with contextlib.closing(Processes(args, mine)) as processes:
+    with contextlib.closing(LocalNodes(args, mine)) as processes:
         threading.Thread(target=train_all, args=[args, record, processes, workers], daemon=True).start()
         watch(args, record, processes, [] if args.checksums else workers)
     record.await_delivery()
@@ -115,7 +111,7 @@ def train(args, record, worker):
         trainer.follow_job(0, args.epochs - 1, args.train_s)
 
 
-def sum_up(args: Namespace, record: SentRecord, processes: Processes, worker: str) -> None:
+def sum_up(args: Namespace, record: SentRecord, processes: LocalNodes, worker: str) -> None:
     """Reads each epoch in a process of its own, since threads would share one core."""
     number, socket = int(worker.removeprefix("w")), args.dir / worker / "worker.sock"
     with multiprocessing.get_context("spawn").Pool(1) as pool:
