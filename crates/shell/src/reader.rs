@@ -25,7 +25,7 @@ const MUCH_BYTES: usize = 64 << 10;
 /// A thread passes messages on after each such step, and ends its loan after so many. That bounds how far it reads
 /// ahead of a machine that has stopped reading from the link.
 const LOAN_STEP_BYTES: usize = 256 << 10;
-const LOAN_BYTES: usize = 4 << 20;
+const LOAN_BYTES: usize = 2 << 20;
 
 pub struct Reader {
     /// Absent while it is on loan.

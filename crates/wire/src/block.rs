@@ -30,6 +30,8 @@ use crate::{
 
 /// Room for the payload and for the longest keys.
 pub const MAX_BLOCK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + (256 << 10);
+/// The most side information that a decode has in memory. So much stays in a core's cache.
+pub const SCRATCH_BYTES: usize = 256 << 10;
 const MAX_SAMPLE_BYTES: u64 = 1 << 42;
 /// Stripes are whole chunks of the hash, so that each stripe of a new XOR can be hashed by itself.
 const STRIPE_UNIT_BYTES: u64 = blake3::CHUNK_LEN as u64;
@@ -396,26 +398,33 @@ impl<'a> Block<'a> {
             }
         }
 
-        let (ranges, mut in_scratch) = (header.packet_ranges(), None);
-        for (packet, sample) in steps.into_iter().filter(|(_, sample)| needed >> sample & 1 == 1) {
-            let start = ranges[packet].start;
-            let target = start..start + header.span_bytes(header.labels[sample].size);
-            for other in bits(header.packets[packet] ^ 1 << sample) {
-                if let Some(source) = self.decoded[other].clone() {
-                    // Empty ranges may touch in any way, but they have nothing to add either.
-                    if let Ok([target, source]) = self.payload.get_disjoint_mut([target.clone(), source]) {
-                        xor(target, source);
+        steps.retain(|&mut (_, sample)| needed >> sample & 1 == 1);
+        let ranges = header.packet_ranges();
+        let target_of = |&(packet, sample): &(usize, usize)| {
+            ranges[packet].start..ranges[packet].start + header.span_bytes(header.labels[sample].size)
+        };
+        let mut unread = holds;
+        for (number, step @ &(packet, sample)) in steps.iter().enumerate() {
+            let others = header.packets[packet] ^ 1 << sample;
+            // Side information is read once, and taken out of this packet and all later ones.
+            for held in bits(others & unread) {
+                let takers =
+                    steps[number..].iter().filter(|(packet, _)| header.packets[*packet] >> held & 1 == 1);
+                let read = |offset, into: &mut [u8]| read(&header.labels[held], offset, into);
+                read_in_pieces(header.span(held), scratch, read, |at, piece| {
+                    for taker in takers.clone() {
+                        xor(self.payload[target_of(taker)].get_mut(at..).unwrap_or_default(), piece);
                     }
-                    continue;
-                }
-                let label = &header.labels[other];
-                let bytes = grown(scratch, header.span_bytes(label.size));
-                if in_scratch.replace(other) != Some(other) {
-                    read(label, header.span(other).start, bytes)?;
-                }
-                xor(&mut self.payload[target.clone()], bytes);
+                })?;
             }
-            self.decoded[sample] = Some(target);
+            unread &= !others;
+            for source in bits(others & !holds).filter_map(|other| self.decoded[other].clone()) {
+                // Empty ranges may touch in any way, but they have nothing to add either.
+                if let Ok([target, source]) = self.payload.get_disjoint_mut([target_of(step), source]) {
+                    xor(target, source);
+                }
+            }
+            self.decoded[sample] = Some(target_of(step));
         }
         Ok(())
     }
@@ -437,6 +446,23 @@ fn grown(scratch: &mut Vec<u8>, length: usize) -> &mut [u8] {
         scratch.resize(length, 0);
     }
     &mut scratch[..length]
+}
+
+/// Reads a span of side information through `scratch`, and gives each piece to `take` with its offset in the span.
+/// An empty span is one empty piece.
+pub fn read_in_pieces<E>(
+    span: Range<u64>,
+    scratch: &mut Vec<u8>,
+    mut read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
+    mut take: impl FnMut(usize, &[u8]),
+) -> Result<(), E> {
+    let bytes = (span.end - span.start) as usize;
+    for at in (0..bytes.max(1)).step_by(SCRATCH_BYTES) {
+        let piece = grown(scratch, (bytes - at).min(SCRATCH_BYTES));
+        read(span.start + at as u64, piece)?;
+        take(at, piece);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

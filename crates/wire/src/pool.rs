@@ -13,6 +13,9 @@ use bytes::Bytes;
 const MIN_POOLED_BYTES: usize = 16 << 10;
 const DEFAULT_IDLE_BYTES: usize = 24 << 20;
 const MAX_IDLE_BUFFERS: usize = 512;
+/// While more than this is idle, a fresh buffer takes the place of idle ones that do not fit. So a pool's buffers, in use
+/// and idle, come to little more than the most that was ever in use at once.
+const GROWS_WHILE_IDLE_BYTES: usize = 4 << 20;
 
 /// Clones share their buffers, across threads too.
 #[derive(Clone)]
@@ -54,6 +57,12 @@ impl Pool {
         let mut idle = self.idle();
         let fitting = idle.buffers.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
         let found = fitting.and_then(|at| idle.remove(at));
+        if found.is_none() {
+            let kept_bytes = idle.bytes.saturating_sub(bytes).max(GROWS_WHILE_IDLE_BYTES);
+            while idle.bytes > kept_bytes {
+                idle.remove(0);
+            }
+        }
         drop(idle);
         // Rounded up, so that it also suits messages that are a little longer.
         let fresh = || vec![0; bytes.next_multiple_of(bytes.next_power_of_two() / 16)];
@@ -144,6 +153,14 @@ mod tests {
         assert_eq!(pool.take(100_000)[0], 0);
         drop(slice);
         assert_eq!(pool.take(90_000), [7; 90_000]);
+    }
+
+    #[test]
+    fn fresh_buffers_take_the_place_of_idle_ones_that_do_not_fit() {
+        let pool = Pool::default();
+        drop(Vec::from_iter((0..20).map(|_| pool.share(pool.take(1 << 20)))));
+        let _in_use = [(); 3].map(|()| pool.take(4 << 20));
+        assert_eq!(pool.idle().bytes, 8 << 20);
     }
 
     #[test]

@@ -104,6 +104,11 @@ impl Assembler {
         self.close(block);
     }
 
+    /// Of all the blocks that still lack shards.
+    pub fn partial_bytes(&self) -> usize {
+        self.partial_bytes
+    }
+
     pub fn is_open(&self, block: BlockId) -> bool {
         self.partial.contains_key(&block)
     }

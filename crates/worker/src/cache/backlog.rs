@@ -1,4 +1,4 @@
-//! Blocks in memory, between the network and the disk: waiting, being decoded, or decoded.
+//! Blocks in memory, between the network and the disk: waiting, being decoded, decoded, or being written.
 //!
 //! Several batches are decoded at once, but blocks leave in the order in which they came. So one count says
 //! how far the disk has got. The backlog is bounded: while it is full, the worker does not read from its relays.
@@ -33,7 +33,12 @@ pub struct Backlog {
     decoding: VecDeque<Option<Vec<DecodedBlock>>>,
     first_batch: u64,
     decoded: VecDeque<DecodedBlock>,
+    /// Of the blocks that have yet to leave.
     bytes: u64,
+    /// Of those that have left for the write that is under way.
+    writing_bytes: u64,
+    /// Of those that the transport holds until their lost frames come.
+    unrepaired_bytes: u64,
     most_bytes: u64,
     buffers: Pool,
     /// How many blocks have ever come in, and left.
@@ -51,6 +56,8 @@ impl Backlog {
             first_batch: 0,
             decoded: VecDeque::new(),
             bytes: 0,
+            writing_bytes: 0,
+            unrepaired_bytes: 0,
             most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
@@ -58,12 +65,23 @@ impl Backlog {
         }
     }
 
+    /// Unrepaired blocks alone never fill it, since their repairs have to be read.
     pub fn is_full(&self) -> bool {
-        self.bytes >= self.most_bytes
+        let bytes_for_the_disk = self.bytes + self.writing_bytes;
+        bytes_for_the_disk > 0 && bytes_for_the_disk + self.unrepaired_bytes >= self.most_bytes
+    }
+
+    pub fn set_unrepaired_bytes(&mut self, bytes: u64) {
+        self.unrepaired_bytes = bytes;
+    }
+
+    /// No write holds a block any longer.
+    pub fn note_all_written(&mut self) {
+        self.writing_bytes = 0;
     }
 
     pub fn is_half_full(&self) -> bool {
-        self.bytes >= self.most_bytes / 2
+        self.bytes + self.unrepaired_bytes >= self.most_bytes / 2
     }
 
     pub fn is_decoding(&self) -> bool {
@@ -141,6 +159,7 @@ impl Backlog {
         }
         let block = self.decoded.pop_front()?;
         self.bytes -= block.memory_bytes;
+        self.writing_bytes += block.memory_bytes;
         self.taken += 1;
         Some(block)
     }

@@ -232,6 +232,11 @@ impl SampleCache {
         self.backlog.is_full()
     }
 
+    /// The blocks that a transport holds for want of lost frames count towards the backlog.
+    pub fn set_unrepaired_bytes(&mut self, bytes: u64) {
+        self.backlog.set_unrepaired_bytes(bytes);
+    }
+
     /// Memory for the next blocks, which earlier ones have left behind.
     pub fn buffers(&self) -> &Pool {
         self.backlog.buffers()

@@ -16,10 +16,10 @@ impl SampleCache {
         self.checks.keep_time(now);
         self.syncs.free_more(&mut self.contents);
         if !self.store().is_writing() {
-            self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
+            self.note_all_written(now);
             match self.next_change_of_the_files(now, mode) {
                 Some(task) => pool.submit(task),
-                None => self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents),
+                None => self.note_all_written(now),
             }
         }
         if mode == Mode::Drain {
@@ -53,6 +53,11 @@ impl SampleCache {
             .min()
     }
 
+    fn note_all_written(&mut self, now: Time) {
+        self.backlog.note_all_written();
+        self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
+    }
+
     /// Takes the outcome of a task that [`Self::poll`] began.
     pub fn finish(&mut self, now: Time, done: CacheDone) {
         let contents = &mut self.contents;
@@ -70,6 +75,7 @@ impl SampleCache {
                 Ok(())
             }
             CacheDone::Write(written) => {
+                self.backlog.note_all_written();
                 let outcome = contents.store.finish_write(written);
                 self.erasure.finish_write(outcome.is_err());
                 outcome.map_err(|error| {

@@ -332,6 +332,19 @@ fn side_information_that_spoils_a_decode_is_checked() {
 }
 
 #[test]
+fn blocks_that_are_being_written_or_repaired_count_towards_the_backlog() {
+    let mut rig = Rig::wanting(slice_of(20), 20, MIB);
+    rig.cache.set_unrepaired_bytes(60 << 20);
+    assert!(!rig.cache.backlog_is_full(), "the repairs would never be read");
+    rig.cache.set_unrepaired_bytes(16 << 20);
+    (0..20).for_each(|sample| rig.accept(&[sample], 0));
+    rig.run_only(|task| !matches!(task, Task::Write(_)));
+    assert!(rig.cache.backlog_is_full());
+    rig.settle();
+    assert!(!rig.cache.backlog_is_full());
+}
+
+#[test]
 fn a_disk_that_stalls_fills_the_backlog_and_then_loses_nothing() {
     let mut rig = Rig::wanting(slice_of(100), 100, MIB);
     let mut accepted = 0;

@@ -148,9 +148,10 @@ impl Receiver {
         &mut self,
         now: Time,
         hello: impl Fn() -> ToRelay,
-        cache: &SampleCache,
+        cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
+        cache.set_unrepaired_bytes(self.transport.unrepaired_bytes());
         if cache.backlog_is_full() {
             self.transport.hold_back(now, out);
         }

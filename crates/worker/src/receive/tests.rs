@@ -16,7 +16,7 @@ use crate::cache::tests::{Rig, slice_of};
 
 impl Receiver {
     pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
-        self.poll_transport(now, || ToRelay::Ping, &rig.cache, out);
+        self.poll_transport(now, || ToRelay::Ping, &mut rig.cache, out);
         self.poll(now, Reading::default(), &mut rig.cache, out);
     }
 
@@ -44,7 +44,7 @@ impl Receiver {
 
     fn fetches_while(&mut self, reading: Reading, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
         let mut out = Outbox::default();
-        self.poll_transport(now, || ToRelay::Ping, &rig.cache, &mut out);
+        self.poll_transport(now, || ToRelay::Ping, &mut rig.cache, &mut out);
         self.poll(now, reading, &mut rig.cache, &mut out);
         let fetch = |action: &Action| match action {
             Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {

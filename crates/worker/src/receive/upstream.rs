@@ -176,6 +176,11 @@ impl Upstream {
         }
     }
 
+    /// Of the blocks that have come over a connection with frames missing.
+    pub fn unrepaired_bytes(&mut self) -> u64 {
+        self.links.states().map(|connection| connection.assembler.partial_bytes() as u64).sum()
+    }
+
     /// When a request for lost datagrams may be due.
     pub fn due_at(&mut self) -> Option<Time> {
         self.links.confirmed().filter_map(|link| link.state.datagrams.as_ref()?.due_at()).min()

@@ -8,7 +8,11 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use reshuffle_plan::{Cast, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, solve};
 use reshuffle_store::{Disk, PartHash, tasks::ReadTask};
-use reshuffle_wire::{block::Header, pool::Pool, xor::xor};
+use reshuffle_wire::{
+    block::{Header, read_in_pieces},
+    pool::Pool,
+    xor::xor,
+};
 use smallvec::SmallVec;
 
 use super::decode::{ArrivedBlock, Output, Piece, Yield};
@@ -88,23 +92,33 @@ impl BraidToDecode {
         let ArrivedBlock { header, bytes, payload_start } = &self.block;
         let packets = header.packet_ranges();
         for (term, &mask) in terms.iter().enumerate() {
-            let mut takers = recipes.iter().filter(|recipe| recipe.terms.contains(&term)).peekable();
-            let source = match packets.get(term) {
-                _ if takers.peek().is_none() => continue,
-                Some(packet) => &bytes.as_slice()[*payload_start..][packet.clone()],
+            let takers = recipes.iter().filter(|recipe| recipe.terms.contains(&term));
+            let mut take = |at: usize, piece: &[u8], term_bytes: usize| {
+                for recipe in takers.clone() {
+                    let target = made[recipe.place.clone()].get_mut(at..).unwrap_or_default();
+                    if recipe.terms[0] != term {
+                        xor(target, piece);
+                        continue;
+                    }
+                    let (copied, rest) = target.split_at_mut(piece.len().min(target.len()));
+                    copied.copy_from_slice(&piece[..copied.len()]);
+                    if at + piece.len() == term_bytes {
+                        rest.fill(0);
+                    }
+                }
+            };
+            match packets.get(term) {
+                _ if takers.clone().next().is_none() => {}
+                Some(packet) => take(0, &bytes.as_slice()[*payload_start..][packet.clone()], packet.len()),
                 None => {
                     let ((record, read), span) =
                         (&self.side_information[term - packets.len()], header.span_of_xor(mask));
-                    let (offset, length) = (span.start, length(span));
-                    scratch.resize(length.max(scratch.len()), 0);
                     used.push(*record);
-                    read.run(disk, offset, &mut scratch[..length])?;
-                    &scratch[..length]
+                    let read = |offset, into: &mut [u8]| read.run(disk, offset, into);
+                    read_in_pieces(span.clone(), scratch, read, |at, piece| {
+                        take(at, piece, length(span.clone()))
+                    })?;
                 }
-            };
-            for recipe in takers {
-                let target = &mut made[recipe.place.clone()];
-                if recipe.terms[0] == term { copy_padded(target, source) } else { xor(target, source) }
             }
         }
         Ok(())
@@ -131,10 +145,4 @@ fn output(
 
 fn length(span: Range<u64>) -> usize {
     (span.end - span.start) as usize
-}
-
-fn copy_padded(target: &mut [u8], source: &[u8]) {
-    let (copied, padding) = target.split_at_mut(source.len().min(target.len()));
-    copied.copy_from_slice(&source[..copied.len()]);
-    padding.fill(0);
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use reshuffle_plan::{Label, Mask, RecordId, RecordLabel, bits};
 use reshuffle_store::{Disk, Hashed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
-    block::{Block, Header},
+    block::{Block, Header, SCRATCH_BYTES},
     pool::{Buffer, Pool},
 };
 use smallvec::SmallVec;
@@ -168,7 +168,7 @@ impl ArrivedBlock {
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
         let longest = self.blocks.iter().map(|it| it.arrived().bytes.as_slice().len()).max().unwrap_or(0);
-        let mut scratch = self.buffers.take(longest);
+        let mut scratch = self.buffers.take(longest.min(SCRATCH_BYTES));
         let (mut blocks, mut yields, mut to_hash) =
             (Vec::with_capacity(self.blocks.len()), Vec::new(), Vec::new());
         let mut unhashed_bytes = 0;
@@ -226,7 +226,9 @@ impl GroupToDecode {
 
         let (mut block, mut used) = (Block::new(header, &mut bytes[payload_start..]), SmallVec::new());
         let reading = block.decode(holds, wants, scratch, |label, offset, into| {
-            used.push(label.sample.into());
+            if used.last() != Some(&RecordId::from(label.sample)) {
+                used.push(label.sample.into());
+            }
             let mut held =
                 samples.iter().zip(&side_information).filter(|(sample, _)| **sample == label.sample);
             let read = held.find_map(|(_, read)| read.as_ref()).ok_or(io::ErrorKind::NotFound)?;
