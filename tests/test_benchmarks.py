@@ -3,7 +3,6 @@
 import contextlib
 import importlib
 import json
-import os
 import re
 import shutil
 import signal
@@ -114,15 +113,7 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
 
     def start(machine):
         argv = [sys.executable, "-m", "benchmarks.machines", "--me", machine, *flags.split()]
-        process = Process(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True, start_new_session=True)
-        stack.callback(switch_off, process)
-        return process
-
-    def switch_off(process):
-        # The id of one that was switched off before may be another test's by now.
-        if process.returncode is None:
-            os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
+        return stack.enter_context(Process(argv, cwd=ROOT, stdout=subprocess.PIPE, text=True))
 
     def await_read(worker, members, after_epoch):
         def epochs():
@@ -136,11 +127,11 @@ def test_a_job_on_many_machines_is_judged_by_the_records_of_a_restarted_and_a_de
         observer, first, second, *_ = map(start, ["127.0.0.1", *hosts])
         epoch = await_read("w0", 5, 0)
         switched_off_at = time.monotonic()
-        switch_off(first)
+        first.kill_family()
         start(hosts[0])
         epoch = await_read("w0", 5, epoch + 3)
         was_restart_slow = time.monotonic() - switched_off_at > 8
-        switch_off(second)
+        second.kill_family()
         shutil.rmtree(tmp_path / "trial" / hosts[1])
         await_read("w0", 4, epoch)
         observer.terminate()
