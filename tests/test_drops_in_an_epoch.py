@@ -3,6 +3,8 @@
 import json
 import random
 import shutil
+import subprocess
+import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice, product
@@ -12,8 +14,9 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
+from faults.tap import Tap
 from grid_runs import read as read_in_order
-from recipes import TRANSPORTS, over
+from recipes import TRANSPORTS, command, over
 from reshuffle._step_table import StepTable
 from reshuffle.torch import Dataset, EpochLoader, Stream
 from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches, UnevenShare
@@ -70,6 +73,44 @@ def test_trainers_may_ask_early_and_late_while_the_whole_job_restarts_after_a_dr
         assert contents(early.result()["w0"]) == without(dropped, whole["w0"])
     assert contents(job.epoch(0, ["w1"])["w1"]) == without(dropped, whole["w1"])
     assert {key for part in job.epoch(1).values() for key in part.keys} == corpus.keys() - dropped
+
+
+class Cuttable(Tap):
+    is_cut = False
+
+    def _count(self, chunk):
+        if self.is_cut:
+            raise ConnectionResetError
+
+
+def restarted_trainer(job, worker, timeout):
+    program = "import reshuffle, sys; print(*reshuffle.connect(sys.argv[1]).epoch(0, timeout=%s).keys)"
+    argv = [sys.executable, "-c", program % timeout, job.socket(worker)]
+    return subprocess.run(argv, capture_output=True, text=True)
+
+
+def test_a_worker_that_is_cut_off_during_a_drop_gives_a_new_trainer_nothing_until_it_is_back(up, corpus):
+    job, dropped = up(3, "--readers", 9), set(list(corpus)[::7])
+    argv = job.nodes["w0"]["argv"]
+    at = argv.index("--master") + 1
+    line = Cuttable(("127.0.0.1", 0), tuple(argv[at].split(":")))
+    job.kill("w0")
+    argv[at] = line.address
+    job.restart("w0")
+    whole = list(job.epoch(0)["w0"].keys)
+    line.is_cut = True
+    wait_until(lambda: job.worker_status("w0")["presence"] != "live", "it is cut off")
+    (job.run / "keys").write_text("\n".join(dropped))
+    done = command("corpus", job.run, "drop", "--keys", job.run / "keys")
+    assert (done.returncode, "out of reach: w0" in done.stderr) == (0, True)
+    refused = restarted_trainer(job, "w0", 2)
+    assert (refused.stdout, "Timeout" in refused.stderr) == ("", True)
+    assert job.epoch(0, ["w0"])["w0"].keys == whole, "a trainer that runs on keeps what it has"
+    line.is_cut = False
+    assert restarted_trainer(job, "w0", PATIENCE_S).stdout.split() == [
+        it for it in whole if it not in dropped
+    ]
+    line.close()
 
 
 def test_samples_that_are_left_out_of_rounds_do_not_fill_the_disk(up, tmp_path):

@@ -96,6 +96,15 @@ def test_with_no_place_for_a_change_the_command_and_the_next_checkpoint_tell(up,
         resumed.set_epoch(0)
 
 
+def test_a_launch_says_when_it_may_train_on_dropped_samples(tmp_path, folder, sources):
+    flags = ["--source", f"a={folder}/a", "--readers", 4, "--members", "w0"]
+    (tmp_path / "keys").write_text("a/class0/0.bin")
+    drop = f"corpus {tmp_path}/m0 drop --keys {tmp_path}/keys"
+    assert "is forgotten" in launch(tmp_path, [0, drop, 1], *flags, machines=1)[2]
+    assert "is forgotten" not in launch(tmp_path, [1], *flags, machines=1)[2]
+    assert "had added or dropped 1 samples" in launch(tmp_path, [0], *flags, "--seed", 1, machines=1)[2]
+
+
 def test_a_file_that_a_url_names_may_go_once_it_is_dropped(tmp_path, folder):
     for number in range(3):
         (folder / f"{number}.jsonl").write_text(f'{{"text": "{number}"}}\n')

@@ -396,7 +396,7 @@ def degraded(job):
 
 def alone(job):
     """With no sender, the power is cut. Then, with no master or peer either, trainers restart. All must read
-    their slices.
+    their slices. With readers they need a master, which alone knows of drops.
     """
     job.order(discards=False)
     expect(job, "progress", job.settings["bound"])
@@ -421,7 +421,7 @@ def alone(job):
             if host not in job.carriers:
                 job.start(host)
         job.start_trainers([name for name in WORKERS if name not in names], status["epoch"], insists=False)
-        for step in range(2):
+        for step in range(1 if job.settings.get("readers") else 2):
             for host in job.hosts * step:
                 split(job, [host])
             job.stop_trainers(names)

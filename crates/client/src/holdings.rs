@@ -16,7 +16,7 @@ use std::{
 
 use once_cell::race::OnceBox;
 use reshuffle_plan::{Membership, Portion};
-use reshuffle_wire::local::{Holding, LocalRank, Request, SliceHeader};
+use reshuffle_wire::local::{Holding, Lease, LocalRank, NO_LEASE, Request, SliceHeader};
 
 use crate::{exchange::Exchange, mark::set_mark, wait::keep_waiting};
 
@@ -78,13 +78,20 @@ fn notes() -> MutexGuard<'static, Notes> {
     }
 }
 
-/// The rank is about to ask for this.
-pub(crate) fn note_request(socket: &Path, rank: LocalRank, portion: &Portion, members: Option<&Membership>) {
+/// The rank is about to ask for this. Returns its lease, if it is reading just that.
+pub(crate) fn note_request(
+    socket: &Path,
+    rank: LocalRank,
+    portion: &Portion,
+    members: Option<&Membership>,
+) -> Lease {
     let mut all = notes();
-    let holdings = all.notes.iter_mut().filter(|it| it.socket == socket).flat_map(|it| &mut it.holdings);
-    for Holding { release, has_left, .. } in holdings.filter(|it| it.rank == rank) {
-        *has_left |= release.portion() != *portion || members.is_some_and(|it| *it != release.members);
-    }
+    let mut holdings = all.notes.iter_mut().filter(|it| it.socket == socket).flat_map(|it| &mut it.holdings);
+    let Some(Holding { release, has_left, lease, .. }) = holdings.find(|it| it.rank == rank) else {
+        return NO_LEASE;
+    };
+    *has_left |= release.portion() != *portion || members.is_some_and(|it| *it != release.members);
+    if *has_left { NO_LEASE } else { *lease }
 }
 
 /// The rank has been handed this, by that process of the worker or a later one.

@@ -95,14 +95,14 @@ impl Worker {
     ) -> Result<Slice, ClientError> {
         let portion = portion.into();
         let exchange = Exchange::new(&self.socket, portion.to_string(), timeout, on_wait);
-        holdings::note_request(&self.socket, self.rank, &portion, members.as_ref());
+        let in_hand = holdings::note_request(&self.socket, self.rank, &portion, members.as_ref());
         let (Portion { epoch, checkpoint }, asked) = (portion, holdings::socket_stamp(&self.socket));
         let made_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (rank, early_start) = (self.rank, self.early_start);
         Slice::request(
             &self.socket,
             exchange,
-            &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start },
+            &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start, in_hand },
         )
         .inspect(|slice| holdings::note_slice(&self.socket, rank, &slice.header, asked))
     }

@@ -105,6 +105,9 @@ impl Launch {
         let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
             meeting.share = None;
             let record = self.record_of(&start);
+            if start.is_head {
+                self.warn_of_lost_changes(&start);
+            }
             self.folder.begin(
                 &record,
                 self.args.job.transport == Transport::Peers,
@@ -147,6 +150,24 @@ impl Launch {
             return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
         }
         outcome
+    }
+
+    /// Says so if this launch may train on samples that were dropped.
+    fn warn_of_lost_changes(&self, start: &Start) {
+        let is_on_new_machines = self.members.is_some() && start.follows.is_empty();
+        let keeps_changes = self.args.manifest.is_some() || self.args.has_etcd();
+        if let Some(earlier) = self.folder.changed_job().filter(|it| it.id() != start.job.id) {
+            logging::warning(&format!(
+                "the last job here had added or dropped {} samples, and this new job has none of those changes; repeat \
+                 `reshuffle corpus add` and `drop` before it trains",
+                earlier.changed_samples()
+            ));
+        } else if is_on_new_machines && !keeps_changes && self.args.job.grid.key().is_some() {
+            logging::warning(
+                "no machine has a record of this job, and it has no --manifest or --etcd, so any earlier `reshuffle \
+                 corpus add` or `drop` is forgotten; repeat those before it trains",
+            );
+        }
     }
 
     /// On a master's machine, says with which epoch the disks of a job with readers go on, if that `is_of_use`.

@@ -311,6 +311,7 @@ impl Machine for Master {
             match message::decode(&body) {
                 Ok(message) if !is_admitted => self.on_first_message(now, link, message, out),
                 Ok(ToMaster::Vote(vote)) => self.council.take_vote(now, link, vote, out),
+                Ok(ToMaster::CheckRecord { number }) => self.council.take_record_check(now, link, number),
                 Ok(ToMaster::Leaving { term }) => _ = self.council.hear_claimed_term(None, term),
                 Ok(message) => {
                     self.has_news = had_news || !self.director.is_mere_heartbeat(link, &message);

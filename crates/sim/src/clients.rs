@@ -256,8 +256,18 @@ impl Machine for Trainer {
             }
             let first_position = self.config.slice_samples * launcher.borrow().skipped_percent[1] / 100;
             let (rank, early_start) = (self.config.rank, self.config.starts_early.then_some(first_position));
+            let in_hand =
+                self.holding.as_ref().filter(|it| !it.has_left).map(|it| it.lease).unwrap_or_default();
             self.ask(
-                Request::Epoch { epoch, checkpoint, members, rank, made_at: Time::ZERO, early_start },
+                Request::Epoch {
+                    epoch,
+                    checkpoint,
+                    members,
+                    rank,
+                    made_at: Time::ZERO,
+                    early_start,
+                    in_hand,
+                },
                 out,
             );
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {

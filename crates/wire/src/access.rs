@@ -129,6 +129,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Checkpoint(_)
         | ToMaster::Needs { .. }
         | ToMaster::NeedsPage { .. }
+        | ToMaster::CheckRecord { .. }
         | ToMaster::Pong { .. }
         | ToMaster::AskLaunch { .. }
         | ToMaster::Vote(_) => ACT_AS_WORKER,

@@ -120,6 +120,8 @@ pub enum ToMaster {
     },
     /// From an operator. Answered as `ChangeMembers` is.
     ChangeCorpus(Box<reshuffle_plan::grid::CorpusChange>),
+    /// From a worker that is about to hand over a slice. Answered by `RecordIsLatest` with the same number.
+    CheckRecord { number: u64 },
     /// A worker's answer to `Ping`.
     Pong { number: u64 },
     /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long.
@@ -383,6 +385,8 @@ pub enum Order {
     Launch(Box<LaunchReport>),
     /// To a worker whose name another process claims. Answered by `Pong` with the same number.
     Ping { number: u64 },
+    /// To a worker: the directives so far have all that was committed before its `CheckRecord` with this number.
+    RecordIsLatest { number: u64 },
     /// To a worker that missed much of the stream: it will not be sent again.
     FetchTheRest { goal: GoalId },
 

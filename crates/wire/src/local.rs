@@ -60,6 +60,8 @@ pub enum Request {
         rank: LocalRank,
         made_at: Duration,
         early_start: Option<u32>,
+        /// The slice that this process was last handed as this rank, unless it has asked for another since.
+        in_hand: Lease,
     },
     /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
     /// Answered by `Slice` or `Refused`.

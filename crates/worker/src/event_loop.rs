@@ -164,6 +164,7 @@ impl Worker {
                     cache.stop_owing();
                 }
             }
+            Order::RecordIsLatest { number } => self.trainers.record_check.take_answer(number),
             Order::NextPage => self.needs.page_was_taken(),
             Order::WaitingFor(line) => self.waiting_for = line,
             _ => {}
@@ -177,6 +178,7 @@ impl Worker {
         }
         self.needs.restart(now, None);
         self.checkpoint_sent = None;
+        self.trainers.record_check.note_new_master();
         self.receiver.transport.expect_new_list(now);
         // Let the last master's stream arrive first, or this one would be asked to send it again.
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
@@ -213,6 +215,9 @@ impl Worker {
             }
             let new_state = || EpochState::new(self.name.clone(), self.disk, self.memory, record);
             let state = self.state.get_or_insert_with(new_state);
+            if record.payload.release != state.job.release {
+                self.trainers.record_check.note_release(record.number);
+            }
             self.was_turned_away &= !state.is_directed() || record.payload.serial() == state.job.serial();
         }
         let Some(state) = &mut self.state else { return };

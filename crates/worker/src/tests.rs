@@ -214,6 +214,7 @@ impl Stage {
                 members: None,
                 rank,
                 made_at: Time::ZERO,
+                in_hand: Lease::default(),
                 early_start: None,
             },
         );
@@ -672,7 +673,18 @@ fn after_a_restart_a_rank_that_has_left_its_slice_waits_until_the_others_are_hea
 impl Stage {
     fn ask_as(&mut self, link: LinkId, rank: LocalRank, epoch: u64) {
         let (checkpoint, members, made_at, early_start) = Default::default();
-        self.say(link, &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start });
+        self.say(
+            link,
+            &Request::Epoch {
+                epoch,
+                checkpoint,
+                members,
+                rank,
+                made_at,
+                early_start,
+                in_hand: Lease::default(),
+            },
+        );
     }
 
     /// What a process says that was handed this release by an earlier run of the same job.

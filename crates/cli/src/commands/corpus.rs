@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, NamedSource, Sources};
+use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
     grid::{Addition, CorpusChange, GridError, GridSpec, SampleSet, Weight},
@@ -20,7 +21,7 @@ use reshuffle_program::{
     pinning::ManifestPlace,
     readers::weight_of_source,
 };
-use reshuffle_wire::control::ToMaster;
+use reshuffle_wire::{control::ToMaster, status::Presence};
 
 use crate::{keys, run_argument::RunArgument};
 
@@ -89,10 +90,19 @@ pub fn run(args: Args) -> Result<()> {
              checkpoints from within those no longer resume"
         ));
     }
+    let absent =
+        Vec::from_iter(status.workers.iter().filter(|it| it.member && it.presence != Presence::Live));
+    if matches!(args.change, Change::Drop) && !absent.is_empty() {
+        logging::notice(&format!(
+            "out of reach: {}. Such a worker erases the samples when it is back, and gives a new trainer no slice before",
+            some_of(absent.iter().map(|it| &it.name))
+        ));
+    }
     if !outlasts_its_machines {
         logging::warning(
-            "only the job's own disks have this change, so machines that are all new would not know of it; launch the \
-             job with --manifest or --etcd before it moves",
+            "only the job's own disks have this change, so machines that are all new would train without it, and a \
+             checkpoint from before now cannot tell; save a new one, and launch the job with --manifest or --etcd before \
+             it moves",
         );
     }
     if !args.json {

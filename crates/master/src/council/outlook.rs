@@ -10,7 +10,7 @@ use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
 use super::{
     Council,
     peers::{PeerKind, Peers},
-    remote::Remote,
+    remote::{RecordCheck, Remote},
 };
 
 impl Council {
@@ -142,6 +142,24 @@ impl Council {
             .map(|(_, proposed_at)| proposed_at)
             .max(self.other_ledgers().map_or(Some(Time::MAX), Peers::all_answered_since))
             >= Some(time)
+    }
+
+    /// As [`Self::is_confirmed_since`], without trust in etcd's lease, which may have run out unnoticed.
+    pub(super) fn has_had_no_successor_by(&self, time: Time) -> bool {
+        let all_answered = self.peers.all_answered_since().filter(|_| self.missing_master().is_none());
+        self.last_commit.map(|(_, proposed_at)| proposed_at).max(all_answered) >= Some(time)
+    }
+
+    pub fn take_record_check(&mut self, now: Time, link: LinkId, number: u64) {
+        self.remotes
+            .entry(link)
+            .and_modify(|it| it.record_check = Some(RecordCheck { number, came_at: now }));
+    }
+
+    /// The number of this worker's question, once no other master can have committed anything before it came.
+    pub fn pass_record_check(&mut self, link: LinkId) -> Option<u64> {
+        self.remotes.get(&link)?.record_check.filter(|it| self.has_had_no_successor_by(it.came_at))?;
+        Some(self.remotes.get_mut(&link)?.record_check.take()?.number)
     }
 
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.

@@ -35,6 +35,14 @@ pub struct Remote {
     /// When it was last asked for a promise.
     pub asked_at: Time,
     pub place: Place,
+    pub record_check: Option<RecordCheck>,
+}
+
+/// A worker's unanswered question whether its record is the latest.
+#[derive(Clone, Copy)]
+pub struct RecordCheck {
+    pub number: u64,
+    pub came_at: Time,
 }
 
 /// How the latest record lists a worker.
@@ -61,6 +69,7 @@ impl Remote {
             is_in_reach: false,
             asked_at: now,
             place: Place::default(),
+            record_check: None,
         }
     }
 

@@ -85,6 +85,12 @@ impl Council {
                 remote.summary.record.as_ref().is_none_or(|it| it.number < latest.number)
                     && self.has_promised(link)
             }
+            _ if remote.record_check.is_some_and(|it| {
+                now >= it.came_at + CONFIRM_BY_BALLOT_AFTER && !self.has_had_no_successor_by(it.came_at)
+            }) =>
+            {
+                true
+            }
             place if place.is_listed_process => false,
             place => {
                 place.is_member && self.has_promised(link)

@@ -140,6 +140,9 @@ impl Director {
                     Directive { record, goal, checkpoint: goal.and_then(|_| state.coming()?.checkpoint) };
                 orders.push((link, Order::Direct(Box::new(directive))));
             }
+            orders.extend(
+                council.pass_record_check(link).map(|number| (link, Order::RecordIsLatest { number })),
+            );
             if let Some(goal) =
                 over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))
             {

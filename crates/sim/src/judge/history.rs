@@ -26,6 +26,7 @@ pub struct History {
     /// The committed records that no other descends from. There is one until the history forks.
     heads: Vec<BallotNumber>,
     is_lost: bool,
+    changed_samples: u64,
 }
 
 impl History {
@@ -47,7 +48,13 @@ impl History {
         self.is_lost
     }
 
+    /// The most samples that any committed record has added or dropped.
+    pub fn changed_samples(&self) -> u64 {
+        self.changed_samples
+    }
+
     pub fn committed(&mut self, record: &JobRecord, records: &Records) -> Verdict {
+        self.changed_samples = self.changed_samples.max(record.payload.spec.changed_samples());
         let (new, mut is_head) = (record.number, true);
         for head in std::mem::take(&mut self.heads) {
             let [lost, gained] =

@@ -2,6 +2,7 @@
 //! sees only what crosses a node's boundary, never its memory.
 
 mod ballot;
+mod changes;
 mod control;
 mod course;
 mod damage;
@@ -35,9 +36,9 @@ use reshuffle_wire::{
 
 pub use self::link::LinkWatch;
 use self::{
-    ballot::BallotWatch, fence::Fence, forgetting::Forgetting, history::History, launch::LaunchWatch,
-    master::MasterWatch, peers::PeerWatch, records::Records, slices::Slices, waits::WaitWatch,
-    worker::WorkerWatch,
+    ballot::BallotWatch, changes::ChangeWatch, fence::Fence, forgetting::Forgetting, history::History,
+    launch::LaunchWatch, master::MasterWatch, peers::PeerWatch, records::Records, slices::Slices,
+    waits::WaitWatch, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -61,6 +62,7 @@ pub(crate) use ensure;
 pub struct Judge {
     slices: Slices,
     fence: Fence,
+    changes: ChangeWatch,
     masters: MasterWatch,
     ballots: BTreeMap<Host, BallotWatch>,
     records: Records,
@@ -88,6 +90,7 @@ impl Judge {
         Self {
             slices: Slices::new(scenario),
             fence: Fence::default(),
+            changes: ChangeWatch::default(),
             masters: MasterWatch::default(),
             ballots: BTreeMap::new(),
             records: Records::default(),
@@ -156,6 +159,9 @@ impl Judge {
             (Host::Worker(worker), Host::Trainer(..)) => {
                 let response = read(body);
                 self.waits.answered(now, self.link.payload_bytes, from, &response)?;
+                if !self.is_stale(from.host) && !self.history.is_lost() {
+                    self.changes.answered(from, &response)?;
+                }
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
@@ -195,6 +201,7 @@ impl Judge {
             (Host::Worker(worker), Host::Trainer(..)) => {
                 let request = read(body);
                 self.waits.asked(at, &request);
+                self.changes.asked(at, &request, self.history.changed_samples());
                 self.workers[worker].asked(at, request, &mut self.slices)?;
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {

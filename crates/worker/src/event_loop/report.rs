@@ -3,6 +3,7 @@
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{Portion, ReadingOrder};
 use reshuffle_wire::{
+    ballot::FromHolder,
     control::{GoalProgress, ToMaster, WorkerReport},
     local::Progress,
 };
@@ -26,6 +27,9 @@ impl Worker {
             self.master.send(&ToMaster::Checkpoint(checkpoint), out);
         }
         let report = self.status(now);
+        if report.asking.is_some() {
+            self.trainers.record_check.note_reported_ask();
+        }
         let has_news = || self.master.heartbeat_is_due(now) && !report.repeats(&self.last_report);
         if decisive(&report) != decisive(&self.last_report) || self.master.repeat_is_due(now) || has_news() {
             self.master.report(now, &ToMaster::Worker(report.clone()), out);
@@ -35,7 +39,15 @@ impl Worker {
         if let Some(vote) =
             self.record.take_vote(now, self.spec.is_some() && !self.storage.has_failed_to_open())
         {
+            if let FromHolder::Saved(ballot) = vote {
+                self.trainers.record_check.note_vote(ballot);
+            }
             self.master.send(&ToMaster::Vote(vote), out);
+        }
+        if let Some(state) = self.state.as_ref().filter(|it| it.is_directed() && self.master.is_welcomed())
+            && let Some(number) = self.trainers.record_check_to_send(state)
+        {
+            self.master.send(&ToMaster::CheckRecord { number }, out);
         }
     }
 

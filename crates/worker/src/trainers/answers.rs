@@ -51,7 +51,7 @@ impl TrainerSessions {
         let refuse = |refusal| Some(Answer::refusal(refusal));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
-            Request::Epoch { .. } if state.withholds_the_slice => return None,
+            Request::Epoch { .. } if state.withholds_the_slice || waiter.ticket.is_some() => return None,
             Request::Epoch { .. } if self.awaits_a_rank => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;

@@ -14,6 +14,7 @@
 //! | `lookup` | how to get its samples ready for a trainer |
 //! | `names` | the keys of later rounds, which are fetched without their samples |
 //! | `read_wait` | how long they have waited for those |
+//! | `record_check` | whether a master has shown, since a request came, that no drop is missing |
 //! | `repeats` | the samples that the slice has more than once |
 //! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
 //! | `slice_listings` | which slices are listed, and when |
@@ -29,6 +30,7 @@ mod listing;
 mod lookup;
 mod names;
 mod read_wait;
+mod record_check;
 mod repeats;
 mod rounds;
 mod slice_listings;
@@ -59,6 +61,7 @@ use self::{
     lookup::LookupPhase,
     names::MissingNames,
     read_wait::ReadWait,
+    record_check::{RecordCheck, Ticket},
     rounds::Rounds,
     slice_listings::SliceListings,
 };
@@ -88,6 +91,7 @@ pub struct TrainerSessions {
     /// Positions that were discarded before the cache followed a plan for their slice.
     early_discards: Vec<u32>,
     read_wait: ReadWait,
+    pub record_check: RecordCheck,
     pub rounds: Rounds,
     pub missing_names: MissingNames,
     waiters: BTreeMap<LinkId, Waiter>,
@@ -112,6 +116,8 @@ struct Waiter {
     request: Request,
     phase: LookupPhase,
     reassure_at: Time,
+    /// Of a request for a slice, while the worker may lack a drop from before it.
+    ticket: Option<Ticket>,
 }
 
 impl Waiter {
@@ -161,6 +167,7 @@ impl TrainerSessions {
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
+            record_check: RecordCheck::default(),
             rounds: Rounds::default(),
             missing_names: MissingNames::default(),
             waiters: BTreeMap::new(),
@@ -198,8 +205,11 @@ impl TrainerSessions {
                 self.barrier.ask(*rank, ask, link, made_at);
             }
         }
-        self.waiters
-            .insert(link, Waiter { request, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY });
+        let ticket = matches!(request, Request::Epoch { .. }).then(|| self.record_check.issue(now));
+        self.waiters.insert(
+            link,
+            Waiter { request, ticket, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY },
+        );
     }
 
     pub fn note_holding(&mut self, holding: Holding) {
@@ -342,11 +352,27 @@ impl TrainerSessions {
         }
         let mut waiters = mem::take(&mut self.waiters);
         waiters.retain(|&link, waiter| {
+            waiter.ticket.take_if(|&mut ticket| {
+                let is_reader = matches!(waiter.request, Request::Epoch { in_hand, .. } if in_hand == lease && lease != NO_LEASE);
+                state.spec.grid.is_none()
+                    || self.record_check.is_confirmed(ticket)
+                    || is_reader && ticket.has_reader_waited_enough(now)
+            });
             self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none()
         });
         self.waiters = waiters;
         self.pin_some(state, cache);
         self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty()
+    }
+
+    /// The number of a `CheckRecord` that is due, for a trainer that asks for the released slice.
+    pub fn record_check_to_send(&mut self, state: &EpochState) -> Option<u64> {
+        state.spec.grid.as_ref()?;
+        self.waiters.values().find_map(|waiter| {
+            let ticket =
+                waiter.ticket.filter(|_| Ask::of(&waiter.request).is_some_and(|ask| ask.is_met(state)));
+            self.record_check.question_for(ticket?)
+        })
     }
 
     fn pin_some(&mut self, state: &EpochState, cache: &mut SampleCache) {
