@@ -10,7 +10,7 @@ from typing import Any, SupportsIndex, TypeVar, overload
 from reshuffle import _native
 from reshuffle._checkpoint import remember_job
 from reshuffle._step_table import StepTable
-from reshuffle.errors import Error
+from reshuffle.errors import Error, SampleDropped
 
 T = TypeVar("T")
 
@@ -105,11 +105,18 @@ class Samples(_LazySequence[bytes]):
         return self._native.worker
 
     def _read_in_runs(self, positions: Sequence[int]) -> Iterator[list[tuple[str, bytes]]]:
-        """Yields `(key, sample)` for the positions, in runs. Small samples share one native call."""
+        """Yields `(key, sample)` for the positions, in runs. Small samples share one native call.
+
+        An empty run stands for one sample that raised `SampleDropped`.
+        """
         done, ahead = 0, MOST_IN_A_RUN
         while done < len(positions):
-            run = self._native.read_some(positions[done : done + ahead])
-            done, ahead = done + len(run), min(2 * len(run), MOST_IN_A_RUN)
+            try:
+                run = self._native.read_some(positions[done : done + ahead])
+            except SampleDropped:
+                run = []
+            count = max(len(run), 1)
+            done, ahead = done + count, min(2 * count, MOST_IN_A_RUN)
             yield run
             run.clear()  # the next run reuses its memory
 

@@ -21,6 +21,10 @@ class SliceExpired(Refused):
     """The slice was given up when this machine's trainers asked for another epoch."""
 
 
+class SampleDropped(Refused):
+    """The sample was dropped after its slice was handed over, and cannot be read any more. Pass over it."""
+
+
 class Removed(Refused):
     """This machine's worker is no longer a member of the job."""
 

@@ -18,6 +18,7 @@ import_exception!(reshuffle.errors, Error);
 import_exception!(reshuffle.errors, MembershipMismatch);
 import_exception!(reshuffle.errors, Refused);
 import_exception!(reshuffle.errors, Removed);
+import_exception!(reshuffle.errors, SampleDropped);
 import_exception!(reshuffle.errors, SliceExpired);
 import_exception!(reshuffle.errors, Timeout);
 import_exception!(reshuffle.errors, Unreachable);
@@ -326,6 +327,7 @@ fn exception(error: ClientError) -> PyErr {
         ClientError::Unreachable { .. } => Unreachable::new_err(message),
         ClientError::TimedOut { .. } => Timeout::new_err(message),
         ClientError::Refused(Refusal::Expired) => SliceExpired::new_err(message),
+        ClientError::Refused(Refusal::Dropped) => SampleDropped::new_err(message),
         ClientError::Refused(Refusal::Removed(_)) => Removed::new_err(message),
         ClientError::Refused(Refusal::OtherMembers(_)) => MembershipMismatch::new_err(message),
         ClientError::Refused(_) => Refused::new_err(message),

@@ -16,7 +16,7 @@ use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
-    local::{Entry, Holding, Lease, LocalRank, Request, Response, SliceHeader},
+    local::{Entry, Holding, Lease, LocalRank, Refusal, Request, Response, SliceHeader},
     message,
 };
 
@@ -217,6 +217,12 @@ impl Machine for Trainer {
             (Response::Listed(_), Some(_)) => {}
             (Response::Located(entry), Some(reading)) => {
                 (reading.located, reading.locates) = (Some(entry), reading.locates + 1);
+            }
+            (Response::Refused(Refusal::Dropped), Some(reading)) => {
+                let discard =
+                    Request::Discard { lease: reading.header.lease, positions: vec![reading.position] };
+                (reading.position, reading.locates) = (reading.position + u32::from(self.config.rank.of), 0);
+                self.tell(&discard, out);
             }
             _ => self.reading = None,
         }

@@ -250,6 +250,8 @@ pub enum Refusal {
          start trainers on exactly those, or ask for the split again if they have changed"
     )]
     OtherMembers(String),
+    #[error("this sample has been dropped from the corpus, and no sender can read it any more; pass over it")]
+    Dropped,
 }
 
 impl Message for Request {

@@ -439,12 +439,18 @@ class Dataset(WorkerDataset[T]):
         items: list[T] = []
         # Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end.
         may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
+        done = 0
         for pairs in view.part._read_in_runs(positions):
             items += self._checked_items(pairs)
+            first, done = done, done + max(len(pairs), 1)
             if self._discards:  # after each run, since with rounds a batch may be larger than the disk
-                read = view.positions.read_once(positions[len(items) - len(pairs) : len(items)])
+                read = view.positions.read_once(positions[first:done])
                 size = sum([len(sample) for _, sample in pairs]) if may_gather else None
                 self._discards.add(view.part, read, size)
+        # Samples that were dropped while the read waited leave the batch as holes would.
+        least = min(1, len(positions)) if self._batches or self._tail == "uneven" else len(positions)
+        if len(items) < least:
+            items += self._checked_items([_stand_in(view.part, positions[0])] * (least - len(items)))
         return items
 
     def _is_unread(self) -> bool:
@@ -521,3 +527,12 @@ class Dataset(WorkerDataset[T]):
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
         return from_all_ranks(own, self._group) if self._ranks.by_worker and has_process_group() else None
+
+
+def _stand_in(part: Slice, position: int) -> tuple[str, bytes]:
+    """The sample nearest to this position that can still be read."""
+    for distance in range(len(part)):
+        for run in part._read_in_runs([it for it in (position - distance, position + distance) if 0 <= it < len(part)]):
+            if run:
+                return run[0]
+    raise SampleDropped("every sample of this slice has been dropped; go on to the next epoch")

@@ -548,7 +548,10 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
             }
-            (Response::Listed(_) | Response::Located(_), Some(lease)) => {
+            (
+                Response::Listed(_) | Response::Located(_) | Response::Refused(Refusal::Dropped),
+                Some(lease),
+            ) => {
                 let leased = self.leases.get(&lease).cloned();
                 self.serves(|it| Some(it) == leased.as_ref(), slices)?;
             }
@@ -610,6 +613,10 @@ impl WorkerWatch {
             {
                 self.process.waiting.remove(&from);
             }
+            (
+                Response::Refused(Refusal::Dropped),
+                Request::Locate { position, .. } | Request::Await { position, .. },
+            ) if known.served.1.get(*position as usize).is_some_and(|&sample| known.has_dropped(sample)) => {}
             (Response::Refused(Refusal::Removed(_)), Request::Epoch { .. }) => {
                 let is_out = known.roster.as_ref().is_some_and(|roster| !roster.contains(name));
                 ensure!(is_out, "{name} is a member, but tells its trainer that it is not");

@@ -1,6 +1,6 @@
 //! Getting the bytes of dropped samples off the disk. To free a record only lets its room be used again.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use reshuffle_plan::{
     JobSpec, RecordId, SampleId,
@@ -9,12 +9,17 @@ use reshuffle_plan::{
 
 use super::SampleCache;
 
+/// One or two may fail with their sender.
+const FETCHES_OF_A_DROPPED_SAMPLE: u32 = 3;
+
 #[derive(Default)]
 pub struct Erasure {
     /// How many of the job's removals this process has carried out. It cannot know what earlier ones did.
     removals: usize,
     /// All of them. Trainers may still read samples of the later ones.
     known_removals: Vec<Removal>,
+    /// Of their samples.
+    failed_fetches: BTreeMap<SampleId, u32>,
     is_due: bool,
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
@@ -55,7 +60,14 @@ impl SampleCache {
         if self.erasure.known_removals.iter().any(|removal| removal.samples.has(sample)) {
             self.contents.plan.give_up(sample);
             self.contents.changes += 1;
+            *self.erasure.failed_fetches.entry(sample).or_default() += 1;
         }
+    }
+
+    /// Whether the sample was dropped, and so many fetches have failed that no read should wait for it.
+    pub fn is_gone_for_good(&self, sample: SampleId) -> bool {
+        self.erasure.failed_fetches.get(&sample).is_some_and(|&count| count >= FETCHES_OF_A_DROPPED_SAMPLE)
+            && self.store().size_of(sample).is_none()
     }
 
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read

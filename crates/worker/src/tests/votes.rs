@@ -77,6 +77,7 @@ fn a_trainer_that_asks_during_the_ballot_of_a_drop_waits_for_it() {
     let proposal = JobRecord { number: ballot(2), is_committed: false, ..stage.record.clone() };
     stage.order(Order::Ballot(ToHolder::Propose(Patch::between(None, &proposal).into())));
     stage.ask_for(7);
+    stage.order(Order::RecordIsLatest { number: 1 });
     assert_eq!(stage.first_answer(TRAINER), None);
     stage.direct(None, None, to_epoch_8());
     let Some(Response::Slice(header)) = stage.first_answer(TRAINER) else { panic!("no slice") };

@@ -10,11 +10,11 @@ import zlib
 from array import array
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, filterfalse
 from pathlib import Path
 from typing import BinaryIO
 
-from reshuffle import Slice, Unreadable
+from reshuffle import SampleDropped, Slice, Unreadable
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._stream.elastic import Cells, fingerprint, unpacked
 from reshuffle.torch._stream.state import Rest
@@ -91,8 +91,8 @@ class Share:
         return self.not_done(range(first, len(self._places)))
 
     def not_done(self, indices: Iterable[int]) -> Iterator[int]:
-        """Leaves out holes, and the samples that were trained on before an elastic resume."""
-        return (it for it in indices if it not in self._done) if self._done else iter(indices)
+        """Leaves out holes, also later ones, and the samples that were trained on before an elastic resume."""
+        return filterfalse(self._done.__contains__, indices)
 
     def read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
         """Reads the next few. A sample that is no longer kept appears as its bare index."""
@@ -122,7 +122,12 @@ class Share:
         for index in indices:
             position = self._position(index)
             if part is not None:
-                sample: Sample | None = index, keys[position], part[position]
+                try:
+                    sample: Sample | None = index, keys[position], part[position]
+                except SampleDropped:
+                    self._done.add(index)
+                    read.append(index)
+                    continue
             else:
                 sample = self._spill.read(index) if self._spill else None
             chunk.append(sample or index)
