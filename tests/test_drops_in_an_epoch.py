@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from itertools import chain, islice, product
 
 import pytest
@@ -152,6 +153,48 @@ def test_dropping_files_that_have_gone_bad_frees_the_epoch_in_hand(up, tmp_path,
 def open_dataset(job, worker, tail, local=(0, 1)):
     options = {"local": local, "timeout": PATIENCE_S, "transform": lambda key, _: key}
     return Dataset(job.socket(worker), tail=tail, **options)
+
+
+@pytest.mark.parametrize(
+    ("transport", "rounds", "reader"),
+    [("relay", 1, "pad"), ("multicast", 4, "stream"), ("peers", 4, "uneven"), ("peers", 1, "slice")],
+)
+def test_a_read_that_waits_for_a_bad_file_goes_on_once_that_is_dropped(
+    up, tmp_path, corpus, transport, rounds, reader
+):
+    job = up(1, "--readers", 3, "--rounds", rounds, "--spare", 0, *over(transport))
+    keys = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))
+    job.epoch(0)
+    job.kill("w0")
+    bad = keys.pop(100)
+    (tmp_path / "corpus" / bad).unlink()
+    shutil.rmtree(job.nodes["w0"]["dir"])
+    job.restart("w0")
+    tail, read = "pad" if reader == "pad" else "uneven", []
+    dataset = Dataset(
+        job.socket("w0"), tail=tail, early_start=True, transform=lambda key, _: read.append(key)
+    )
+
+    def train():
+        if reader == "stream":
+            stream = Stream(dataset)
+            list(islice(stream, len(keys)))
+            stream.close()
+        elif reader == "slice":
+            part = job.epoch(0, early_start=True)["w0"]
+            for position in range(len(part)):
+                with pytest.raises(reshuffle.SampleDropped) if position == 100 else nullcontext():
+                    read.append(part[position] and part.keys[position])
+        else:
+            dataset.set_epoch(0)
+            list(DataLoader(dataset, 8, collate_fn=list))
+
+    def mend():
+        wait_until(lambda: read, "the trainer has its slice")
+        drop(job, [bad])
+
+    in_parallel(lambda work: work(), [train, mend])
+    assert (list(dict.fromkeys(read)), len(read)) == (keys, len(keys) + (reader == "pad"))
 
 
 @pytest.mark.parametrize(("tail", "is_plain"), [("drop", True), ("pad", True), ("uneven", False)])

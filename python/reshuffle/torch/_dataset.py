@@ -15,7 +15,7 @@ from typing import Any, TypeVar, get_args
 import torch.distributed as dist
 from torch.utils.data import get_worker_info
 
-from reshuffle import DividedTwice, Error, Progress, Slice, StateMismatch, Worker
+from reshuffle import DividedTwice, Error, Progress, SampleDropped, Slice, StateMismatch, Worker
 from reshuffle._changes import stamped
 from reshuffle._checkpoint import MAX_COUNT
 from reshuffle._position import Saved
@@ -532,7 +532,9 @@ class Dataset(WorkerDataset[T]):
 def _stand_in(part: Slice, position: int) -> tuple[str, bytes]:
     """The sample nearest to this position that can still be read."""
     for distance in range(len(part)):
-        for run in part._read_in_runs([it for it in (position - distance, position + distance) if 0 <= it < len(part)]):
+        for run in part._read_in_runs(
+            [it for it in (position - distance, position + distance) if 0 <= it < len(part)]
+        ):
             if run:
                 return run[0]
     raise SampleDropped("every sample of this slice has been dropped; go on to the next epoch")

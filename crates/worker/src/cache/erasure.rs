@@ -1,7 +1,8 @@
 //! Getting the bytes of dropped samples off the disk. To free a record only lets its room be used again.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
+use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{
     JobSpec, RecordId, SampleId,
     grid::{Addition, Removal},
@@ -9,8 +10,8 @@ use reshuffle_plan::{
 
 use super::SampleCache;
 
-/// One or two may fail with their sender.
-const FETCHES_OF_A_DROPPED_SAMPLE: u32 = 3;
+/// Time for a sender to restart.
+const FETCH_A_DROPPED_SAMPLE_FOR: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Erasure {
@@ -18,8 +19,8 @@ pub struct Erasure {
     removals: usize,
     /// All of them. Trainers may still read samples of the later ones.
     known_removals: Vec<Removal>,
-    /// Of their samples.
-    failed_fetches: BTreeMap<SampleId, u32>,
+    /// Of their samples: from the first fetch that failed to the last.
+    failed_fetches: BTreeMap<SampleId, Range<Time>>,
     is_due: bool,
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
@@ -56,17 +57,20 @@ impl SampleCache {
 
     /// A fetch has not brought the sample. If it was dropped, nobody may ever mend its file, so the slice does without it,
     /// and it is sent for again only while a read waits.
-    pub fn give_up_if_dropped(&mut self, sample: SampleId) {
+    pub fn give_up_if_dropped(&mut self, now: Time, sample: SampleId) {
         if self.erasure.known_removals.iter().any(|removal| removal.samples.has(sample)) {
             self.contents.plan.give_up(sample);
             self.contents.changes += 1;
-            *self.erasure.failed_fetches.entry(sample).or_default() += 1;
+            self.erasure.failed_fetches.entry(sample).or_insert(now..now).end = now;
         }
     }
 
-    /// Whether the sample was dropped, and so many fetches have failed that no read should wait for it.
+    /// Whether the sample was dropped, and fetches have failed for so long that no read should wait for it.
     pub fn is_gone_for_good(&self, sample: SampleId) -> bool {
-        self.erasure.failed_fetches.get(&sample).is_some_and(|&count| count >= FETCHES_OF_A_DROPPED_SAMPLE)
+        self.erasure
+            .failed_fetches
+            .get(&sample)
+            .is_some_and(|it| it.end >= it.start + FETCH_A_DROPPED_SAMPLE_FOR)
             && self.store().size_of(sample).is_none()
     }
 

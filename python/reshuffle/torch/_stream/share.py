@@ -32,8 +32,8 @@ MEMORY_FRACTION = 0.25
 class Room:
     """Where one rank keeps the rests of its epochs. It uses no disk unless the program has named a folder."""
 
-    def __init__(self, folder: str | None, local_ranks: int) -> None:
-        self.folder = folder
+    def __init__(self, folder: str | None, rank: str, local_ranks: int) -> None:
+        self.folder, self._rank = folder, rank
         self.spills: weakref.WeakSet[_Spill] = weakref.WeakSet()
         self.most_bytes = math.inf if folder else MEMORY_FRACTION * _memory_bytes() / local_ranks
 
@@ -48,9 +48,9 @@ class Room:
 
     def failure(self, cause: object) -> Unreadable:
         return Unreadable(
-            f"this rank cannot keep the rest of its epoch in {self.folder or 'memory'} while others go on to "
-            f"the next ({cause}); give Stream a spill_dir= on a sound disk with room, and resume from a "
-            "checkpoint. If it is slower for good, give all machines equal ranks and batches"
+            f"rank {self._rank} cannot keep the rest of its epoch in {self.folder or 'memory'} while others "
+            f"go on to the next ({cause}); save the state, and resume with a Stream whose spill_dir= is on a "
+            "sound disk with room. If it is slower for good, give all machines equal ranks and batches"
         )
 
 
