@@ -370,6 +370,9 @@ class Checker(Record):
     def check_errors(self):
         for error in self.of["error"]:
             worker, t = error["worker"], error["t"]
+            is_after_a_drop = any(it["verb"] == "drop" and it["began"] < t for it in self.of["corpus"])
+            if is_after_a_drop and (error["during"], error["error"]) == ("read", "SampleDropped"):
+                continue
             if error["error"] not in ERRORS[error["during"]]:
                 yield (
                     "known_errors",
