@@ -7,7 +7,6 @@ left is waiting in a collective call for the one that has none. So a thread sets
 import atexit
 import os
 import threading
-import time
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress

@@ -91,7 +91,7 @@ class Share:
         return self.not_done(range(first, len(self._places)))
 
     def not_done(self, indices: Iterable[int]) -> Iterator[int]:
-        """Leaves out holes, also later ones, and the samples that were trained on before an elastic resume."""
+        """Leaves out holes, also later ones, and samples that were trained on before an elastic resume."""
         return filterfalse(self._done.__contains__, indices)
 
     def read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
