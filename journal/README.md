@@ -348,7 +348,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
 - [A wipe after an install](bug-a-wipe-after-an-install.md)
 - [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
-- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md), which is fixed in part
+- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md)
 - [A repack of thousands of syncs](bug-a-repack-of-thousands-of-syncs.md), which is open
 - [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
 - [A crash as Python exits](bug-a-crash-as-python-exits.md)

@@ -10,7 +10,7 @@ Found in the review of 0.1.0.
 
 **Cost.** In such an epoch, trainers wait while the slice is rewritten.
 
-**Still open.** With long keys and a long slice, [the cuts of one epoch pass the allowance](when-the-index-outgrows-its-allowance.md#what-is-left).
+**With long keys and a long slice,** the cuts of one epoch still passed the allowance. So [the slice now gives way until the repack](when-the-index-outgrows-its-allowance.md#long-keys-the-slice-gives-way-too).
 
 **Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, and `a_disk_with_no_spare_stays_within_its_budget_and_allowance`.
 

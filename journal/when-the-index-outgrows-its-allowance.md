@@ -71,10 +71,27 @@ The link bytes are as before.
 
 **Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, `a_disk_with_no_spare_stays_within_its_budget_and_allowance`, and `crates/store/tests/repack.rs`.
 
-## What is left
+## Long keys: the slice gives way too
 
-A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch pass the allowance before a repack can come: by about 0.3 MB for 60,000 samples.
-`one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance` shows it. An empty disk in every epoch would cure that, at the cost that the first try showed. And a repack waits for an epoch with room.
+A record with a key of 60 bytes takes all of its 128 bytes with one piece. So in a long slice the cuts of a single epoch passed the allowance before a repack could come: by about 0.3 MB for 60,000 samples.
+And a repack waited for an epoch with room, which need never come.
 
-Shorter records do not. A record could spare 8 bytes at most, its job's tag and half its checksum, and keys of 52 bytes stand in for that. The test then passes, but is 0.16 MB over after 8 epochs, and 0.73 MB with 200,000 samples.
-That is not worth another format.
+| option | verdict |
+|---|---|
+| an empty disk in every epoch | It costs what the first try showed. |
+| shorter records | A record could spare 8 bytes at most. With keys of 52 bytes standing in for that, 60,000 samples were 0.16 MB over after 8 epochs, and 200,000 were 0.73 MB over. |
+| refusing every job whose records and one epoch's cuts might not fit | That is all with keys over about 41 bytes, from 7,000 samples a slice at 60 bytes. Many of those had kept their budget. |
+| **the coming slice stays short until the repack** | |
+
+The index's excess is now taken from the coming slice as well, but never from what trainers read. Once they have left and the stream is over, the worker frees another 1 / sqrt(samples) of the file, so a repack always has room.
+Then it fetches the few samples that made way. That replaced the repack that looked ahead, so repacks are rarer: with 10,000 samples, one in 38 epochs with keys of 20 bytes, and one in 16 with 40.
+With 200,000 samples and keys of 60, every epoch has one. None of these was a byte over.
+
+Putting samples together would not have been enough. A record of 128 bytes in the slot of one of 136 leaves a scrap that nothing fits. So the repack ends by pushing a gap through the index too.
+
+**What no repack can mend is refused.** Records are rounded up to 8 bytes, so with some keys of about 60 bytes or more, even that of a sample in one piece is up to 17 bytes over.
+A worker whose spare does not cover that exits as its first samples come, and names the `--own-spare` or `--disk` that does. Later in a job it waits and says so, as with any disk that is too small.
+
+**What is left.** A slice that is read while it arrives, after an early start or with rounds, cannot wait for a repack, and wins over the index as before.
+
+**Tests.** `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance`, and `records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare`.

@@ -8,7 +8,7 @@ use reshuffle_plan::RecordId;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
-    record::Slot,
+    record::{CELL_BYTES, Slot},
     space::{Extents, total_len},
 };
 
@@ -54,6 +54,8 @@ pub(crate) struct Holdings {
     /// For the samples whose rows have no room for their shapes.
     irregular: FxHashMap<RecordId, Shape>,
     key_bytes: u64,
+    /// How many keys there are of each length, modulo a cell's.
+    keys_by_remainder: [u64; CELL_BYTES as usize],
     extents: u64,
     unverified: usize,
     watchers: Vec<mpsc::Sender<RecordId>>,
@@ -102,8 +104,15 @@ impl Holdings {
         self.unverified > 0
     }
 
-    pub fn mean_key_bytes(&self) -> u64 {
-        self.key_bytes.checked_div(self.len() as u64).unwrap_or(0)
+    pub fn mean_key_bytes(&self) -> f64 {
+        self.key_bytes as f64 / self.len().max(1) as f64
+    }
+
+    /// The mean slot, if each record had so many bytes beside its key.
+    pub fn mean_slot_bytes(&self, beside_key: u64) -> f64 {
+        let padding = |key_bytes: u64| (beside_key + key_bytes).wrapping_neg() % CELL_BYTES;
+        let padding: u64 = (0..).zip(self.keys_by_remainder).map(|(bytes, keys)| keys * padding(bytes)).sum();
+        beside_key as f64 + (self.key_bytes + padding) as f64 / self.len().max(1) as f64
     }
 
     /// How many more pieces there are than samples.
@@ -203,6 +212,7 @@ impl Holdings {
         self.list_row(self.rows.len() - 1);
         self.unverified += usize::from(verified_in.is_none());
         self.key_bytes += u64::from(key_bytes);
+        self.keys_by_remainder[usize::from(key_bytes) % CELL_BYTES as usize] += 1;
         self.extents += extents.len() as u64;
     }
 
@@ -227,6 +237,7 @@ impl Holdings {
         self.unverified -= usize::from(held.verified_in.is_none());
         self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
+        self.keys_by_remainder[usize::from(held.key_bytes) % CELL_BYTES as usize] -= 1;
         self.extents -= held.extents.len() as u64;
         Some(held)
     }

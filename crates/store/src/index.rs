@@ -73,6 +73,15 @@ impl Index {
         self.take_or_grow(len, |index| index.space.take_whole(len))
     }
 
+    pub fn take_at(&mut self, offset: u64, len: u64) -> Option<Slot> {
+        self.space.claim(offset, len).then(|| Slot::at(offset, len))
+    }
+
+    /// As [`Self::take`], behind all records.
+    pub fn take_last(&mut self, len: u64) -> Option<Slot> {
+        self.take_or_grow(len, |index| Some(index.take_at(index.space.used_end(), len)?.offset()))
+    }
+
     pub fn free_all(&mut self, slots: &[Slot]) {
         self.to_erase.extend(slots);
         self.space.free_each(slots.iter().map(|slot| (slot.offset(), slot.len())).collect());

@@ -102,9 +102,12 @@ pub(crate) enum Unreadable {
 impl IndexRecord {
     /// The length of the slot that it needs. Absent if no slot is so long.
     pub fn slot_bytes(&self) -> Option<u64> {
-        let fields = self.write_fields(Size::default());
-        let bytes = ((PREFIX_BYTES + fields.ok()?) as u64).next_multiple_of(CELL_BYTES);
+        let bytes = self.unpadded_bytes().next_multiple_of(CELL_BYTES);
         (self.key.len() <= Label::MAX_KEY_BYTES && bytes < CELL_BYTES << LEN_BITS).then_some(bytes)
+    }
+
+    pub fn unpadded_bytes(&self) -> u64 {
+        (PREFIX_BYTES + self.write_fields(Size::default()).expect("counting cannot fail")) as u64
     }
 
     /// Leaves out the original size, if the slot has no room for it.

@@ -3,19 +3,30 @@
 //! A pass goes up the file, and pushes a gap before it. Each step fills the gap with the samples that have a piece
 //! next, and widens it by moving further pieces into the last holes. Both work on parts of samples, so a step uses all
 //! the free room however large the samples are. These are moves like a shrink's, so a pass may stop anywhere.
+//!
+//! A second pass does the same for the index, where shorter records have left scraps that no record fits.
 
-use std::{collections::BTreeMap, mem, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+};
 
 use reshuffle_plan::RecordId;
 
 use crate::{
     data,
     holdings::Held,
+    index::Index,
+    record::Slot,
     resize::{STEP_DATA_BYTES, STEP_INDEX_BYTES},
     space::{Extents, total_len},
     store::Store,
     tasks::{Move, ShrinkTask},
 };
+
+/// The gap that is pushed through the index. The file grows by as much meanwhile.
+const INDEX_GAP_BYTES: u64 = STEP_INDEX_BYTES / 2;
 
 /// What is left of a pass.
 #[derive(Debug)]
@@ -26,6 +37,18 @@ pub struct Repack {
     begun: Option<(RecordId, u64)>,
     /// The pieces that have yet to be put in place: by offset, their length and their sample.
     pieces: BTreeMap<u64, (u64, RecordId)>,
+    /// Absent until the data file is packed.
+    index: Option<IndexPass>,
+}
+
+#[derive(Debug)]
+struct IndexPass {
+    /// All before it is packed.
+    front: u64,
+    /// The records beyond, in the order of their slots.
+    records: VecDeque<RecordId>,
+    /// So many of the last have been moved out of the gap's way.
+    set_aside: usize,
 }
 
 /// The moves of one step, while they are being chosen.
@@ -54,7 +77,7 @@ impl Store {
         for held in self.held.iter().filter(|held| may_move(held.sample)) {
             pieces.extend(held.extents.iter().map(|&(offset, len)| (offset, (len, held.sample))));
         }
-        Repack { front: 0, begun: None, pieces: pieces.into_iter().collect() }
+        Repack { front: 0, begun: None, pieces: pieces.into_iter().collect(), index: None }
     }
 
     /// Absent once the pass has ended. It is finished as a step of a shrink is.
@@ -63,6 +86,27 @@ impl Store {
         assert!(!self.is_writing && !self.is_syncing, "a step both writes and syncs");
         self.runs.close(&mut self.space);
         self.index.close_runs();
+        let mut moves = self.move_samples(repack);
+        let mut index_bytes = self.index.space.end();
+        if moves.is_empty() {
+            (repack.begun, repack.pieces) = Default::default();
+            moves = self.move_records(repack.index.get_or_insert_with(|| self.begin_index_pass()));
+            index_bytes = self.index.space.used_end();
+        }
+        if moves.is_empty() && index_bytes == self.index.space.end() {
+            return None;
+        }
+        (self.is_writing, self.is_syncing) = (true, true);
+        Some(ShrinkTask {
+            moves,
+            to_erase: mem::take(&mut self.index.to_erase),
+            data_bytes: self.space.end(),
+            index_bytes,
+            to_give_up: Vec::new(),
+        })
+    }
+
+    fn move_samples(&mut self, repack: &mut Repack) -> Vec<Move> {
         let mut step = Step::default();
         self.fill_the_gap(repack, &mut step);
         self.widen_the_gap(repack, &mut step);
@@ -71,15 +115,45 @@ impl Store {
         if moves.len() < changes {
             (repack.begun, repack.pieces) = Default::default();
         }
-        moves.first()?;
-        (self.is_writing, self.is_syncing) = (true, true);
-        Some(ShrinkTask {
-            moves,
-            to_erase: mem::take(&mut self.index.to_erase),
-            data_bytes: self.space.end(),
-            index_bytes: self.index.space.end(),
-            to_give_up: Vec::new(),
-        })
+        moves
+    }
+
+    fn begin_index_pass(&self) -> IndexPass {
+        let mut records = Vec::from_iter(self.held.iter().map(|held| (held.slot, held.sample)));
+        records.sort_unstable();
+        IndexPass { front: 0, records: records.into_iter().map(|(_, sample)| sample).collect(), set_aside: 0 }
+    }
+
+    fn move_records(&mut self, pass: &mut IndexPass) -> Vec<Move> {
+        let (mut moves, mut fills_the_gap) = (Vec::new(), true);
+        while let Some(&sample) = pass.records.front() {
+            if let Some(held) = self.held.get(sample) {
+                let (slot, front) = (held.slot, pass.front);
+                let mut move_to = |take: &dyn Fn(&mut Index, u64) -> Option<Slot>| {
+                    let take_slot = |store: &mut Self, len| take(&mut store.index, len);
+                    self.plan_move(held.clone(), held.extents.clone(), Vec::new(), take_slot)
+                };
+                if slot.offset() == front {
+                    pass.front = slot.end();
+                } else if fills_the_gap
+                    && let Some(planned) = move_to(&|index, len| index.take_at(front, len))
+                {
+                    pass.front = planned.new.slot.end();
+                    moves.push(planned);
+                } else if (slot.offset() < front + INDEX_GAP_BYTES || moves.is_empty())
+                    && pass.set_aside < pass.records.len()
+                    && let Some(planned) = move_to(&Index::take_last)
+                {
+                    (fills_the_gap, pass.set_aside) = (false, pass.set_aside + 1);
+                    pass.records.push_back(sample);
+                    moves.push(planned);
+                } else {
+                    break;
+                }
+            }
+            pass.records.pop_front();
+        }
+        moves
     }
 
     fn fill_the_gap(&mut self, repack: &mut Repack, step: &mut Step) {

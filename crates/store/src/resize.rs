@@ -9,8 +9,7 @@ use crate::{
     disk::DEVICE_BLOCK_BYTES,
     error::DiskError,
     holdings::Held,
-    original_size::OriginalSize,
-    record::{IndexRecord, Slot, job_tag},
+    record::Slot,
     space::{Extents, end_of, total_len},
     store::Store,
     tasks::{GrowTask, Grown, Move, ShrinkTask, Shrunk},
@@ -212,10 +211,8 @@ impl Store {
         copies: Vec<(u64, Extents)>,
         take_slot: impl FnOnce(&mut Self, u64) -> Option<Slot>,
     ) -> Option<Move> {
-        let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
-        let (hash, key) = ([0; 32], vec![0; old.key_bytes.into()]);
-        let original_size = if self.has_noted_sizes { OriginalSize::LONGEST } else { OriginalSize::UNKNOWN };
-        let as_long = IndexRecord { job, sequence, sample: old.sample, hash, key, extents, original_size };
+        let sequence = self.sequence_of(self.next_copy);
+        let as_long = self.record_like(old.sample, old.key_bytes, extents, sequence);
         let slot = take_slot(self, as_long.slot_bytes()?)?;
         let new = Held { copy: self.new_copy(), slot, extents: as_long.extents, ..old };
         Some(Move { old, new, sequence, copies, is_damaged: false })

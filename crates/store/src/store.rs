@@ -184,8 +184,18 @@ impl Store {
     }
 
     /// Of the held samples.
-    pub fn mean_key_bytes(&self) -> u64 {
+    pub fn mean_key_bytes(&self) -> f64 {
         self.held.mean_key_bytes()
+    }
+
+    pub fn held_samples(&self) -> u64 {
+        self.held.len() as u64
+    }
+
+    /// The mean length of the held samples' records, if each had this id and this one extent, after so many copies.
+    pub fn mean_record_bytes_with(&self, sample: RecordId, extent: (u64, u64), copies: u64) -> f64 {
+        let keyless = self.record_like(sample, 0, [extent].into(), copies);
+        self.held.mean_slot_bytes(keyless.unpadded_bytes())
     }
 
     /// How many pieces a held sample lies in.
@@ -380,6 +390,19 @@ impl Store {
         task.to_erase = mem::take(&mut self.index.to_erase);
         task.extend_index_to = self.index.extend_to.take();
         task
+    }
+
+    /// A record that is at least as long as the real one.
+    pub(crate) fn record_like(
+        &self,
+        sample: RecordId,
+        key_bytes: u16,
+        extents: Extents,
+        sequence: u64,
+    ) -> IndexRecord {
+        let (job, hash, key) = (job_tag(self.header.job), [0; 32], vec![0; key_bytes.into()]);
+        let original_size = if self.has_noted_sizes { OriginalSize::LONGEST } else { OriginalSize::UNKNOWN };
+        IndexRecord { job, sequence, sample, hash, key, extents, original_size }
     }
 
     pub(crate) fn new_copy(&mut self) -> CopyId {

@@ -457,7 +457,11 @@ impl EpochState {
     pub fn apply_plan(&mut self, now: Time, cache: &mut SampleCache) {
         // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
         if self.is_in_effect()
-            && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
+            && let Some(line) = cache
+                .plan()
+                .oversized_slice()
+                .and_then(|bytes| self.disk_shortfall(bytes))
+                .or_else(|| self.index_shortfall(cache))
         {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
@@ -579,6 +583,21 @@ impl EpochState {
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers{}",
             self.spec.flags_that_fit(disk, self.job.roster.members.count())
+        ))
+    }
+
+    /// What to tell the operator if the budget leaves no room for records that are longer than their allowance.
+    fn index_shortfall(&self, cache: &SampleCache) -> Option<String> {
+        let (bytes, slice_bytes) = (cache.lacking_spare_bytes()?, cache.plan().slice_bytes().max(1));
+        let remedy = match self.disk.fixed_bytes() {
+            Some(disk) => format!("--disk {}", disk.saturating_add(bytes)),
+            None => {
+                let spare = (1000 * bytes).div_ceil(slice_bytes) as f64 / 1000.0;
+                format!("--own-spare {spare}, or begin the job with --spare {spare}")
+            }
+        };
+        Some(format!(
+            "has no room beside its slice for the index of so many long keys; restart it with {remedy}"
         ))
     }
 

@@ -43,6 +43,12 @@ impl DiskPlan {
             .saturating_add(self.totals().validation_bytes())
     }
 
+    /// What the budget has beyond the larger of the two slices, and the validation part.
+    pub fn spare_bytes(&self) -> u64 {
+        let slice_bytes = self.limits.outgoing_bytes().max(self.totals().incoming_bytes());
+        self.budget_bytes().saturating_sub(slice_bytes.saturating_add(self.totals().validation_bytes()))
+    }
+
     /// The room for what trainers still read.
     pub fn pinned_bytes(&self) -> u64 {
         self.totals().pinned_bytes()

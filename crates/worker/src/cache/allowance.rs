@@ -2,31 +2,35 @@
 //!
 //! A disk that stays full cuts new samples into pieces, and each piece lengthens a record. No placement bounds
 //! their number, so the data file gives way by as much as the index is too long. And where pieces grow many, some of
-//! the file is left free, so that cuts heal. A file that the slice fills can do neither, and is repacked now and then.
+//! the file is left free, so that cuts heal. With no spare it is the coming slice that gives way, until a repack has
+//! made the index short again.
 //! See journal/when-the-index-outgrows-its-allowance.md.
 
 use reshuffle_store::Store;
 
 use super::contents::Contents;
 
-const BYTES_A_SAMPLE: u64 = 128;
+const BYTES_A_SAMPLE: f64 = 128.0;
 /// A longer key adds its excess to the allowance.
-const KEY_BYTES: u64 = 60;
+const KEY_BYTES: f64 = 60.0;
 /// Of the allowance's 256 KiB. The rest is for the header, twice, and for the second records of a move.
 const BYTES_AN_INDEX: u64 = 64 << 10;
 /// For each further piece that the mean sample lies in, another [`HEADROOM_DIVISOR`]th of the file is left free.
 const HARMLESS_EXTENTS: u64 = 8;
 const HEADROOM_DIVISOR: u64 = 1024;
-/// A budget with less than this part of it beside the slice counts as filled by it.
-const LEAST_SPARE_DIVISOR: u64 = 16;
-/// With fewer than one cut in so many samples, it is not worth a repack.
-const SAMPLES_A_CUT: u64 = 4;
+/// Slices whose weights differ by less than this part are taken to have the same number of samples.
+const LIKE_SLICES_DIVISOR: u64 = 16;
 /// Of what [`BYTES_AN_INDEX`] leaves. A repack costs enough to use it.
 const BYTES_BEFORE_A_REPACK: u64 = 64 << 10;
+/// Records number the copies that a disk has held, so they get longer with the years.
+const FORESEEN_EPOCHS: u64 = 1000;
+/// No record of a sample in one piece is longer than its allowance by so much.
+const AMPLE_EXCESS_BYTES: u64 = 32;
 
 /// How much more the index is expected to take, in bytes a sample.
 #[derive(Clone, Copy)]
 pub enum Growth {
+    None = 0,
     /// Enough for the blocks that are placed before the data file has given way.
     Imminent = 4,
     /// Each new sample makes about one cut, so this lasts an epoch and samples seldom move under trainers.
@@ -35,28 +39,57 @@ pub enum Growth {
 
 /// By how much the index would pass its allowance, once it has grown so.
 pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
+    let bytes_a_sample = allowed_bytes_a_sample(&contents.store) - f64::from(growth as u8);
+    let allowed_bytes = BYTES_AN_INDEX + (budget_samples(contents) as f64 * bytes_a_sample) as u64;
+    contents.store.index_bytes().saturating_sub(allowed_bytes)
+}
+
+/// What even the coming slice must leave of the budget, for the index to grow a little. Zero if the spare covers that.
+pub fn overdraft_bytes(contents: &Contents) -> u64 {
+    let present = present_overdraft_bytes(contents);
+    let foreseen = present + Growth::Imminent as u64 * budget_samples(contents);
+    if present > 0 && foreseen > contents.plan.spare_bytes() { foreseen } else { 0 }
+}
+
+/// By how much the index is longer than the allowance can bear.
+pub fn present_overdraft_bytes(contents: &Contents) -> u64 {
+    index_excess_bytes(contents, Growth::None).saturating_sub(BYTES_BEFORE_A_REPACK)
+}
+
+/// A spare that would do, if the slice's records outweigh the allowance and the present spare even after a repack.
+pub fn lacking_spare_bytes(contents: &Contents) -> Option<u64> {
     let Contents { store, plan, sizes, .. } = contents;
-    // The number held falls and rises within an epoch, while the index keeps its length.
-    let mean_bytes = (sizes.bytes() as f64 / sizes.samples() as f64).max(1.0);
-    let samples = ((plan.budget_bytes() as f64 / mean_bytes) as u64).min(sizes.samples());
-    let bytes_a_sample = BYTES_A_SAMPLE + store.mean_key_bytes().saturating_sub(KEY_BYTES) - growth as u64;
-    store.index_bytes().saturating_sub(BYTES_AN_INDEX + samples * bytes_a_sample)
+    let (slice_samples, allowed) = (u64::from(plan.slice_progress().1), allowed_bytes_a_sample(store));
+    let extent = (plan.slice_bytes(), mean_bytes(contents) as u64);
+    let needed =
+        store.mean_record_bytes_with(sizes.samples().into(), extent, FORESEEN_EPOCHS * slice_samples);
+    // Only the keys that have come are known.
+    let excess_bytes = (needed - allowed) * store.held_samples().min(slice_samples) as f64;
+    let spare_bytes = plan.spare_bytes() as f64 * (1.0 + allowed / mean_bytes(contents));
+    (excess_bytes > spare_bytes + BYTES_AN_INDEX as f64).then_some(AMPLE_EXCESS_BYTES * slice_samples)
 }
 
-/// Whether the next epoch's cuts could take the index past its allowance, with no side information to pay for that.
-pub fn needs_repack(contents: &Contents) -> bool {
-    let Contents { store, plan, .. } = contents;
-    plan.budget_bytes().saturating_sub(plan.slice_bytes()) < plan.budget_bytes() / LEAST_SPARE_DIVISOR
-        && store.has_a_cut_in(SAMPLES_A_CUT)
-        && length_to_repack_in(contents) >= store.used_bytes() + store.least_room_to_repack()
-        && index_excess_bytes(contents, Growth::OfAnEpoch) > BYTES_BEFORE_A_REPACK
+fn allowed_bytes_a_sample(store: &Store) -> f64 {
+    BYTES_A_SAMPLE + (store.mean_key_bytes() - KEY_BYTES).max(0.0)
 }
 
-/// A file that has given all its room to the index takes some back for a repack, within the budget.
-pub fn length_to_repack_in(contents: &Contents) -> u64 {
-    let Contents { store, plan, .. } = contents;
-    let roomy = plan.slice_bytes().saturating_add(8 * store.least_room_to_repack());
-    roomy.min(plan.budget_bytes()).max(store.capacity_bytes())
+fn mean_bytes(Contents { sizes, .. }: &Contents) -> f64 {
+    (sizes.bytes() as f64 / sizes.samples() as f64).max(1.0)
+}
+
+/// How many samples the allowance is for. The number held falls and rises within an epoch, while the index keeps its length.
+fn budget_samples(contents: &Contents) -> u64 {
+    let Contents { plan, sizes, .. } = contents;
+    let samples_in = |bytes: u64| (bytes as f64 / mean_bytes(contents)) as u64;
+    let by_weight = samples_in(plan.budget_bytes()).min(sizes.samples());
+    // A slice that happens to be heavy has no more samples for that.
+    let by_count = samples_in(plan.spare_bytes().saturating_add(plan.validation_bytes()))
+        .saturating_add(plan.slice_progress().1.into());
+    if by_count + by_weight / LIKE_SLICES_DIVISOR > by_weight {
+        by_count.min(sizes.samples())
+    } else {
+        by_weight
+    }
 }
 
 /// How much of the data file side information must leave free. A cut heals only when both its sides are free at

@@ -198,7 +198,7 @@ impl SampleCache {
         contents.note_shortage();
         tracing::debug!(budget_bytes = contents.plan.budget_bytes(), "a new disk plan");
         self.syncs.begin_plan();
-        self.reservation.begin_plan(contents);
+        self.reservation.begin_plan(contents, new.is_filling || contents.plan.has_rounds());
         self.checks.schedule(now, contents);
     }
 
@@ -341,7 +341,6 @@ impl SampleCache {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.contents.plan.unpin_all();
-        self.reservation.trainers_have_left();
         self.contents.changes += 1;
     }
 
@@ -407,7 +406,7 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents) && !self.erasure.is_pending()
+        self.has_the_slice() && !self.reservation.awaits_repack() && !self.erasure.is_pending()
     }
 
     fn has_the_slice(&self) -> bool {
@@ -456,6 +455,11 @@ impl SampleCache {
     /// How long the data file could be, if nothing else took room from its file system.
     pub fn disk_capacity_bytes(&self) -> Option<u64> {
         self.reservation.disk_capacity_bytes
+    }
+
+    /// A spare that would do, if the index cannot keep to its allowance with the present one.
+    pub fn lacking_spare_bytes(&self) -> Option<u64> {
+        allowance::lacking_spare_bytes(&self.contents)
     }
 
     pub fn damaged_samples(&self) -> u64 {

@@ -105,12 +105,8 @@ impl SampleCache {
 
     /// A shrink comes first, then a room check, then the blocks that are decoded.
     fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
-        if mode == Mode::Run
-            && self.reservation.awaits_repack(&self.contents)
-            && self.has_the_slice()
-            && let Some(task) = self.reservation.repack_if_due(&mut self.contents)
-        {
-            return Some(Task::Grow(task));
+        if mode == Mode::Run {
+            self.reservation.repack_if_due(&mut self.contents, self.checks.trust.is_asked_for());
         }
         if mode == Mode::Run && self.reservation.is_shrinking() {
             if self.store().is_syncing() || self.backlog.is_decoding() || self.is_being_read {

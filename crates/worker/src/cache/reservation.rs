@@ -11,7 +11,8 @@
 //! must finish their epoch before the next can begin, so keeping it could stall the job for good.
 //!
 //! Side information also gives way to an index that outgrows its [allowance](super::allowance), and leaves headroom
-//! in a file whose samples are much cut up.
+//! in a file whose samples are much cut up. Where that is not enough, the coming slice stays short of a few samples until
+//! trainers have left theirs. A repack then shortens the index, and those samples are fetched.
 
 use std::{io, time::Duration};
 
@@ -22,7 +23,7 @@ use reshuffle_store::{
 };
 
 use super::{
-    allowance::{Growth, headroom_bytes, index_excess_bytes, length_to_repack_in, needs_repack},
+    allowance::{Growth, headroom_bytes, index_excess_bytes, overdraft_bytes, present_overdraft_bytes},
     contents::Contents,
 };
 
@@ -31,6 +32,8 @@ const CHECK_ROOM_EVERY: Duration = ms(250);
 const LAST_ROOM_BYTES: u64 = 1 << 20;
 /// What is given back at one room check, as a share of the data file.
 const STEP_DIVISOR: u64 = 16;
+/// A repack gets so many times the least room that it needs. More would spare it syncs, and cost fetches.
+const REPACK_ROOMS: u64 = 4;
 
 pub struct Reservation {
     phase: Phase,
@@ -38,6 +41,8 @@ pub struct Reservation {
     ceiling_bytes: Option<u64>,
     /// The part of the budget that is left to the index.
     for_index_bytes: u64,
+    /// The part of the budget that even the coming slice leaves to it, until a repack.
+    overdraft_bytes: u64,
     /// The part of the file that side information leaves free. It is set once a plan.
     headroom_bytes: u64,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
@@ -57,10 +62,14 @@ pub struct Reservation {
 
 /// A repack moves every sample. So it comes after trainers have left their slice, and before they get the next.
 enum Repacking {
-    NotNow,
-    OnceComplete,
-    /// As the first steps of [`Phase::Shrinking`].
+    /// It is due if there is an overdraft.
+    NotYet,
+    /// Until the file is short enough, and has so many bytes free.
+    MakingRoom(u64),
+    /// As further steps of [`Phase::Shrinking`].
     UnderWay(Repack),
+    /// None will come under this plan, so the slice no longer gives way.
+    Over,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,48 +88,47 @@ impl Reservation {
             phase: Phase::Unplanned,
             ceiling_bytes: None,
             for_index_bytes: 0,
+            overdraft_bytes: 0,
             headroom_bytes: 0,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
-            repacking: Repacking::NotNow,
+            repacking: Repacking::Over,
             yields_room: false,
         }
     }
 
-    pub fn begin_plan(&mut self, contents: &mut Contents) {
+    /// No repack can come before trainers get a slice that they `read_as_it_comes`.
+    pub fn begin_plan(&mut self, contents: &mut Contents, read_as_it_comes: bool) {
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&contents.store);
-        self.repacking = Repacking::NotNow;
+        self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
+        self.overdraft_bytes = 0;
         self.tell_plan(contents);
     }
 
-    pub fn trainers_have_left(&mut self) {
-        if matches!(self.repacking, Repacking::NotNow) {
-            self.repacking = Repacking::OnceComplete;
-        }
+    pub fn awaits_repack(&self) -> bool {
+        self.overdraft_bytes > 0
     }
 
-    pub fn awaits_repack(&self, contents: &Contents) -> bool {
-        match self.repacking {
-            Repacking::NotNow => false,
-            Repacking::OnceComplete => contents.plan.pinned_bytes() == 0 && needs_repack(contents),
-            Repacking::UnderWay(_) => true,
+    /// Trainers that ask for the coming slice while they still read cannot wait for a repack.
+    pub fn repack_if_due(&mut self, contents: &mut Contents, is_asked_for: bool) {
+        let is_due = matches!(self.repacking, Repacking::NotYet) && self.awaits_repack();
+        if !is_due || self.room_check_at().is_none() || contents.plan.awaits_stream() {
+            return;
         }
-    }
-
-    /// The coming slice is complete. Trainers may read the validation part at any time, so that stays.
-    /// The repack begins once the task has ended.
-    pub fn repack_if_due(&mut self, contents: &mut Contents) -> Option<GrowTask> {
-        if !matches!(self.repacking, Repacking::OnceComplete) || !self.awaits_repack(contents) {
-            return None;
+        if contents.plan.pinned_bytes() == 0 {
+            tracing::info!("putting samples that are in many pieces together again");
+            self.overdraft_bytes = self.overdraft_bytes.max(overdraft_bytes(contents));
+            self.repacking = Repacking::MakingRoom(REPACK_ROOMS * contents.store.least_room_to_repack());
+        } else if is_asked_for {
+            self.end_repack(contents);
+        } else {
+            return;
         }
-        tracing::info!("putting samples that are in many pieces together again");
-        let repack = contents.store.begin_repack(|it| it.greatest_sample().0 < contents.sizes.samples());
-        self.repacking = Repacking::UnderWay(repack);
-        Some(contents.store.begin_grow(0, length_to_repack_in(contents), self.margin_bytes))
+        self.phase = Phase::Resting { room_check_at: Time::ZERO };
     }
 
     pub fn is_shrinking(&self) -> bool {
@@ -144,13 +152,29 @@ impl Reservation {
 
     /// Brings the next room check forward if the index is about to outgrow what is left to it. Returns whether it did.
     pub fn make_way_for_index(&mut self, contents: &Contents) -> bool {
-        let is_due = self.room_check_at().is_some()
-            && index_excess_bytes(contents, Growth::Imminent) > self.for_index_bytes;
+        if self.room_check_at().is_none() {
+            return false;
+        }
+        let excess_bytes = index_excess_bytes(contents, Growth::Imminent);
+        let mut is_due = excess_bytes > self.for_index_bytes;
         if is_due {
             self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+        }
+        if excess_bytes > 0 && present_overdraft_bytes(contents) > self.overdraft_bytes {
+            self.note_overdraft(contents);
+        }
+        // What trainers pinned may have kept the file from giving way.
+        is_due |= self.awaits_repack() && self.lengths(contents).1 < self.asked_for.1;
+        if is_due {
             self.phase = Phase::Resting { room_check_at: Time::ZERO };
         }
         is_due
+    }
+
+    fn note_overdraft(&mut self, contents: &Contents) {
+        if matches!(self.repacking, Repacking::NotYet) {
+            self.overdraft_bytes = overdraft_bytes(contents);
+        }
     }
 
     pub fn note_failure(&mut self, error: &io::Error) {
@@ -180,14 +204,12 @@ impl Reservation {
         self.tell_plan(contents);
         if contents.plan.used_bytes() > contents.plan.limit() {
             let plan = &mut contents.plan;
-            let shed = if self.yields_room { plan.shed_excess() } else { plan.shed_side_information() };
+            let spares_the_slice = !self.yields_room && !self.awaits_repack();
+            let shed = if spares_the_slice { plan.shed_side_information() } else { plan.shed_excess() };
             contents.lose(&shed);
         }
         let is_too_long = capacity > self.length_to_shrink_to(contents);
-        if capacity < contents.store.used_bytes() + contents.store.least_room_to_repack() {
-            self.end_repack();
-        }
-        self.phase = if is_too_long || matches!(self.repacking, Repacking::UnderWay(_)) {
+        self.phase = if is_too_long || matches!(self.repacking, Repacking::MakingRoom(_)) {
             Phase::Shrinking
         } else {
             Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY }
@@ -197,13 +219,14 @@ impl Reservation {
 
     /// Absent once the file is short enough, which ends the phase.
     pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
-        if let Repacking::UnderWay(repack) = &mut self.repacking
-            && contents.plan.pinned_bytes() == 0
-            && let Some(step) = contents.store.next_repack_step(repack)
-        {
-            return Some(step);
+        if let Repacking::UnderWay(repack) = &mut self.repacking {
+            if contents.plan.pinned_bytes() == 0
+                && let Some(step) = contents.store.next_repack_step(repack)
+            {
+                return Some(step);
+            }
+            self.end_repack(contents);
         }
-        self.end_repack();
         let length = self.length_to_shrink_to(contents);
         if contents.store.drafts().next().is_some() {
             let mut drafts = contents.store.samples_beyond(length);
@@ -211,6 +234,12 @@ impl Reservation {
             contents.lose(&drafts);
         }
         let step = contents.store.begin_shrink(length, self.index_growth);
+        if step.is_none() && matches!(self.repacking, Repacking::MakingRoom(_)) {
+            // Trainers may read the validation part at any time, so that stays.
+            let repack = contents.store.begin_repack(|it| it.greatest_sample().0 < contents.sizes.samples());
+            self.repacking = Repacking::UnderWay(repack);
+            return self.begin_shrink_step(now, contents);
+        }
         if step.is_none() {
             let is_stuck = contents.store.capacity_bytes() > length;
             if is_stuck {
@@ -224,6 +253,7 @@ impl Reservation {
             self.index_growth = IndexGrowth::Allowed;
             // Only now is the index as short as it will get.
             self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+            self.note_overdraft(contents);
             self.tell_plan(contents);
         }
         step
@@ -237,7 +267,7 @@ impl Reservation {
     ) -> Result<(), DiskError> {
         let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
             contents.lose(&error.lost);
-            self.end_repack();
+            self.end_repack(contents);
             if is_out_of_room(&error.source) && self.index_growth == IndexGrowth::Allowed {
                 self.index_growth = IndexGrowth::Refused;
             } else {
@@ -251,9 +281,10 @@ impl Reservation {
         Ok(())
     }
 
-    fn end_repack(&mut self) {
-        if matches!(self.repacking, Repacking::UnderWay(_)) {
-            self.repacking = Repacking::NotNow;
+    fn end_repack(&mut self, contents: &mut Contents) {
+        if self.awaits_repack() {
+            (self.repacking, self.overdraft_bytes) = (Repacking::Over, 0);
+            contents.note_shortage();
         }
     }
 
@@ -273,8 +304,20 @@ impl Reservation {
         beside_index.min(self.ceiling_bytes.unwrap_or(u64::MAX))
     }
 
-    fn needed_bytes(&self, contents: &Contents) -> u64 {
-        if self.yields_room { contents.plan.pinned_bytes() } else { contents.plan.slice_bytes() }
+    fn needed_bytes(&self, Contents { plan, .. }: &Contents) -> u64 {
+        if self.yields_room {
+            return plan.pinned_bytes();
+        }
+        if !self.awaits_repack() {
+            return plan.slice_bytes();
+        }
+        let beside_index = plan.budget_bytes().saturating_sub(self.overdraft_bytes);
+        let readable = plan.pinned_bytes().saturating_add(plan.validation_bytes());
+        plan.slice_bytes().saturating_add(self.repack_room_bytes()).min(beside_index).max(readable)
+    }
+
+    fn repack_room_bytes(&self) -> u64 {
+        if let Repacking::MakingRoom(bytes) = self.repacking { bytes } else { 0 }
     }
 
     fn length_to_shrink_to(&self, contents: &Contents) -> u64 {
@@ -286,6 +329,7 @@ impl Reservation {
         let usable_bytes =
             file_bytes.min(self.side_information_limit(contents)).saturating_sub(self.headroom_bytes);
         let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
+        let capacity = capacity.saturating_sub(self.repack_room_bytes());
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
         let may_fill_up = capacity < contents.sizes.all_bytes() || contents.plan.has_xors();
         let capacity = if may_fill_up { capacity } else { u64::MAX };

@@ -80,6 +80,10 @@ impl Trust {
         self.epoch_end.note_request(now);
     }
 
+    pub fn is_asked_for(&self) -> bool {
+        self.asked_in.is_some()
+    }
+
     pub fn end_request(&mut self) {
         self.asked_in = None;
     }

@@ -21,8 +21,10 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
     let mut rig =
         Rig::with_sizes(MemoryDisk::new(), SizeProfile::of((WORKERS * slice_samples).into(), size_of));
     let (mut unread, mut over_bytes, mut repacks) = (Vec::new(), 0, 0);
+    let sent_bytes = std::cell::Cell::new(0);
     let deliver = |rig: &mut Rig, sample| {
         if rig.cache.plan().wants(sample) {
+            sent_bytes.update(|bytes| bytes + size_of(sample));
             let bytes = vec![sample as u8; size_of(sample) as usize];
             rig.accept_labelled(vec![(Label::of(SampleId(sample), key, &bytes), bytes)], 0);
             rig.settle();
@@ -51,7 +53,14 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
         rig.cache.unpin_all();
         slice.iter().for_each(|&sample| deliver(&mut rig, sample));
         rig.wait(1);
-        assert!(rig.cache.is_ready() && rig.cache.damaged_samples() == 0);
+        let made_way = rig.to_fetch();
+        assert!(bytes_of(&made_way) < budget_bytes / 40, "{} bytes made way", bytes_of(&made_way));
+        made_way.iter().for_each(|&sample| deliver(&mut rig, sample));
+        assert!(
+            rig.cache.is_ready()
+                && rig.cache.lacking_spare_bytes().is_none()
+                && rig.cache.damaged_samples() == 0
+        );
         repacks += u32::from(epoch > 0 && !rig.cache.store().has_a_cut_in(8));
         let most_bytes = budget_bytes + 128 * u64::from(slice_samples) + (256 << 10);
         over_bytes = over_bytes.max(rig.peak_bytes.saturating_sub(most_bytes));
@@ -65,7 +74,7 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
 #[test]
 fn a_disk_with_no_spare_stays_within_its_budget_and_allowance() {
     assert_eq!(with_no_spare(SLICE_SAMPLES, &KEY, 16).0, 0);
-    let (over_bytes, repacks) = with_no_spare(SLICE_SAMPLES, &KEY[..20], 24);
+    let (over_bytes, repacks) = with_no_spare(SLICE_SAMPLES, &KEY[..40], 24);
     assert!(
         over_bytes == 0 && (1..=3).contains(&repacks),
         "{over_bytes} bytes over, after {repacks} repacks"
@@ -73,9 +82,24 @@ fn a_disk_with_no_spare_stays_within_its_budget_and_allowance() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance() {
     assert_eq!(with_no_spare(6 * SLICE_SAMPLES, &KEY, 3).0, 0);
+}
+
+/// With ids of three bytes and offsets of four, a key of 65 bytes makes a record of 129, which takes 136.
+#[test]
+fn records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare() {
+    const SAMPLES: u64 = 40_000;
+    let lacking_with = |spare_bytes| {
+        let mut rig = Rig::new(MemoryDisk::new(), 8 * SAMPLES, 200);
+        rig.follow_within(slice_of(SAMPLES), Budget::SlicePlus(spare_bytes), &[]);
+        for sample in (0..SAMPLES).map(SampleId) {
+            rig.accept_labelled(vec![(Label::of(sample, [b'k'; 65], &[0; 200]), vec![0; 200])], 0);
+        }
+        rig.settle();
+        rig.cache.lacking_spare_bytes()
+    };
+    assert_eq!(lacking_with(lacking_with(0).unwrap()), None);
 }
 
 #[test]
