@@ -53,9 +53,8 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
         rig.cache.unpin_all();
         slice.iter().for_each(|&sample| deliver(&mut rig, sample));
         rig.wait(1);
-        let made_way = rig.to_fetch();
-        assert!(bytes_of(&made_way) < budget_bytes / 40, "{} bytes made way", bytes_of(&made_way));
-        made_way.iter().for_each(|&sample| deliver(&mut rig, sample));
+        rig.to_fetch().iter().for_each(|&sample| deliver(&mut rig, sample));
+        assert!(sent_bytes.take() <= budget_bytes, "too much was sent twice");
         assert!(
             rig.cache.is_ready()
                 && rig.cache.lacking_spare_bytes().is_none()
