@@ -147,7 +147,7 @@ DATASETS = {
     "csv": {"a.csv.gz": gzip.compress(b"text,label\n" + b"a fine film,1\n" * 1000)},
     "zip": {"a.zip": archive(1000)},
     "npy": {"images.npy": array(20, 8, 8), "labels.npy": array(20)},
-    "labelled": {f"{name}.csv": b"id,Text,label\n" + b"1,a fine film,1\n" * 100 for name in "abcdef"},
+    "labelled": {f"{name}.CSV": b"id,Text,label\n" + b"1,a fine film,1\n" * 100 for name in "abcdef"},
     "chats": {f"{number}.json": [{"messages": [{"role": "user"}]}] * 100 for number in range(20)},
     "instructions": {f"{name}.json": [{"instruction": "a", "output": "b"}] * 100 for name in "ab"},
     "parts": {f"part_{number}.zip": archive(100) for number in range(20)},

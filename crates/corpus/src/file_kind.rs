@@ -94,13 +94,18 @@ pub fn may_hold_many_samples(path: &[u8]) -> bool {
 pub fn is_container(path: &[u8]) -> bool {
     const ENDINGS: [&str; 12] =
         ["csv", "h5", "hdf5", "msgpack", "npy", "npz", "pkl", "pt", "pth", "safetensors", "tsv", "zip"];
-    let ending = extension(split_compression(path).0);
-    ENDINGS.iter().any(|known| known.as_bytes() == ending || known.as_bytes() == extension(path))
+    has_ending(path, &ENDINGS)
 }
 
 /// Whether a file is a table or an archive whose records can be counted.
 pub fn is_countable(path: &[u8]) -> bool {
-    matches!(extension(split_compression(path).0), b"csv" | b"json" | b"tsv") || extension(path) == b"zip"
+    has_ending(path, &["csv", "json", "tsv", "zip"])
+}
+
+/// In either case of letters, and also before the ending of a compression.
+pub fn has_ending(path: &[u8], endings: &[&str]) -> bool {
+    let own = [path, split_compression(path).0].map(extension);
+    endings.iter().any(|ending| own.iter().any(|it| it.eq_ignore_ascii_case(ending.as_bytes())))
 }
 
 /// The starts of `path` that mark the file as no data: a name or a folder that starts with a dot.

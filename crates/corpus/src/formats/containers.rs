@@ -10,7 +10,7 @@ use super::{
     input::Input,
     token_header::{NPY_MAGIC, npy_shape},
 };
-use crate::file_kind::{extension, is_container, split_compression};
+use crate::file_kind::{extension, has_ending, is_container, split_compression};
 
 /// So much of a text is looked at. It holds thousands of ordinary records.
 const TEXT_BYTES: u64 = 16 << 20;
@@ -65,11 +65,11 @@ impl Contents {
         let path = &input.file.path[..];
         let start = input.read(0..input.size().min(EDGE_BYTES))?;
         let text = || input.decompressed().map(|it| it.take(TEXT_BYTES));
-        Ok(match (extension(split_compression(path).0), &start[..]) {
+        Ok(match (&extension(split_compression(path).0).to_ascii_lowercase()[..], &start[..]) {
             (_, start) if start.starts_with(NPY_MAGIC) => {
                 npy_shape(&String::from_utf8_lossy(start).replace(' ', "")).map(Self::Array)
             }
-            (_, [b'P', b'K', 3, 4, ..]) if extension(path) == b"zip" => Some(files_in_zip(input)?),
+            (_, [b'P', b'K', 3, 4, ..]) if has_ending(path, &["zip"]) => Some(files_in_zip(input)?),
             (b"csv" | b"tsv", _) => Some(table(text()?)?),
             (b"json", _) => objects_in_array(text()?)?,
             (b"txt", _) => Some(Self::Lines(text()?.split(b'\n').map_while(Result::ok).count() as u64)),

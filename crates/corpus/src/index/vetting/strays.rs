@@ -9,8 +9,7 @@ use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
     file_kind::{
-        FileKind, Sidecar, extension, file_name, is_container, is_countable, is_litdata_chunk,
-        split_compression,
+        FileKind, Sidecar, extension, file_name, has_ending, is_container, is_countable, is_litdata_chunk,
     },
     formats::{Columns, Contents},
     index::{
@@ -107,9 +106,7 @@ fn find_by_contents(corpus: &Vetting, card_names_tables: bool) -> Verdict {
     let count = files.clone().count();
     let (is_alone, is_one_of_few) = (count == 1, count <= MAX_SPLIT_FILES);
     let may_hold_records = |file: &&File| {
-        is_one_sample(corpus, file)
-            && (is_container(&file.path)
-                || matches!(extension(split_compression(&file.path).0), b"json" | b"txt"))
+        is_one_sample(corpus, file) && (is_container(&file.path) || has_ending(&file.path, &["json", "txt"]))
     };
     let look_into = |file| if_readable(Contents::of(corpus.input(file))).map(|it| Some((file, it??)));
     // Among many files, only a table or an archive can be refused, and none of a few hundred bytes.
