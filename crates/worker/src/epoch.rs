@@ -352,12 +352,7 @@ impl EpochState {
     }
 
     /// `must_plan_anew` asks for a new plan even if the target is the same.
-    pub fn take_directive(
-        &mut self,
-        record: Option<JobRecord>,
-        directive: &Directive,
-        mut must_plan_anew: bool,
-    ) {
+    pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
         if let Some(JobRecord { number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
@@ -370,7 +365,7 @@ impl EpochState {
             if payload.spec.order_id() != self.spec.order_id() {
                 self.target = None;
             }
-            must_plan_anew |= mem::replace(&mut self.spec, payload.spec) != self.spec;
+            self.spec = payload.spec;
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -404,7 +399,8 @@ impl EpochState {
         let leg = self.goal.map(|goal| goal.leg).unwrap_or_default();
         let origin = if is_early && leg.round == 0 { self.earlier_release.clone() } else { release.clone() };
         let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
-        let target = Target { release, readable, members, goal, leg, is_filling, origin };
+        let target =
+            Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
         let is_new_release =
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
@@ -434,7 +430,7 @@ impl EpochState {
     pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
-            spec: self.spec.clone(),
+            spec: target.spec.clone(),
             heritage: heritage.cloned(),
             worker: self.name.clone(),
             memory: self.memory,
@@ -457,7 +453,11 @@ impl EpochState {
     pub fn apply_plan(&mut self, now: Time, cache: &mut SampleCache) {
         // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
         if self.is_in_effect()
-            && let Some(line) = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes))
+            && let Some(line) = cache
+                .plan()
+                .oversized_slice()
+                .and_then(|bytes| self.disk_shortfall(bytes))
+                .or_else(|| self.index_shortfall(cache))
         {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
@@ -579,6 +579,21 @@ impl EpochState {
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers{}",
             self.spec.flags_that_fit(disk, self.job.roster.members.count())
+        ))
+    }
+
+    /// What to tell the operator if the budget leaves no room for records that are longer than their allowance.
+    fn index_shortfall(&self, cache: &SampleCache) -> Option<String> {
+        let (bytes, slice_bytes) = (cache.lacking_spare_bytes()?, cache.plan().slice_bytes().max(1));
+        let remedy = match self.disk.fixed_bytes() {
+            Some(disk) => format!("--disk {}", disk.saturating_add(bytes)),
+            None => {
+                let spare = (1000 * bytes).div_ceil(slice_bytes) as f64 / 1000.0;
+                format!("--own-spare {spare}, or begin the job with --spare {spare}")
+            }
+        };
+        Some(format!(
+            "has no room beside its slice for the index of so many long keys; restart it with {remedy}"
         ))
     }
 

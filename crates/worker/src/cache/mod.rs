@@ -63,6 +63,8 @@ pub struct SampleCache {
     /// A while after the disk was last found full with samples missing that trainers want.
     starved_until: Time,
     is_being_read: bool,
+    /// The samples that trainers' reads wait for.
+    awaited_by_reads: Vec<SampleId>,
     erasure: Erasure,
     plans: u64,
     /// Those that have come alone.
@@ -114,6 +116,7 @@ impl SampleCache {
             failure: None,
             starved_until: Time::ZERO,
             is_being_read: false,
+            awaited_by_reads: Vec::new(),
             erasure: Erasure::default(),
             plans: 0,
             labels: Vec::new(),
@@ -198,7 +201,7 @@ impl SampleCache {
         contents.note_shortage();
         tracing::debug!(budget_bytes = contents.plan.budget_bytes(), "a new disk plan");
         self.syncs.begin_plan();
-        self.reservation.begin_plan(contents);
+        self.reservation.begin_plan(contents, new.is_filling || contents.plan.has_rounds());
         self.checks.schedule(now, contents);
     }
 
@@ -230,6 +233,11 @@ impl SampleCache {
 
     pub fn backlog_is_full(&self) -> bool {
         self.backlog.is_full()
+    }
+
+    /// The blocks that a transport holds for want of lost frames count towards the backlog.
+    pub fn set_unrepaired_bytes(&mut self, bytes: u64) {
+        self.backlog.set_unrepaired_bytes(bytes);
     }
 
     /// Memory for the next blocks, which earlier ones have left behind.
@@ -319,10 +327,17 @@ impl SampleCache {
         self.contents.changes += 1;
     }
 
-    /// See [`DiskPlan::unpin_until_all_fits`].
+    pub fn set_awaited_by_reads(&mut self, samples: Vec<SampleId>) {
+        self.awaited_by_reads = samples;
+    }
+
+    /// See [`DiskPlan::unpin_until_all_fits`]. A sample that a read waits for stays. Otherwise two reads whose samples do
+    /// not fit together could each push out the other's before it is durable, for ever.
     pub fn unpin_until_all_fits(&mut self, last_first: impl IntoIterator<Item = SampleId>) {
         let pinned_bytes = self.plan().pinned_bytes();
-        self.contents.plan.unpin_until_all_fits(last_first);
+        self.contents
+            .plan
+            .unpin_until_all_fits(last_first.into_iter().filter(|it| !self.awaited_by_reads.contains(it)));
         self.contents.changes += u64::from(self.plan().pinned_bytes() < pinned_bytes);
     }
 
@@ -341,7 +356,6 @@ impl SampleCache {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.contents.plan.unpin_all();
-        self.reservation.trainers_have_left();
         self.contents.changes += 1;
     }
 
@@ -407,7 +421,7 @@ impl SampleCache {
 
     /// The coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
-        self.has_the_slice() && !self.reservation.awaits_repack(&self.contents) && !self.erasure.is_pending()
+        self.has_the_slice() && !self.reservation.awaits_repack() && !self.erasure.is_pending()
     }
 
     fn has_the_slice(&self) -> bool {
@@ -456,6 +470,11 @@ impl SampleCache {
     /// How long the data file could be, if nothing else took room from its file system.
     pub fn disk_capacity_bytes(&self) -> Option<u64> {
         self.reservation.disk_capacity_bytes
+    }
+
+    /// A spare that would do, if the index cannot keep to its allowance with the present one.
+    pub fn lacking_spare_bytes(&self) -> Option<u64> {
+        allowance::lacking_spare_bytes(&self.contents)
     }
 
     pub fn damaged_samples(&self) -> u64 {

@@ -81,7 +81,7 @@ impl Rig {
     }
 
     /// As after a release.
-    fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[u64]) {
+    pub fn follow(&mut self, share: Share, budget_bytes: u64, readable: &[u64]) {
         self.follow_within(share, Budget::Fixed(budget_bytes), readable);
     }
 
@@ -329,6 +329,19 @@ fn side_information_that_spoils_a_decode_is_checked() {
     rig.accept(&[0, 1], 0);
     rig.settle();
     assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (1, vec![0, 1]));
+}
+
+#[test]
+fn blocks_that_are_being_written_or_repaired_count_towards_the_backlog() {
+    let mut rig = Rig::wanting(slice_of(20), 20, MIB);
+    rig.cache.set_unrepaired_bytes(60 << 20);
+    assert!(!rig.cache.backlog_is_full(), "the repairs would never be read");
+    rig.cache.set_unrepaired_bytes(16 << 20);
+    (0..20).for_each(|sample| rig.accept(&[sample], 0));
+    rig.run_only(|task| !matches!(task, Task::Write(_)));
+    assert!(rig.cache.backlog_is_full());
+    rig.settle();
+    assert!(!rig.cache.backlog_is_full());
 }
 
 #[test]
