@@ -150,7 +150,7 @@ impl Fetcher {
         for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
             for &sample in &fetch.samples {
                 if cache.plan().wants(sample) {
-                    cache.give_up_if_dropped(sample);
+                    cache.give_up_if_dropped(now, sample);
                 }
             }
             self.judge(now, &fetch, cache);
