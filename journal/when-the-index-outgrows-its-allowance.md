@@ -85,7 +85,7 @@ And a repack waited for an epoch with room, which need never come.
 
 The index's excess is now taken from the coming slice as well, but never from what trainers read. Once they have left and the stream is over, the worker frees another 1 / sqrt(samples) of the file, so a repack always has room.
 Then it fetches the few samples that made way. That replaced the repack that looked ahead, so repacks are rarer: with 10,000 samples, one in 38 epochs with keys of 20 bytes, and one in 16 with 40.
-With 200,000 samples and keys of 60, every epoch has one. None of these was a byte over.
+With 200,000 samples and keys of 60, every epoch has one. None of these was a byte over. In a real job of three workers with 40,000 samples of 790 bytes each, such keys and discards, fetches were 9% of the link bytes.
 
 Putting samples together would not have been enough. A record of 128 bytes in the slot of one of 136 leaves a scrap that nothing fits. So the repack ends by pushing a gap through the index too.
 

@@ -21,10 +21,10 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
     let mut rig =
         Rig::with_sizes(MemoryDisk::new(), SizeProfile::of((WORKERS * slice_samples).into(), size_of));
     let (mut unread, mut over_bytes, mut repacks) = (Vec::new(), 0, 0);
-    let sent_bytes = std::cell::Cell::new(0);
+    let sent = std::cell::RefCell::new(Vec::new());
     let deliver = |rig: &mut Rig, sample| {
         if rig.cache.plan().wants(sample) {
-            sent_bytes.update(|bytes| bytes + size_of(sample));
+            sent.borrow_mut().push(sample);
             let bytes = vec![sample as u8; size_of(sample) as usize];
             rig.accept_labelled(vec![(Label::of(SampleId(sample), key, &bytes), bytes)], 0);
             rig.settle();
@@ -35,6 +35,8 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
         RandomKey::new(epoch, "slice").shuffle(&mut slice);
         slice.truncate(slice_samples as usize);
         let budget_bytes = bytes_of(&slice).max(bytes_of(&unread));
+        let missing = slice.iter().copied().filter(|&sample| !rig.cache.plan().holds(sample));
+        let missing_bytes = bytes_of(&Vec::from_iter(missing));
         rig.follow(layout(slice.iter().map(|&sample| (sample, 0))), budget_bytes, &unread);
         rig.wait(1);
         rig.peak_bytes = 0;
@@ -54,7 +56,7 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
         slice.iter().for_each(|&sample| deliver(&mut rig, sample));
         rig.wait(1);
         rig.to_fetch().iter().for_each(|&sample| deliver(&mut rig, sample));
-        assert!(sent_bytes.take() <= budget_bytes, "too much was sent twice");
+        assert!(bytes_of(&sent.take()) < missing_bytes + budget_bytes / 40, "too much was sent twice");
         assert!(
             rig.cache.is_ready()
                 && rig.cache.lacking_spare_bytes().is_none()
