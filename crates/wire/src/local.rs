@@ -60,6 +60,8 @@ pub enum Request {
         rank: LocalRank,
         made_at: Duration,
         early_start: Option<u32>,
+        /// The slice that this process was last handed as this rank, unless it has asked for another since.
+        in_hand: Lease,
     },
     /// The leased slice again, asking for nothing: for a loader process that was handed only the lease.
     /// Answered by `Slice` or `Refused`.
@@ -248,6 +250,8 @@ pub enum Refusal {
          start trainers on exactly those, or ask for the split again if they have changed"
     )]
     OtherMembers(String),
+    #[error("this sample has been dropped from the corpus, and no sender can read it any more; pass over it")]
+    Dropped,
 }
 
 impl Message for Request {

@@ -1,11 +1,16 @@
 """What happens when one rank needs an epoch while another has not finished the last but one."""
 
+import threading
 import time
 from bisect import bisect_right
+from collections.abc import Callable
 from dataclasses import dataclass
 
-from reshuffle import FellBehind, StateMismatch
+from reshuffle import Error, FellBehind, StateMismatch, Unreadable
 from reshuffle.torch._stream.board import Board, Wait
+
+Test = Callable[[], bool]
+Callback = Callable[[], None]
 
 # A rank that takes no batch for so long, while another waits for it, is taken to wait in a collective call.
 IDLE_S = 20.0
@@ -25,37 +30,78 @@ class Pace:
 
 
 class Alarm:
-    """`laggards="raise"`. The epoch is released all the same, so that every rank raises at one batch."""
+    """Makes every rank raise after the same batch, once one cannot keep its samples for later.
 
-    def __init__(self, board: Board, rank: str, pace: Pace) -> None:
-        self._board, self._rank, self._pace = board, rank, pace
-        self._raised: tuple[int, str] | None = None
+    That is the furthest batch which any rank had begun when it heard. The rank in trouble makes its batches
+    up to there, and then asks for the next epoch all the same. So no rank is left in a collective call.
+    """
 
-    def is_behind(self, epoch: int, batch: int, wanted_since: float) -> bool | None:
-        """Whether this rank is, now that another needs the epoch for that batch. None if it may catch up."""
-        # In this order, since the trainer may make a batch in between.
-        batches, idle_since, own_epoch = self._pace.batches, self._pace.idle_since, self._pace.epoch
-        if own_epoch >= epoch - 1:
-            return False
-        is_stuck = idle_since is not None and time.monotonic() > max(idle_since, wanted_since) + IDLE_S
-        if batches < batch and not is_stuck and not (self._raised and batches >= self._raised[0]):
-            return None
-        message = (
-            f"rank {self._rank} has fallen a whole epoch behind: after {batches} batches it is in epoch "
-            f"{own_epoch}, and another rank needs epoch {epoch} for its batch {batch}. Every machine gets "
-            "equally many samples, so give them equal numbers of ranks and equal batches; or pass "
-            'laggards="skip" to Stream, which lets slow ranks leave samples out'
-        )
-        self._board.put("behind", [batch if batches >= batch else 0, message])
-        return True
+    def __init__(self, board: Board, pace: Pace) -> None:
+        self._board, self._pace, self._lock = board, pace, threading.Lock()
+        self._begun = pace.batches
+        self._error: Error | None = None
+        self._last_batch: int | None = None
+
+    def sound(self, error: FellBehind | Unreadable, batch: int, is_through: Test, on_wait: Callback) -> None:
+        """Returns once this rank needs no more of its slice. Call `await_batch` first."""
+        is_stuck = self._pace.batches < batch
+        self._board.put("alarm", [isinstance(error, FellBehind), str(error), is_stuck])
+        last = self._await_last_batch(on_wait)
+        if is_stuck or (self.await_batch(last, is_through, on_wait) and self._pace.batches < last):
+            self._last_batch = 0
+
+    def await_batch(self, batch: int, has_caught_up: Test, on_wait: Callback) -> bool:
+        """Waits until this rank has made that batch, or is stuck. False if it has caught up by then."""
+        began = time.monotonic()
+        while True:
+            # In this order, since the trainer may make a batch in between.
+            batches, idle_since = self._pace.batches, self._pace.idle_since
+            if has_caught_up():
+                return False
+            is_stuck = idle_since is not None and time.monotonic() > max(idle_since, began) + IDLE_S
+            if is_stuck or batches >= (batch if self._last_batch is None else min(batch, self._last_batch)):
+                return True
+            on_wait()
+            time.sleep(self._board.look_every_s)
+            self.listen()
 
     def listen(self) -> None:
-        if note := self._board.get("behind"):
-            self._raised = note
+        if not self._error and (note := self._board.get("alarm")):
+            is_behind, message, is_stuck = note
+            with self._lock:
+                if is_stuck:
+                    self._last_batch = 0
+                elif not self._error:
+                    self._board.contribute("last-batch", self._begun)
+                self._error = (FellBehind if is_behind else Unreadable)(message)
+        if self._error and self._last_batch is None and (begun := self._board.get("last-batch")):
+            self._last_batch = max(begun)
 
-    def check(self) -> None:
-        if self._raised and self._pace.batches >= self._raised[0]:
-            raise FellBehind(self._raised[1])
+    def begin_batch(self, on_wait: Callback) -> None:
+        """Raises if the last batch has been made."""
+        with self._lock:
+            if not self._error:
+                self._begun = self._pace.batches + 1
+                return
+        if self._pace.batches >= self._await_last_batch(on_wait):
+            raise self._error
+
+    def _await_last_batch(self, on_wait: Callback) -> int:
+        self.listen()
+        while self._last_batch is None:
+            on_wait()
+            time.sleep(self._board.look_every_s)
+            self.listen()
+        return self._last_batch
+
+
+def fell_behind(rank: str, pace: Pace, epoch: int, batch: int) -> FellBehind:
+    return FellBehind(
+        f"rank {rank} has fallen a whole epoch behind: after {pace.batches} batches it is in epoch "
+        f"{pace.epoch}, and another rank needs epoch {epoch} for its batch {batch}. Every machine gets "
+        "equally many samples, so give them equal numbers of ranks and equal batches; or pass "
+        'laggards="skip" to Stream, which lets slow ranks leave samples out'
+    )
 
 
 class Meetings:
