@@ -294,6 +294,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [New machines forgot a drop](bug-new-machines-forgot-a-drop.md)
+- [A worker that was cut off served dropped samples](bug-a-cut-off-worker-served-dropped-samples.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)
@@ -338,6 +339,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
+- [A worker held three times its backlog in blocks](bug-blocks-outside-the-backlog.md)
 - [A replaced worker starved its successor](bug-a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)
@@ -348,7 +350,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
 - [A wipe after an install](bug-a-wipe-after-an-install.md)
 - [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
-- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md), which is fixed in part
+- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md)
 - [A repack of thousands of syncs](bug-a-repack-of-thousands-of-syncs.md), which is open
 - [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
 - [A crash as Python exits](bug-a-crash-as-python-exits.md)
@@ -365,6 +367,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that could not read kept its work](bug-a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
+- [Reads pushed out each other's samples, and a late plan took too much room](bug-reads-pushed-out-each-other.md)
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 

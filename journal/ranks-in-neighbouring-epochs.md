@@ -47,6 +47,11 @@ No rank asks for a second epoch until all have asked for the first. Otherwise a 
 A rank is behind if it has made batch n in epoch t, while another needs epoch t + 2 for its batch n. Counting batches keeps a rank that is merely late from raising. If ranks take unequal numbers of batches, 20 s with none
 stands in for that. The epoch is released all the same, so that the step ends and all ranks raise at the same batch, and can still gather and save.
 
+A rank with no room for its rest at first only left a note, and never asked. The fast rank raised, and the others stayed in their all-reduce. It now sounds the same alarm as one that is behind.
+Batch n was not enough for either: when gradients accumulate, or behind a prefetcher, other ranks are past it already. So each rank, as it hears, names the batch that it has begun, and all raise after the furthest.
+The rank in trouble makes its batches up to there from the slice before it asks. Under `"skip"` a batch counts as begun only after the meeting before it, or that rank would wait for the one that waits for it.
+Spilling to `$TMPDIR` instead of raising was considered again, and left: it is disk that nobody granted.
+
 Skipping at the moment of the release would depend on prefetchers and timing. So under `"skip"` ranks publish their epoch after every m-th batch and read the greatest before the next; m is 1 to 32, by the size of a share.
 Under DDP the step between has already brought every rank there. Since any number of rests can be set aside, a release never waits for this decision.
 
