@@ -339,6 +339,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages that grew with the job](bug-messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](bug-a-request-taken-back.md)
 - [A worker held three times its backlog in blocks](bug-blocks-outside-the-backlog.md)
+- [A sample that no sender could read starved the fetches behind it](bug-an-unreadable-sample-starved-fetches.md)
 - [A replaced worker starved its successor](bug-a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](bug-a-larger-folder.md)
 - [One epoch was handed out under two memberships](bug-one-epoch-two-memberships.md)

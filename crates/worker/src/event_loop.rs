@@ -426,7 +426,7 @@ impl Worker {
                     slice: released,
                     early_start,
                     awaited,
-                    waits_at: self.trainers.first_waiting_position(),
+                    waits_at: &self.trainers.waiting_positions(),
                 },
                 cache,
                 out,

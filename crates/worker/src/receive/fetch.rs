@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     backoff::FetchBackoff,
+    retries::RetryQueue,
     upstream::{RequestId, Upstream},
 };
 use crate::{
@@ -44,6 +45,8 @@ pub struct Fetcher {
     /// The samples of all those.
     fetching: BTreeSet<SampleId>,
     backoff: FetchBackoff,
+    retries: RetryQueue,
+    last_was_retry: bool,
     fetch_at: Time,
     window: WindowEstimator,
 }
@@ -57,8 +60,8 @@ pub struct Reading<'a> {
     pub early_start: Option<EarlyStart>,
     /// After an early release, the samples that reads wait for, in training order.
     pub awaited: &'a [SampleId],
-    /// In any epoch: the first position that a read waits for.
-    pub waits_at: Option<usize>,
+    /// In any epoch: the positions that reads wait for, in order.
+    pub waits_at: &'a [usize],
 }
 
 impl Reading<'_> {
@@ -92,6 +95,8 @@ struct Fetch {
     is_urgent: bool,
     /// It began as an ordinary one, and a read has come to wait for it.
     is_hurried: bool,
+    /// Its samples came from the queue of retries.
+    is_retry: bool,
     most_bytes: u64,
     asked_at: Time,
     /// Once the transport has brought all that it will: what the disk must get through before we know the result.
@@ -162,22 +167,31 @@ impl Fetcher {
         self.hasten(reading, cache);
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
 
-        let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
+        self.retries.retain(|it| {
+            self.to_complete.contains_key(&it) || (cache.plan().wants(it) && !cache.plan().awaits(it))
+        });
+
         while now >= self.fetch_at
             && transport.can_fetch()
-            && let Some(wanted) = self.next_urgent(reading, cache).or_else(|| {
-                if self.fetches.len() >= at_once {
-                    return None;
-                }
-                self.next_gap(cache).or_else(|| self.next_batch(copying_bytes, reading, cache))
-            })
+            && let Some(wanted) =
+                self.next_urgent(reading, cache).or_else(|| self.next_ordinary(copying_bytes, reading, cache))
         {
             tracing::debug!(samples = wanted.samples.len(), span = ?wanted.span, "fetching plain");
             self.fetching.extend(&wanted.samples);
+            let is_retry = wanted.samples.iter().all(|&sample| self.retries.contains(sample));
+            self.retries.retain(|sample| !self.fetching.contains(&sample));
+            self.last_was_retry = is_retry;
             let most_bytes = most_bytes(&wanted.samples, cache);
             let (samples, is_urgent) = (wanted.samples.clone(), wanted.is_urgent);
-            let fetch =
-                Fetch { samples, is_urgent, is_hurried: false, most_bytes, asked_at: now, ended_at: None };
+            let fetch = Fetch {
+                samples,
+                is_urgent,
+                is_hurried: false,
+                is_retry,
+                most_bytes,
+                asked_at: now,
+                ended_at: None,
+            };
             self.fetches.insert(transport.fetch(wanted, out), fetch);
         }
         self.hurry_first_read(reading, transport, out);
@@ -188,12 +202,11 @@ impl Fetcher {
     /// With millions of samples the list is made anew only every few seconds, which a read should not wait for.
     fn hasten(&mut self, reading: Reading, cache: &SampleCache) {
         let is_outdated = self.to_fetch_throttle.due_at(cache.shortages()).is_some();
-        let waits_at = reading.waits_at.filter(|_| is_outdated);
+        let waits_at = reading.waits_at.first().copied().filter(|_| is_outdated);
         let is_new = std::mem::replace(&mut self.hastened_position, waits_at) != waits_at;
         let Some(position) = waits_at.filter(|_| is_new) else { return };
         let (plan, ahead) = (cache.plan(), reading.slice.iter().skip(position).take(MAX_FETCH_SAMPLES));
-        let is_missing = |&&it: &&SampleId| plan.is_pinned(it) && !plan.holds(it) && !plan.awaits(it);
-        for &sample in ahead.rev().filter(is_missing).filter(|it| !self.fetching.contains(it)) {
+        for &sample in ahead.rev().filter(|it| is_lost(**it, plan) && !self.fetching.contains(it)) {
             self.to_fetch.push_front(sample);
         }
     }
@@ -210,14 +223,14 @@ impl Fetcher {
 
     /// Lists again what the fetch did not bring, and backs off if that was everything.
     fn judge(&mut self, now: Time, fetch: &Fetch, cache: &SampleCache) {
-        let mut missing = 0;
+        let mut missing = Vec::new();
         for &sample in &fetch.samples {
             self.fetching.remove(&sample);
             let gap = cache.store().first_gap(sample).map(|gap| gap.start);
             let is_stuck = gap.is_some() && self.to_complete.insert(sample, gap) == Some(gap);
-            missing += usize::from(is_stuck || cache.plan().wants(sample));
+            missing.extend((is_stuck || cache.plan().wants(sample)).then_some(sample));
         }
-        if missing == 0 {
+        if missing.is_empty() {
             // A fetch that was turned away says nothing of how far the senders are.
             self.window.record_round_trip(now - fetch.asked_at);
         } else {
@@ -227,10 +240,13 @@ impl Fetcher {
             now,
             fetch.samples.iter().filter_map(|&sample| cache.store().size_of(sample)).sum(),
         );
-        if missing == fetch.samples.len() {
+        if missing.len() == fetch.samples.len() {
             self.fetch_at = now + self.backoff.prolong(fetch.most_bytes);
         } else {
             (self.backoff, self.fetch_at) = (FetchBackoff::default(), now);
+        }
+        if fetch.is_retry || self.backoff.is_long() {
+            missing.into_iter().for_each(|sample| self.retries.push(sample));
         }
     }
 
@@ -240,52 +256,139 @@ impl Fetcher {
             return None;
         }
         let is_left = |it| cache.plan().wants(it) && !cache.plan().awaits(it) && !self.fetching.contains(&it);
-        let samples: Vec<_> =
-            reading.awaited.iter().copied().filter(|&it| is_left(it)).take(MAX_FETCH_SAMPLES).collect();
+        let awaits_turn = |it| self.backoff.is_long() && self.retries.contains(it);
+        let samples: Vec<_> = reading
+            .awaited
+            .iter()
+            .copied()
+            .filter(|&it| is_left(it) && !awaits_turn(it))
+            .take(MAX_FETCH_SAMPLES)
+            .collect();
         (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: true })
     }
 
-    fn next_gap(&self, cache: &SampleCache) -> Option<FetchList> {
-        let sample = *self.to_complete.keys().find(|sample| !self.fetching.contains(sample))?;
-        let gap = cache.store().first_gap(sample)?;
-        Some(FetchList {
-            samples: vec![sample],
-            span: Some(gap.start..gap.end.min(gap.start + GAP_BYTES)),
-            is_urgent: false,
-        })
+    fn next_ordinary(
+        &mut self,
+        copying_bytes: u64,
+        reading: Reading,
+        cache: &SampleCache,
+    ) -> Option<FetchList> {
+        let at_once = if self.backoff.is_long() { 1 } else { FETCHES_AT_ONCE };
+        if self.fetches.len() >= at_once {
+            return None;
+        }
+        let retry = |this: &Self| this.next_retry(copying_bytes, reading, cache);
+        let retry_goes_first = !self.last_was_retry && !self.fetches.values().any(|fetch| fetch.is_retry);
+        (if retry_goes_first { retry(self) } else { None })
+            .or_else(|| first_gap(*self.to_complete.keys().find(|&&it| self.is_untried(it))?, cache))
+            .or_else(|| self.next_batch(copying_bytes, reading, cache))
+            .or_else(|| retry(self))
+    }
+
+    /// Whether it is neither being fetched nor waiting for a retry.
+    fn is_untried(&self, sample: SampleId) -> bool {
+        !self.fetching.contains(&sample) && !self.retries.contains(sample)
+    }
+
+    fn next_retry(&self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
+        self.retries.iter().next()?;
+        let mut batch = self.empty_batch(copying_bytes, reading, cache);
+        for sample in self.retries.iter() {
+            match first_gap(sample, cache) {
+                _ if batch.is_full() => break,
+                Some(gap) if batch.samples.is_empty() => return Some(gap),
+                Some(_) => {}
+                None => _ = batch.add_if_room(sample, cache),
+            }
+        }
+        batch.into_list()
     }
 
     fn next_batch(&mut self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Option<FetchList> {
         self.to_fetch.front()?;
-        let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
-        let mean_bytes = cache.sizes().bytes() / cache.sizes().samples();
-        let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
-        let least_early_bytes = (slice_bytes / FETCHES_A_SLICE).clamp(1, LEAST_FETCH_BYTES);
-        let batch_bytes = match reading.early_start {
-            None => self.batch_bytes(LEAST_FETCH_BYTES),
-            // These are not yet in reading order, and a first read whose sample is in one must wait for all before it.
-            Some(EarlyStart::Asked) => least_early_bytes,
-            Some(_) => self.batch_bytes(least_early_bytes),
-        };
-        let in_flight = copying_bytes.saturating_add(self.reserved_bytes());
-        let (mut samples, mut bytes) = (Vec::new(), 0);
-        while bytes < batch_bytes
-            && samples.len() < most_samples
+        // The one sample that is asked for should not be the first of hundreds that no sender can read.
+        if self.backoff.is_long() {
+            let mut waited_for = reading.waits_at.iter().filter_map(|&position| reading.slice.get(position));
+            if let Some(&sample) = waited_for.find(|&&it| is_lost(it, cache.plan()) && self.is_untried(it)) {
+                self.to_fetch.push_front(sample);
+            }
+        }
+        let mut batch = self.empty_batch(copying_bytes, reading, cache);
+        while !batch.is_full()
             && let Some(&sample) = self.to_fetch.front()
         {
-            if cache.plan().wants(sample) && !self.fetching.contains(&sample) {
-                if !cache.plan().may_fetch(sample, in_flight + bytes) {
+            if cache.plan().wants(sample) && self.is_untried(sample) {
+                if !batch.add_if_room(sample, cache) {
                     break;
                 }
-                bytes += most_bytes(&[sample], cache);
-                samples.push(sample);
                 // The list may have it twice.
                 self.fetching.insert(sample);
             }
             self.to_fetch.pop_front();
         }
-        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: false })
+        batch.into_list()
     }
+
+    fn empty_batch(&self, copying_bytes: u64, reading: Reading, cache: &SampleCache) -> Batch {
+        let most_samples = if self.backoff.is_long() { 1 } else { MAX_FETCH_SAMPLES };
+        let mean_bytes = cache.sizes().bytes() / cache.sizes().samples();
+        let slice_bytes = mean_bytes.saturating_mul(cache.plan().slice_progress().1.into());
+        let least_early_bytes = (slice_bytes / FETCHES_A_SLICE).clamp(1, LEAST_FETCH_BYTES);
+        let most_bytes = match reading.early_start {
+            None => self.batch_bytes(LEAST_FETCH_BYTES),
+            // These are not yet in reading order, and a first read whose sample is in one must wait for all before it.
+            Some(EarlyStart::Asked) => least_early_bytes,
+            Some(_) => self.batch_bytes(least_early_bytes),
+        };
+        let promised_bytes = copying_bytes.saturating_add(self.reserved_bytes());
+        Batch { samples: Vec::new(), bytes: 0, most_samples, most_bytes, promised_bytes }
+    }
+}
+
+/// The whole samples of an ordinary fetch, while they are chosen.
+struct Batch {
+    samples: Vec<SampleId>,
+    bytes: u64,
+    most_samples: usize,
+    most_bytes: u64,
+    /// The room that is promised to what is on its way already.
+    promised_bytes: u64,
+}
+
+impl Batch {
+    fn is_full(&self) -> bool {
+        self.bytes >= self.most_bytes || self.samples.len() >= self.most_samples
+    }
+
+    /// Returns whether the disk has room for it.
+    fn add_if_room(&mut self, sample: SampleId, cache: &SampleCache) -> bool {
+        let has_room = cache.plan().may_fetch(sample, self.promised_bytes + self.bytes);
+        if has_room {
+            self.bytes += most_bytes(&[sample], cache);
+            self.samples.push(sample);
+        }
+        has_room
+    }
+
+    fn into_list(self) -> Option<FetchList> {
+        (!self.samples.is_empty()).then_some(FetchList {
+            samples: self.samples,
+            span: None,
+            is_urgent: false,
+        })
+    }
+}
+
+/// Whether trainers need it, and nothing but a fetch will bring it.
+fn is_lost(sample: SampleId, plan: &DiskPlan) -> bool {
+    plan.is_pinned(sample) && !plan.holds(sample) && !plan.awaits(sample)
+}
+
+/// Absent unless the sample is a draft.
+fn first_gap(sample: SampleId, cache: &SampleCache) -> Option<FetchList> {
+    let gap = cache.store().first_gap(sample)?;
+    let span = Some(gap.start..gap.end.min(gap.start + GAP_BYTES));
+    Some(FetchList { samples: vec![sample], span, is_urgent: false })
 }
 
 fn most_bytes<'a>(samples: impl IntoIterator<Item = &'a SampleId>, cache: &SampleCache) -> u64 {

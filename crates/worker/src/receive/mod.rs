@@ -5,6 +5,7 @@
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
 //! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `backoff`, `retries` | what follows fetches that bring nothing |
 //! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
@@ -16,6 +17,7 @@ mod gaps;
 mod labels;
 mod multicast;
 mod peers;
+mod retries;
 #[cfg(test)]
 mod tests;
 mod upstream;

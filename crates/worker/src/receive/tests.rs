@@ -104,9 +104,68 @@ fn a_read_of_a_lost_sample_does_not_wait_for_a_new_list_of_fetches() {
     let (rig, slice) = (&mut Rig::wanting(Share::NONE, 4, 100), [3, 2, 1, 0].map(SampleId));
     let mut receiver = Receiver::connected(rig);
     slice[1..3].iter().for_each(|&sample| rig.cache.pin(sample));
-    let reading = Reading { slice: &slice, waits_at: Some(1), ..Reading::default() };
+    let reading = Reading { slice: &slice, waits_at: &[1], ..Reading::default() };
     let fetches = receiver.fetches_while(reading, Time::ZERO, rig);
     assert!(matches!(&fetches[..], [(_, wanted)] if wanted.samples == slice[1..3]));
+}
+
+/// Answers all fetches for so many seconds, with the samples that can be read. Returns how many fetches there were.
+fn serve(
+    receiver: &mut Receiver,
+    rig: &mut Rig,
+    reading: Reading,
+    seconds: Range<u64>,
+    is_readable: impl Fn(u64) -> bool,
+) -> usize {
+    let mut fetches = 0;
+    for now in (seconds.start * 100..seconds.end * 100).map(|step| ms(10 * step)) {
+        for (number, wanted) in receiver.fetches_while(reading, now, rig) {
+            wanted.samples.iter().filter(|it| is_readable(it.0)).for_each(|it| rig.deliver(it.0, 0));
+            receiver.hear(now, &FromRelay::Fetched { number }, rig);
+            fetches += 1;
+        }
+    }
+    fetches
+}
+
+#[test]
+fn unreadable_samples_hold_up_no_others_and_come_once_they_can_be_read() {
+    for size in [100, 1 << 20] {
+        let rig = &mut Rig::wanting(slice_of(30), 30, size);
+        let receiver = &mut Receiver::connected(rig);
+        let held = |rig: &Rig| Vec::from_iter((0..30).filter(|&it| rig.cache.plan().holds(SampleId(it))));
+        serve(receiver, rig, Reading::default(), 0..2, |_| false);
+        serve(receiver, rig, Reading::default(), 2..30, |sample| sample >= 6);
+        assert_eq!(held(rig), Vec::from_iter(6..30));
+        serve(receiver, rig, Reading::default(), 30..32, |_| true);
+        assert_eq!(held(rig).len(), 30);
+    }
+}
+
+#[test]
+fn a_read_overtakes_hundreds_of_unreadable_samples_which_are_asked_for_seldom() {
+    let (rig, slice) = (&mut Rig::wanting(Share::NONE, 300, 1 << 20), Vec::from_iter((0..300).map(SampleId)));
+    let receiver = &mut Receiver::connected(rig);
+    slice.iter().for_each(|&sample| rig.cache.pin(sample));
+    let reading = |waits_at| Reading { slice: &slice, waits_at, ..Reading::default() };
+    assert!(serve(receiver, rig, reading(&[0]), 0..30, |sample| sample == 299) < 35);
+    serve(receiver, rig, reading(&[0, 299]), 30..33, |sample| sample == 299);
+    assert!(rig.cache.plan().holds(SampleId(299)));
+}
+
+#[test]
+fn a_draft_that_no_sender_completes_holds_up_no_other_sample() {
+    let rig = &mut Rig::wanting(slice_of(2), 2, 5 << 20);
+    let (mut receiver, mut asked) = (Receiver::connected(rig), Vec::new());
+    receiver.end_is_announced();
+    rig.deliver(0, 1);
+    for now in (0..40).map(|step| ms(2000 * step)) {
+        for (number, wanted) in receiver.fetches(now, rig) {
+            asked.extend(wanted.samples);
+            receiver.hear(now, &FromRelay::Fetched { number }, rig);
+        }
+    }
+    assert_eq!(BTreeSet::from_iter(&asked[asked.len() - 4..]).len(), 2);
 }
 
 #[test]

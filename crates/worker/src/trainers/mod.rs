@@ -279,8 +279,12 @@ impl TrainerSessions {
         self.waiting_reads(state).into_values().collect()
     }
 
-    pub fn first_waiting_position(&self) -> Option<usize> {
-        self.waiters.values().filter_map(|waiter| Some(position_in(&waiter.request)? as usize)).min()
+    /// The positions that reads wait for, in order.
+    pub fn waiting_positions(&self) -> Vec<usize> {
+        let mut positions =
+            Vec::from_iter(self.waiters.values().filter_map(|it| Some(position_in(&it.request)? as usize)));
+        positions.sort_unstable();
+        positions
     }
 
     /// By position in the released slice.
