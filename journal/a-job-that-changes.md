@@ -34,7 +34,7 @@ Ranks may then hold different editions of one release: one has restarted, or a d
 So **ranks divide by the release's table, and only then pass over the dropped.** Under `"uneven"` they divide as if nothing had ever been dropped, which also lets a count of samples be carried across a drop. That state used to be refused.
 
 - `corpus drop` exits once the ballot has passed, which a worker hears a moment later. A worker that has voted for a drop therefore hands out no slice until it knows the outcome.
-- A worker that is cut off from the master while the ballot passes cannot know of it, and serves the old slice until it is back. The alternative is to serve nothing without a master.
+- A worker that is cut off from the master while the ballot passes cannot know of it, [so it asks](bug-a-cut-off-worker-served-dropped-samples.md).
 - A launch still releases the epoch again. It is the operator's word that all trainers are new, and it gets the bytes off the disks in a job of one long epoch.
 
 ### A sample that cannot be read
@@ -42,6 +42,9 @@ So **ranks divide by the release's table, and only then pass over the dropped.**
 The first thing that an operator drops is a file that has gone bad. Leaving it out of the handed slice was not enough, in three ways, and each hung a test until it was mended:
 a worker waited to hold the whole released slice before it answered; it fetched that sample for ever; and a release that was still filling, as with rounds or an early start, never became whole, so no later one came.
 So **a dropped sample is given up once a fetch of it has failed.** The slice then counts as whole without it, and it is sent for again only while a read waits. It keeps its room, so nothing else in the disk's plan moves. A sender passes over a block that it cannot make for want of one.
+
+A read that was already waiting for it still hung. It is now refused once fetches of a dropped sample have failed for 2 s. To refuse at once would be simpler, but trainers are promised their slices, and with rounds most samples are absent for good reasons.
+`Dataset` then pads or shortens the batch as for a hole, so ranks keep their steps, and `Stream` goes on.
 
 The first attempt (2f02fe97) had a filling release go by the latest removals. It passed every test on real nodes, but 7 of 3,000 simulated jobs failed. Trainers kept dropped samples that the plan no longer had room for, which stopped the stream, and budgets shrank under what was held.
 

@@ -2,8 +2,12 @@
 
 import json
 import random
+import shutil
+import subprocess
+import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from itertools import chain, islice, product
 
 import pytest
@@ -11,8 +15,9 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
+from faults.tap import Tap
 from grid_runs import read as read_in_order
-from recipes import TRANSPORTS, over
+from recipes import TRANSPORTS, command, over
 from reshuffle._step_table import StepTable
 from reshuffle.torch import Dataset, EpochLoader, Stream
 from reshuffle.torch._by_steps import BatchShare, EqualShare, GlobalBatches, UnevenShare
@@ -71,6 +76,44 @@ def test_trainers_may_ask_early_and_late_while_the_whole_job_restarts_after_a_dr
     assert {key for part in job.epoch(1).values() for key in part.keys} == corpus.keys() - dropped
 
 
+class Cuttable(Tap):
+    is_cut = False
+
+    def _count(self, chunk):
+        if self.is_cut:
+            raise ConnectionResetError
+
+
+def restarted_trainer(job, worker, timeout):
+    program = "import reshuffle, sys; print(*reshuffle.connect(sys.argv[1]).epoch(0, timeout=%s).keys)"
+    argv = [sys.executable, "-c", program % timeout, job.socket(worker)]
+    return subprocess.run(argv, capture_output=True, text=True)
+
+
+def test_a_worker_that_is_cut_off_during_a_drop_gives_a_new_trainer_nothing_until_it_is_back(up, corpus):
+    job, dropped = up(3, "--readers", 9), set(list(corpus)[::7])
+    argv = job.nodes["w0"]["argv"]
+    at = argv.index("--master") + 1
+    line = Cuttable(("127.0.0.1", 0), tuple(argv[at].split(":")))
+    job.kill("w0")
+    argv[at] = line.address
+    job.restart("w0")
+    whole = list(job.epoch(0)["w0"].keys)
+    line.is_cut = True
+    wait_until(lambda: job.worker_status("w0")["presence"] != "live", "it is cut off")
+    (job.run / "keys").write_text("\n".join(dropped))
+    done = command("corpus", job.run, "drop", "--keys", job.run / "keys")
+    assert (done.returncode, "out of reach: w0" in done.stderr) == (0, True)
+    refused = restarted_trainer(job, "w0", 2)
+    assert (refused.stdout, "Timeout" in refused.stderr) == ("", True)
+    assert job.epoch(0, ["w0"])["w0"].keys == whole, "a trainer that runs on keeps what it has"
+    line.is_cut = False
+    assert restarted_trainer(job, "w0", PATIENCE_S).stdout.split() == [
+        it for it in whole if it not in dropped
+    ]
+    line.close()
+
+
 def test_samples_that_are_left_out_of_rounds_do_not_fill_the_disk(up, tmp_path):
     corpus = write_corpus(tmp_path / "large", 960)
     job = up(2, "--readers", 4, "--rounds", 16, "--spare", 0.25, corpus=tmp_path / "large")
@@ -108,6 +151,48 @@ def test_dropping_files_that_have_gone_bad_frees_the_epoch_in_hand(up, tmp_path,
 def open_dataset(job, worker, tail, local=(0, 1)):
     options = {"local": local, "timeout": PATIENCE_S, "transform": lambda key, _: key}
     return Dataset(job.socket(worker), tail=tail, **options)
+
+
+@pytest.mark.parametrize(
+    ("transport", "rounds", "reader"),
+    [("relay", 1, "pad"), ("multicast", 4, "stream"), ("peers", 4, "uneven"), ("peers", 1, "slice")],
+)
+def test_a_read_that_waits_for_a_bad_file_goes_on_once_that_is_dropped(
+    up, tmp_path, corpus, transport, rounds, reader
+):
+    job = up(1, "--readers", 3, "--rounds", rounds, "--spare", 0, *over(transport))
+    keys = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))
+    job.epoch(0)
+    job.kill("w0")
+    bad = keys.pop(100)
+    (tmp_path / "corpus" / bad).unlink()
+    shutil.rmtree(job.nodes["w0"]["dir"])
+    job.restart("w0")
+    tail, read = "pad" if reader == "pad" else "uneven", []
+    dataset = Dataset(
+        job.socket("w0"), tail=tail, early_start=True, transform=lambda key, _: read.append(key)
+    )
+
+    def train():
+        if reader == "stream":
+            stream = Stream(dataset)
+            list(islice(stream, len(keys)))
+            stream.close()
+        elif reader == "slice":
+            part = job.epoch(0, early_start=True)["w0"]
+            for position in range(len(part)):
+                with pytest.raises(reshuffle.SampleDropped) if position == 100 else nullcontext():
+                    read.append(part[position] and part.keys[position])
+        else:
+            dataset.set_epoch(0)
+            list(DataLoader(dataset, 8, collate_fn=list))
+
+    def mend():
+        wait_until(lambda: read, "the trainer has its slice")
+        drop(job, [bad])
+
+    in_parallel(lambda work: work(), [train, mend])
+    assert (list(dict.fromkeys(read)), len(read)) == (keys, len(keys) + (reader == "pad"))
 
 
 @pytest.mark.parametrize(("tail", "is_plain"), [("drop", True), ("pad", True), ("uneven", False)])

@@ -51,7 +51,7 @@ impl TrainerSessions {
         let refuse = |refusal| Some(Answer::refusal(refusal));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
-            Request::Epoch { .. } if state.withholds_the_slice => return None,
+            Request::Epoch { .. } if state.withholds_the_slice || waiter.ticket.is_some() => return None,
             Request::Epoch { .. } if self.awaits_a_rank => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
@@ -101,6 +101,10 @@ impl TrainerSessions {
             });
         }
         let (plan, slice) = state.released().zip(state.released_samples())?;
+        let sample = position_in(&waiter.request).and_then(|position| slice.get(position as usize));
+        if sample.is_some_and(|&sample| cache.is_gone_for_good(sample)) {
+            return refuse(Refusal::Dropped);
+        }
         if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice())
             && !matches!(waiter.request, Request::Name { .. })
         {

@@ -7,7 +7,6 @@ left is waiting in a collective call for the one that has none. So a thread sets
 import atexit
 import os
 import threading
-import time
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -15,12 +14,12 @@ from dataclasses import dataclass, replace
 from itertools import count
 from typing import Any
 
-from reshuffle import Error, Progress, StateMismatch
+from reshuffle import Error, Progress, StateMismatch, Unreadable
 from reshuffle._changes import check_steps
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
-from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree
+from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree, fell_behind
 from reshuffle.torch._stream.share import Room, Sample, Share
 from reshuffle.torch._stream.state import Position, Rest, digest
 
@@ -65,8 +64,9 @@ class Epochs:
         self.digests = dict(start.position.members)
         """Of each epoch's members."""
         self._dataset, self._start, self._board = dataset, start, board
-        self._room = Room(spill_dir, dataset._ranks.local_ranks)
-        self._alarm = Alarm(board, start.rank, self.pace) if board and not skips else None
+        self._room = Room(spill_dir, start.rank, dataset._ranks.local_ranks)
+        self._alarm = Alarm(board, self.pace) if board else None
+        self._skips = skips
         self._recent = _Recent()
         self._changed = threading.Condition()
         self._shares: dict[int, Share] = {}
@@ -117,12 +117,16 @@ class Epochs:
         if self._opened < 0:
             self.share(self._start.position.first_epoch)
 
-    def check(self) -> None:
-        """Raises if a rank has fallen behind."""
+    def begin_batch(self) -> None:
+        """Raises if a rank has fallen behind, or has no room for its rest."""
         if self._alarm:
             if self._is_asking:  # Other ranks may have heard of the release already.
                 self._alarm.listen()
-            self._alarm.check()
+            self._alarm.begin_batch(self._check_failure)
+
+    def _check_failure(self) -> None:
+        if self._failure:
+            raise self._failure
 
     def stop(self) -> None:
         with self._changed:
@@ -141,7 +145,7 @@ class Epochs:
     def _recall(self, epoch: int, index: int) -> Sample:
         if sample := self._recent.find(epoch, index):
             return sample
-        self.check()
+        self.begin_batch()
         raise self._failure or _gone(epoch)
 
     # In its own thread.
@@ -158,12 +162,8 @@ class Epochs:
                 # Until a rank has asked, the worker may count a killed trainer's request for the next epoch.
                 self._board.await_note("begun", self._check_stop)
             for epoch in count(first + 1):
-                is_behind = self._is_behind(epoch, self._await_demand(epoch))
+                self._leave(share, self._await_demand(epoch))
                 self._is_asking = True
-                if is_behind:
-                    share.close()
-                else:
-                    share.set_aside(self._room)
                 share = self._open(epoch)
                 self._publish(share)
         except BaseException as error:
@@ -220,15 +220,33 @@ class Epochs:
             if board and (batch := board.get(topic)):
                 return int(batch)
 
-    def _is_behind(self, epoch: int, batch: int) -> bool:
-        # The rest of an epoch can be so short that ranks pass it by chance.
-        if not self._alarm or epoch - 1 in self._start.rests:
-            return False
-        wanted_since = time.monotonic()
-        while (is_behind := self._alarm.is_behind(epoch, batch, wanted_since)) is None:
+    def _leave(self, share: Share, batch: int) -> None:
+        """Sets its rest aside or sounds the alarm, since some rank needs the next epoch for that batch."""
+        alarm, epoch = self._alarm, share.epoch + 1
+        if not alarm:
+            share.set_aside(self._room)
+            return
+
+        def is_through() -> bool:
+            return self._wanted >= epoch
+
+        def on_wait() -> None:
             self._check_stop()
-            time.sleep(0.002)
-        return is_behind
+            self._check_others(epoch)
+            self._check_others(epoch + 1)
+
+        # The rest of an epoch can be so short that ranks pass it by chance.
+        may_lag = self._skips or share.epoch in self._start.rests
+        if not may_lag and alarm.await_batch(batch, lambda: self.pace.epoch >= share.epoch, self._check_stop):
+            alarm.sound(fell_behind(self._start.rank, self.pace, epoch, batch), batch, is_through, on_wait)
+            share.close()
+            return
+        try:
+            share.set_aside(self._room)
+        except Unreadable as error:
+            if alarm.await_batch(batch, is_through, self._check_stop):
+                alarm.sound(error, batch, is_through, on_wait)
+            share.close()
 
     def _open(self, epoch: int) -> Share:
         dataset, start, ranks = self._dataset, self._start, self._dataset._ranks
@@ -241,6 +259,9 @@ class Epochs:
                 self._waiting_for += ". Only ranks in a process group can be in different epochs"
             self._check_stop()
             self._check_others(epoch)
+            if self._alarm:
+                with suppress(Error, RuntimeError):
+                    self._alarm.listen()
 
         first = start.position.first_needed(epoch)
         self._asked, self._waiting_for = epoch, f"epoch {epoch}"
