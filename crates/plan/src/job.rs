@@ -73,6 +73,12 @@ impl JobSpec {
         sources.map(|(it, ids)| it.weight.times(self.sizes.estimate_range(ids))).fold(0, u64::saturating_add)
     }
 
+    /// About how many samples all readers draw in an epoch.
+    pub fn epoch_samples(&self) -> u64 {
+        let Some(grid) = &self.grid else { return self.sizes.samples() };
+        grid.sources_of(&self.sizes).into_iter().map(|(it, _)| it.weight.times(it.samples)).sum()
+    }
+
     /// The least disk that every one of so many workers needs, for one slice or round and its part of the validation
     /// split.
     pub fn least_disk(&self, workers: u32) -> u64 {

@@ -44,7 +44,7 @@ pub use membership::{Membership, MembershipError};
 pub use needs::{Broadcast, Needs, StorageMap, Wanted, bits, peel};
 pub use pace::Pace;
 pub use permutation::{Permutation, RandomKey};
-pub use reading_order::ReadingOrder;
+pub use reading_order::{InterleavedSlice, ReadingOrder};
 pub use rest::{Checkpoint, CheckpointError, CheckpointId, Portion, PortionId, Rest};
 pub use ring::{Excess, Restart, is_unbalanced_by_compression};
 pub use scheme::{

@@ -27,6 +27,28 @@ struct OwnedSamples {
     copies: Vec<u16>,
 }
 
+/// One worker's slice in such a stream. The slices take turns, so short ones do not all fall into the same few segments.
+#[derive(Clone, Copy)]
+pub struct InterleavedSlice {
+    pub worker: usize,
+    pub workers: usize,
+    pub samples: usize,
+}
+
+impl InterleavedSlice {
+    /// The positions that these segments carry.
+    pub fn positions(self, segments: Range<u32>) -> Range<usize> {
+        let turns = ReadingOrder::positions(segments, self.samples * self.workers);
+        let position = |turn: usize| turn.saturating_sub(self.worker).div_ceil(self.workers);
+        position(turns.start)..position(turns.end)
+    }
+
+    /// The segment that carries this position. Absent if the slice has no such position.
+    pub fn segment(self, position: usize) -> Option<u32> {
+        ReadingOrder::segment(position * self.workers + self.worker, self.samples * self.workers)
+    }
+}
+
 impl OwnedSamples {
     fn push(&mut self, sample: SampleId, others: &[WorkerIx]) {
         self.samples.push((sample.0 as NarrowId, self.next_start()));
@@ -88,9 +110,12 @@ impl ReadingOrder {
 
     /// As [`Scheme::holders`](crate::Scheme::holders). Within the segment too, every slice's earlier samples come before any's later ones.
     pub fn holders(&self, segment: u32, emit: &mut dyn FnMut(SampleId, &[WorkerIx])) {
-        let parts: Vec<_> = (self.slices.iter())
-            .map(|slice| &slice.samples[Self::positions(segment..segment + 1, slice.samples.len())])
-            .collect();
+        let workers = self.slices.len();
+        let parts =
+            Vec::from_iter(self.slices.iter().enumerate().map(|(worker, OwnedSamples { samples, .. })| {
+                &samples[InterleavedSlice { worker, workers, samples: samples.len() }
+                    .positions(segment..segment + 1)]
+            }));
         for turn in 0..parts.iter().map(|part| part.len()).max().unwrap_or(0) {
             for (owner, (part, slice)) in (0..).zip(parts.iter().zip(&self.slices)) {
                 let Some(&(sample, start)) = part.get(turn) else { continue };

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    Arrival, Epoch, Group, Holding, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership, ReadingOrder, RecordId,
-    SEGMENTS, SampleId, Scheme, SchemeKind, SizeProfile, Stream, WorkerIx, first_restarts, scheme, slice,
+    Arrival, Epoch, Group, Holding, InterleavedSlice, JobSpec, MAX_GROUP_SAMPLES, Mask, Membership,
+    ReadingOrder, RecordId, SEGMENTS, SampleId, Scheme, SchemeKind, SizeProfile, Stream, WorkerIx,
+    first_restarts, scheme, slice,
 };
 
 type Disk = BTreeSet<SampleId>;
@@ -94,7 +95,9 @@ impl Job {
         assert_eq!(laid, disks);
         for (worker, came) in (0..).zip(came) {
             let slice = self.slice(epoch, worker);
-            let segments = (0..).map(|position| ReadingOrder::segment(position, slice.len()));
+            let ours =
+                InterleavedSlice { worker: worker as usize, workers: disks.len(), samples: slice.len() };
+            let segments = (0..).map(|position| ours.segment(position));
             assert!(slice.iter().copied().zip(segments).eq(came), "epoch {epoch}");
         }
     }

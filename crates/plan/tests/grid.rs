@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    JobSpec, Membership, RandomKey, SampleId, SchemeKind, SizeProfile,
+    JobSpec, Membership, RandomKey, SEGMENTS, SampleId, SchemeKind, SizeProfile,
     grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
 
@@ -161,12 +161,19 @@ fn no_sample_of_a_mixture_is_read_before_its_round_or_its_place_in_an_early_star
     for seed in 0..30 {
         let grid = Grid::new(&random_mixture(seed, true));
         let (order, reader) = (grid.order(seed), grid.readers() - 1);
-        let due = (0..order.steps()).flat_map(|step| order.first_due_at(reader, step));
-        let mut due = BTreeMap::from_iter(due.map(|it| ((it.sample, it.tick), it.step)));
-        let read = Vec::from_iter(order.slice(&[reader], 0));
-        assert!(
-            read.iter().all(|it| due.remove(&(it.sample, it.tick)).unwrap() <= it.step) && due.is_empty()
-        );
+        let sent = (0..SEGMENTS).flat_map(|segment| order.in_segment(segment).map(move |it| (it, segment)));
+        let sent = Vec::from_iter(sent);
+        let segment_of = BTreeMap::from_iter(sent.iter().copied());
+        assert_eq!([sent.len(), segment_of.len()], [epoch(&grid, seed).len(); 2]);
+        let (read, table) = (Vec::from_iter(order.slice(&[reader], 0)), grid.slice(seed, &[reader], 0).1);
+        for (position, it) in read.iter().enumerate() {
+            let segment = segment_of[&(it.sample, it.tick)];
+            assert_eq!(table.segment(position), Some(segment));
+            // Up to one turn of each source has fallen due, and is yet to be taken.
+            assert!(segment * order.steps() < (it.step + grid.lots().len() as u32) * SEGMENTS);
+        }
+        let within = (0..read.len()).filter(|&it| (300..500).contains(&table.segment(it).unwrap()));
+        assert!(table.positions(300..500).eq(within));
         assert!(read.iter().all(|it| it.round <= order.round_of(it.step)));
         let early = read.iter().enumerate().filter(|(_, it)| it.round < order.round_of(it.step));
         assert!(early.map(|(position, it)| (position, it.round)).eq(grid.slice(seed, &[reader], 0).1.early));

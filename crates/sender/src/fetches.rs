@@ -70,7 +70,10 @@ impl FetchServer {
             open: BTreeMap::new(),
             backlog: FairQueue::new(URGENT_IN_A_ROW),
             backlog_bytes: 0,
-            queue: SendQueue::new(URGENT_IN_A_ROW),
+            queue: SendQueue::new(FairQueue::with_flows(
+                URGENT_IN_A_ROW,
+                |((one, _), _), ((other, _), _)| one == other,
+            )),
         }
     }
 
@@ -178,8 +181,7 @@ impl FetchServer {
             }
         }
         // An end needs no room and no turn. Until it comes, a worker that has lost the samples cannot ask again.
-        while let Some(&(id, Answer::End)) = self.queue.first_ready() {
-            self.queue.pop_ready(now);
+        while let Some((id, _)) = self.queue.pop_free(|(_, answer)| matches!(answer, Answer::End)) {
             self.end(id, transport, out);
         }
         Some(bytes)

@@ -120,6 +120,7 @@ pub struct Sender {
     fetched_bytes: usize,
     was_fetch_urgent: bool,
     streamed_since_bytes: usize,
+    last_streamed_bytes: usize,
     stream_bytes: u64,
     store_traffic: fn() -> StoreTraffic,
     last_report: SenderReport,
@@ -151,6 +152,7 @@ impl Sender {
             fetched_bytes: 0,
             was_fetch_urgent: false,
             streamed_since_bytes: 0,
+            last_streamed_bytes: 0,
             stream_bytes: 0,
             store_traffic: StoreTraffic::default,
             last_report: SenderReport::default(),
@@ -347,10 +349,14 @@ impl Sender {
                 || !self.stream.has_ready();
             if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
                 let bytes = if is_urgent { bytes / URGENT_BYTES_PER_STREAM_BYTE } else { bytes };
+                // The stream's turn is at least one block, so what it has had too much counts towards its next.
+                let excess = self.streamed_since_bytes.saturating_sub(stream_share * self.fetched_bytes);
+                let credit = if is_urgent { excess.min(self.last_streamed_bytes) } else { 0 };
                 (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
-                    (bytes, is_urgent, 0);
+                    (bytes, is_urgent, credit);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
                 self.streamed_since_bytes += bytes;
+                self.last_streamed_bytes = bytes;
                 self.stream_bytes += bytes as u64;
             } else {
                 return;

@@ -37,13 +37,13 @@ pub struct SendQueue<T> {
 }
 
 impl<T> SendQueue<T> {
-    /// Of what is ready, so many urgent items may go in a row before another has a turn.
-    pub fn new(urgent_in_a_row: usize) -> Self {
+    /// `ready` is empty, and sets the order of sending.
+    pub fn new(ready: FairQueue<(T, u64)>) -> Self {
         Self {
             waiting: VecDeque::new(),
             encoding: 0,
             encoding_bytes: 0,
-            ready: FairQueue::new(urgent_in_a_row),
+            ready,
             ready_bytes: 0,
             sent: Throughput::default(),
         }
@@ -122,6 +122,13 @@ impl<T> SendQueue<T> {
         let (item, bytes) = self.ready.pop()?;
         self.ready_bytes -= bytes;
         self.sent.count(now, bytes);
+        Some(item)
+    }
+
+    /// See [`FairQueue::pop_free`].
+    pub fn pop_free(&mut self, is_free: impl Fn(&T) -> bool) -> Option<T> {
+        let (item, bytes) = self.ready.pop_free(|(item, _)| is_free(item))?;
+        self.ready_bytes -= bytes;
         Some(item)
     }
 

@@ -10,6 +10,7 @@ use reshuffle_wire::control::{Goal, ToMaster};
 use super::{
     assignment::Assignment,
     batch::Batch,
+    fair_queue::FairQueue,
     planner::{PlanTask, PlannedSegment, Planner},
     pool::{Task, TaskPool},
     queue::SendQueue,
@@ -31,7 +32,12 @@ pub struct StreamSender {
 impl StreamSender {
     pub fn new(max_needs_bytes: u64) -> Self {
         let planner = Planner::new(max_needs_bytes);
-        Self { assignment: None, chunks_assigned: 0, planner, queue: SendQueue::new(URGENT_IN_A_ROW) }
+        Self {
+            assignment: None,
+            chunks_assigned: 0,
+            planner,
+            queue: SendQueue::new(FairQueue::new(URGENT_IN_A_ROW)),
+        }
     }
 
     /// Drops the last goal's work, and withdraws its bursts from the transport if they are of no more use.

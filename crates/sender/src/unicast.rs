@@ -154,7 +154,6 @@ impl Transport for UnicastTransport {
 
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
-            self.pacer.bits_per_second = assignment.bits_per_second;
             self.links.assign(assignment);
         }
     }
@@ -189,6 +188,7 @@ impl Transport for UnicastTransport {
     }
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+        self.pacer.set_rate(now, self.links.assignment.and_then(|it| it.bits_per_second));
         for (receiver, vouchers) in self.vouching.take_due(now) {
             for link in self.links.workers.links_at(receiver) {
                 self.push(Waiting::Message(link, message::encode(&vouchers)));
@@ -198,7 +198,8 @@ impl Transport for UnicastTransport {
             let bytes = self.send(now, waiting, out);
             self.pacer.charge(now, bytes);
         }
-        if !self.is_idle() && now < self.pacer.free_at() {
+        // To wait for workers to dial says nothing of its speed, and must not cost it its share.
+        if !self.is_idle() && (now < self.pacer.free_at() || self.links.awaits_workers(now)) {
             self.held_back_at = Some(now);
         }
         self.held_back_at.take_if(|at| now > *at + USES_ITS_RATE_FOR);

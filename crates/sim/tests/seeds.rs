@@ -112,7 +112,6 @@ fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_waits_for_no_more_than_two_rounds() {
     faults_of_passing(301_000_400_125..301_000_400_126);
 }
@@ -376,7 +375,6 @@ fn a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_of_a_repeated_source_does_not_wait_long_after_a_wipe_in_an_early_start() {
     faults_of_passing(200_000_014_574..200_000_014_575);
 }
@@ -389,4 +387,11 @@ fn a_store_that_opens_late_takes_no_room_for_a_source_that_has_no_goal_yet() {
 #[test]
 fn ranks_can_read_on_a_disk_that_holds_only_one_of_their_samples() {
     assert_eq!(run(301_390_003_135).err(), None);
+}
+
+#[test]
+fn a_read_of_a_mixture_waits_for_the_very_segment_that_has_its_sample() {
+    for seed in [202_140_003_001, 200_160_000_002] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }

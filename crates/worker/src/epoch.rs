@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
-use reshuffle_plan::{Budget, DiskLimit, JobSpec, Portion, SampleId, Share, Stream};
+use reshuffle_plan::{Budget, DiskLimit, InterleavedSlice, JobSpec, Portion, SampleId, Share, Stream};
 use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
@@ -304,6 +304,13 @@ impl EpochState {
     /// The same, while a stream in reading order brings that slice.
     pub fn arriving_steps(&self) -> Option<&reshuffle_plan::grid::StepTable> {
         self.released_steps().filter(|it| self.is_filling() && it.steps.start == 0 && self.spec.rounds() == 1)
+    }
+
+    /// Where that stream has the slice, if the job has no readers.
+    pub fn interleaved_slice(&self) -> Option<InterleavedSlice> {
+        let members = &self.readable().filter(|_| self.is_filling() && self.spec.grid.is_none())?.members;
+        let (worker, samples) = (members.index_of(&self.name)? as usize, self.released_samples()?.len());
+        Some(InterleavedSlice { worker, workers: members.names().len(), samples })
     }
 
     /// The released slice, if the cache still follows the plan that brought it.

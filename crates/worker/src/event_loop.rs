@@ -399,7 +399,7 @@ impl Worker {
         let released = state.released_samples().map_or(&[][..], |slice| slice);
         // Before the trainers' turn, so that what they wait for is fetched first.
         if state.is_in_effect() && state.is_filling() {
-            self.receiver.fill_gaps(now, released, state.arriving_steps(), cache, out);
+            self.receiver.fill_gaps(now, released, state, cache, out);
         }
         // While there is no master, the stream stands still for all. To fetch instead would send the epoch twice.
         if !self.master.is_welcomed() || state.goal.is_none() {

@@ -19,7 +19,7 @@ use super::{Director, callers::WorkerSlot, segments::SegmentScheduler};
 pub(super) const NEARLY_WHOLE: f64 = 0.1;
 
 /// A read for another segment, or for one that a dead sender had, waits behind all that senders have in hand.
-/// So each has only this much of a stream in reading order, and at most half a second of the link.
+/// So each has only this much of a stream in reading order, and at most half a second of its share of the link.
 const IN_HAND_BYTES: u64 = 64 << 20;
 
 /// Chunks of which nothing is wanted finish at once, so a sender may seem late for a moment.
@@ -146,13 +146,15 @@ impl Director {
     }
 
     pub(super) fn scheduler_in_reading_order(&self) -> SegmentScheduler {
-        let (state, link) = (&self.state, &self.log.link);
+        let link = &self.log.link;
+        let senders = self.senders().count().max(1) as u64;
         let in_hand_bytes =
-            link.bits_per_second.map_or(IN_HAND_BYTES, |bits| IN_HAND_BYTES.min(bits / 8 / 2));
-        let slice_samples = self.spec().sizes.samples().div_ceil(state.roster.members.count().into());
+            link.bits_per_second.map_or(IN_HAND_BYTES, |bits| IN_HAND_BYTES.min(bits / 8 / 2 / senders));
+        let spec = self.spec();
+        // A repeated source all comes in its first pass, where segments are as heavy as if each pass were sent.
         SegmentScheduler::in_reading_order(
-            self.spec().sizes.bytes(),
-            slice_samples.try_into().unwrap_or(u32::MAX),
+            spec.sizes.bytes().max(spec.epoch_bytes()),
+            spec.epoch_samples().try_into().unwrap_or(u32::MAX),
             in_hand_bytes,
         )
     }

@@ -50,10 +50,10 @@ impl SegmentScheduler {
     }
 
     /// For a stream in reading order, of which a sender should have only about `in_hand_bytes` at once.
-    pub fn in_reading_order(stream_bytes: u64, slice_samples: u32, in_hand_bytes: u64) -> Self {
-        // A short slice leaves most segments empty, and a chunk should not be.
+    pub fn in_reading_order(stream_bytes: u64, samples: u32, in_hand_bytes: u64) -> Self {
+        // A short epoch leaves most segments empty, and a chunk should not be.
         let chunk_segments = segments_in(CHUNK_BYTES.min(in_hand_bytes / CHUNKS_A_SENDER), stream_bytes)
-            .max(SEGMENTS.div_ceil(slice_samples.max(1)));
+            .max(SEGMENTS.div_ceil(samples.max(1)));
         let chunks = in_hand_bytes / (stream_bytes / u64::from(SEGMENTS / chunk_segments)).max(1);
         Self {
             slow: Some(BTreeSet::new()),

@@ -11,6 +11,7 @@ use std::ops::Range;
 use super::{Reader, Step};
 use crate::{
     Permutation, RandomKey,
+    search::first_where,
     threads::{in_parallel, threads_for},
 };
 
@@ -41,12 +42,22 @@ impl Mix {
         self.turns.last().map_or(0, |turns| turns.end)
     }
 
-    /// The turns that some reader takes at this step, and none at an earlier one.
-    pub fn first_due_at(&self, step: Step) -> impl Iterator<Item = Turn> {
-        self.turns.iter().flat_map(move |turns| {
-            let before = |step| (u64::from(step) * turns.len() as u64).div_ceil(self.steps().into()) as u32;
-            turns.start + before(step)..turns.start + before(step + 1)
-        })
+    /// The turns in the order in which they fall due, from the `first` of that order on.
+    pub fn in_due_order(&self, first: u32) -> impl Iterator<Item = Turn> {
+        let due_before = move |step| self.turns.iter().map(|turns| self.due_before(step, turns)).sum::<u32>();
+        let step = first_where(0..self.steps(), |step| due_before(step + 1) > first);
+        let due_at = move |step| {
+            let of = move |turns: &Range<Turn>| {
+                turns.start + self.due_before(step, turns)..turns.start + self.due_before(step + 1, turns)
+            };
+            self.turns.iter().flat_map(of)
+        };
+        (step..self.steps()).flat_map(due_at).skip((first - due_before(step)) as usize)
+    }
+
+    /// How many of a source's turns some reader has taken before this step.
+    fn due_before(&self, step: Step, turns: &Range<Turn>) -> u32 {
+        (u64::from(step) * turns.len() as u64).div_ceil(self.steps().max(1).into()) as u32
     }
 
     /// How many steps need no more than so many rows of each source.

@@ -10,7 +10,7 @@ use super::{
     lot::Pass,
     mix::{Mix, Turn},
 };
-use crate::{Epoch, Permutation, RandomKey, SampleId};
+use crate::{Epoch, Permutation, RandomKey, ReadingOrder, SampleId};
 
 /// One use of a sample: what is trained on. A sample that is repeated may be drawn twice for one slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub struct Drawn {
 
 pub struct Order<'a> {
     mix: Mix,
+    readers: u32,
     /// In the order of their turns.
     decks: Vec<Deck<'a>>,
     /// For each round, the steps that can be read once it is whole.
@@ -67,7 +68,7 @@ impl<'a> Order<'a> {
         let by_round = |round: usize| delivered[round..].iter().step_by(rounds).copied();
         let mix = Mix::new(by_round(rounds - 1), grid.readers, key.named("mix"));
         let steps_by_round = (0..rounds).map(|round| mix.steps_within(by_round(round))).collect();
-        Self { mix, decks, steps_by_round }
+        Self { mix, readers: grid.readers, decks, steps_by_round }
     }
 
     /// The same for every reader.
@@ -98,9 +99,17 @@ impl<'a> Order<'a> {
             .filter_map(move |cell| columns.draw((cell % width) as usize, (cell / width) as Step))
     }
 
-    /// What the reader may need from this step on, and not before. With one source, that is just the step's sample.
-    pub fn first_due_at(&self, reader: Reader, step: Step) -> impl Iterator<Item = Drawn> {
-        self.mix.first_due_at(step).filter_map(move |turn| self.draw(reader, turn, step))
+    /// The samples of one segment of a stream in reading order, each with its pass. Such a stream has the turns in the
+    /// order in which they fall due, and each turn reader by reader.
+    pub fn in_segment(&self, segment: u32) -> impl Iterator<Item = (SampleId, Tick)> {
+        let width = self.readers as usize;
+        let cells = ReadingOrder::positions(segment..segment + 1, self.steps() as usize * width);
+        let lines = cells.start / width..cells.end.div_ceil(width);
+        lines.clone().zip(self.mix.in_due_order(lines.start as u32)).flat_map(move |(line, turn)| {
+            let cells = cells.start.max(line * width)..cells.end.min((line + 1) * width);
+            let drawn = cells.filter_map(move |cell| self.draw((cell % width) as Reader, turn, line as Step));
+            drawn.map(|it| (it.sample, it.tick))
+        })
     }
 
     fn draw(&self, reader: Reader, turn: Turn, step: Step) -> Option<Drawn> {
@@ -136,5 +145,21 @@ impl Columns<'_> {
     pub fn draw(&self, column: usize, step: Step) -> Option<Drawn> {
         let turn = self.schedules.as_ref().map_or(step, |schedules| schedules[column][step as usize]);
         self.order.draw(self.readers[column], turn, step)
+    }
+
+    /// Cell by cell, the segment of a stream in reading order. Empty if there is one source, so that turns are steps.
+    pub(super) fn segments(&self) -> Vec<u16> {
+        let Some(schedules) = &self.schedules else { return Vec::new() };
+        let mut lines = vec![0; self.order.steps() as usize];
+        for (line, turn) in (0..).zip(self.order.mix.in_due_order(0)) {
+            lines[turn as usize] = line;
+        }
+        let (steps, width) = (lines.len(), self.order.readers as usize);
+        let segment = |cell: usize| {
+            let (step, column) = (cell / self.readers.len(), cell % self.readers.len());
+            let place = lines[schedules[column][step] as usize] * width + self.readers[column] as usize;
+            ReadingOrder::segment(place, steps * width).expect("every turn falls due") as u16
+        };
+        (0..steps * self.readers.len()).map(segment).collect()
     }
 }

@@ -31,6 +31,9 @@ pub struct StepTable {
     /// The positions whose samples come in a round before their step's, each with that round. Only workers need them.
     #[serde(skip)]
     pub early: Vec<(usize, u32)>,
+    /// In a mixture, each cell's segment of a stream in reading order. Only workers need them.
+    #[serde(skip)]
+    pub segments: Vec<u16>,
 }
 
 impl StepTable {
@@ -42,27 +45,28 @@ impl StepTable {
         };
         samples_before(step.clamp(self.steps.start, self.steps.end)) - samples_before(self.steps.start)
     }
-}
 
-impl StepTable {
-    /// What these segments of a stream in reading order carry of a whole slice. They are cut with the holes counted in.
-    pub fn positions(&self, segments: Range<u32>) -> Range<usize> {
-        let position = |cell: usize| cell - self.holes.partition_point(|&hole| hole < cell as u64);
-        let cells = ReadingOrder::positions(segments, self.cells());
-        position(cells.start)..position(cells.end)
+    /// What these segments of a stream in reading order carry of a whole slice.
+    pub fn positions(&self, segments: Range<u32>) -> impl Iterator<Item = usize> {
+        let all = 0..self.positions_before(self.steps.end) as u32;
+        let first_of = |segment| first_where(all.clone(), |it| self.segment(it as usize) >= Some(segment));
+        let is_sorted = self.segments.is_empty();
+        let within = if is_sorted { first_of(segments.start)..first_of(segments.end) } else { all };
+        within
+            .map(|it| it as usize)
+            .filter(move |&it| self.segment(it).is_some_and(|of| segments.contains(&of)))
     }
 
     /// The segment that carries this position. Absent if the slice has no such position.
     pub fn segment(&self, position: usize) -> Option<u32> {
         let is_later = |hole: u32| self.holes[hole as usize] - u64::from(hole) > position as u64;
-        ReadingOrder::segment(
-            position + first_where(0..self.holes.len() as u32, is_later) as usize,
-            self.cells(),
-        )
-    }
-
-    fn cells(&self) -> usize {
-        self.steps.end as usize * self.readers.len()
+        let cell = position + first_where(0..self.holes.len() as u32, is_later) as usize;
+        if !self.segments.is_empty() {
+            return self.segments.get(cell).map(|&segment| segment.into());
+        }
+        let (step, width) = (cell.checked_div(self.readers.len())?, self.job_readers as usize);
+        let reader = self.readers[cell % self.readers.len()] as usize;
+        ReadingOrder::segment(step * width + reader, self.steps.end as usize * width)
     }
 }
 
@@ -110,6 +114,7 @@ impl Grid {
                 most_holes,
                 all_holes,
                 early,
+                segments: columns.segments(),
             },
         )
     }

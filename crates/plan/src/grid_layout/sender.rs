@@ -6,7 +6,6 @@ use super::{LegPlan, clocks::Clock, timetable::Blocks};
 use crate::{
     Broadcast, Bundle, Mask, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx, bits,
     grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Time, Whereabouts, at},
-    reading_order::ReadingOrder,
     scheme::distinct,
     segments::HEADER_BYTES,
 };
@@ -81,18 +80,14 @@ impl SegmentPlanner<'_> {
     /// A plain stream to an epoch of one round. A sample that is read twice comes for the first time, and what is held
     /// without being read is spread over the stream.
     pub fn in_reading_order(&self, stream: Stream, order: &Order, emit: &mut dyn FnMut(Broadcast)) {
-        let mut draws = Vec::new();
-        for readers in (0..self.map.workers()).map(|worker| self.dealing.readers(worker)) {
-            let (segments, count) = (self.segment..self.segment + 1, readers.len());
-            let positions = ReadingOrder::positions(segments, order.steps() as usize * count).enumerate();
-            draws.extend(positions.map(|(turn, at)| (turn as u32, readers[at % count], (at / count) as u32)));
-        }
-        draws.sort_by_key(|&(turn, ..)| turn);
         let first_tick = |sample| self.plan.clocks.draws(self.grid, sample).next().map(|(tick, _)| tick);
-        let drawn = draws.into_iter().flat_map(|(_, reader, step)| order.first_due_at(reader, step));
-        let read = drawn.filter(|it| self.reads_one_pass || first_tick(it.sample) == Some(it.tick));
+        let is_first = |&(sample, tick): &_| self.reads_one_pass || first_tick(sample) == Some(tick);
+        let read = order.in_segment(self.segment).filter(is_first);
         let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| first_tick(it).is_none());
-        read.map(|it| it.sample).chain(unread).filter_map(|it| self.to_holders(stream, it)).for_each(emit);
+        read.map(|(sample, _)| sample)
+            .chain(unread)
+            .filter_map(|it| self.to_holders(stream, it))
+            .for_each(emit);
     }
 
     fn to_holders(&self, stream: Stream, sample: SampleId) -> Option<Broadcast> {

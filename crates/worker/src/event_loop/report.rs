@@ -109,9 +109,10 @@ impl Worker {
             awaits_room: self.receiver.awaits_room(cache),
             is_cramped: self.receiver.is_cramped(cache),
             awaited_segment: self.trainers.awaited_position(state, cache).and_then(|position| {
-                match state.arriving_steps() {
-                    Some(steps) => steps.segment(position as usize),
-                    None => ReadingOrder::segment(position as usize, slice_samples as usize),
+                match (state.arriving_steps(), state.interleaved_slice()) {
+                    (Some(steps), _) => steps.segment(position as usize),
+                    (_, Some(slice)) => slice.segment(position as usize),
+                    _ => ReadingOrder::segment(position as usize, slice_samples as usize),
                 }
             }),
         })

@@ -24,13 +24,16 @@ mod vouchers;
 use std::ops::Range;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
+use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
 pub use self::vouchers::Vouchers;
 use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
-use super::cache::{Mark, SampleCache};
+use super::{
+    cache::{Mark, SampleCache},
+    epoch::EpochState,
+};
 
 pub struct Receiver {
     pub transport: Upstream,
@@ -92,17 +95,16 @@ impl Receiver {
         &mut self,
         now: Time,
         slice: &[SampleId],
-        steps: Option<&StepTable>,
+        state: &EpochState,
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
         for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
-            let positions = match steps {
-                Some(steps) => steps.positions(segments),
-                None => ReadingOrder::positions(segments, slice.len()),
-            };
-            for &sample in &slice[positions] {
-                cache.stop_awaiting(sample);
+            let give_up = |position: usize| cache.stop_awaiting(slice[position]);
+            match (state.arriving_steps(), state.interleaved_slice()) {
+                (Some(steps), _) => steps.positions(segments).for_each(give_up),
+                (_, Some(slice)) => slice.positions(segments).for_each(give_up),
+                _ => ReadingOrder::positions(segments, slice.len()).for_each(give_up),
             }
         }
         self.fetcher.complete_drafts(cache);

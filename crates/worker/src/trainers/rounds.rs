@@ -3,6 +3,7 @@
 //!
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
+//! It also is once a round's worth of other records has come, and its own round has yet to begin.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -19,6 +20,8 @@ const LEAST_WAIT: Duration = ms(250);
 /// How far ahead of a read samples are fetched. The stream may yet bring them, so this is little.
 const AHEAD_BYTES: u64 = 4 << 20;
 const AHEAD_ROUND_DIVISOR: usize = 8;
+/// Ranks that take turns in a very short round are passed by this many records in the normal course.
+const LEAST_PASSING_RECORDS: u32 = 12;
 /// Trainers that do discard may read about so many before they first say so.
 const FIRST_BATCH_SAMPLES: usize = 16;
 
@@ -32,7 +35,10 @@ pub struct Rounds {
     now: Time,
     /// When a read first had to wait after that.
     waiting_since: Option<Time>,
-    /// Whether a read has stopped waiting for the stream since then.
+    /// The first position that a read waits for, and how many records have come since it was the first.
+    first_read: Option<usize>,
+    passing_records: u32,
+    /// Whether a read has stopped waiting for the stream since that last moved.
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
     cramped_reads: BTreeSet<usize>,
@@ -84,6 +90,10 @@ impl Rounds {
         if (was.plans, was.awaited) != (is.plans, is.awaited) || (is.held > was.held && !self.fetches_ahead) {
             self.expect_progress(now);
         }
+        if was.plans == is.plans {
+            let arrived = was.awaited.saturating_sub(is.awaited).max(is.held.saturating_sub(was.held));
+            self.passing_records = self.passing_records.saturating_add(arrived);
+        }
         self.progress = is;
         if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
             if has_left {
@@ -93,6 +103,12 @@ impl Rounds {
             cache.pin_only(
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
+        }
+    }
+
+    pub fn set_first_read(&mut self, position: Option<usize>) {
+        if std::mem::replace(&mut self.first_read, position) != position {
+            self.passing_records = 0;
         }
     }
 
@@ -119,7 +135,10 @@ impl Rounds {
         if is_to_come {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
-            if self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
+            let is_far_ahead = position >= slice.begun
+                && self.first_read == Some(position)
+                && self.passing_records > cache.plan().slice_progress().1.max(LEAST_PASSING_RECORDS);
+            if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
             }
             self.fetches_ahead = true;
@@ -180,7 +199,29 @@ mod tests {
     use reshuffle_store::MemoryDisk;
 
     use super::*;
-    use crate::cache::tests::Rig;
+    use crate::cache::tests::{Rig, layout};
+
+    #[test]
+    fn a_read_of_a_later_round_is_fetched_once_a_rounds_worth_has_passed_it() {
+        let (mut rig, samples) =
+            (Rig::new(MemoryDisk::new(), 80, 100), Vec::from_iter((0..80).map(SampleId)));
+        let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
+        rounds.set_first_read(Some(70));
+        for arrival in 0..=20 {
+            let slice =
+                ArrivingSlice { samples: &samples, begun: (arrival as usize / 20 + 1) * 20, early: &[] };
+            if arrival % 20 == 0 {
+                let round = layout((arrival..arrival + 20).map(|sample| (sample, 0)));
+                rig.follow(Share { has_rounds: true, ..round }, 8000, &[]);
+                rig.settle();
+                rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+            }
+            rig.deliver(arrival, 0);
+            rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+            let waits = matches!(rounds.admit(70, slice, &discards, &mut rig.cache), Admission::Wait);
+            assert_eq!(waits, arrival < 20);
+        }
+    }
 
     #[test]
     fn reads_whose_samples_do_not_fit_together_take_turns() {
