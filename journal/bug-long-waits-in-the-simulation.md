@@ -130,7 +130,42 @@ All the open seeds had drifted and passed, so they showed nothing. We printed ea
 | with all | | 5.4 s | 3 | 9.3 s | 1 |
 
 So the tail is thinner, and not gone. In these jobs one sample takes up to a second of a relay's share, and every sender may have one waiting at every relay. The worst job over relays also lost 4 s to a reset that its sender noticed late.
-The one that still fails, seed 200000014574, had a worker wiped as the stream ended, and is a known issue.
+The one that still fails, seed 200000014574, had a worker wiped as the stream ended. The next section ends that.
 
 Changes in the worker then moved seed 1007080486 onto a wait of 15.1 s. Two heavy chunks, each with a read that waited, lay at one of three multicast senders, which was the next to have room. Such a chunk now goes at once to a sender that no read waits for.
 The tail was not measured again.
+
+## Mixtures and rounds
+
+About 1 in 100 long early starts of a mixture still failed, among them seeds 202140003001 and 200160000002. We printed each job's longest wait as a share of its limit, in time or in bytes, from seed 20,000,000 of each family on.
+A weight of 2.5 triples the cap, so the limit on bytes is then 5 s of the link.
+
+| | cause | fix |
+|---|---|---|
+| 1 | A segment had every reader's sample of each turn that fell due at one step: up to 24 samples, on one sender of three. Chunks were sized as if no source were repeated. | The stream has one turn after another, reader by reader, and chunks go by the epoch's samples. |
+| 2 | A worker awaited the segment of its position, but the sample lay in that of the step at which its turn first fell due. So it waited for one chunk, fetched the sample, and then got it again from the stream. | The step table has each cell's true segment, at 2 bytes a sample, in mixtures only. |
+| 3 | With rounds, a read that was several rounds ahead waited for as long as the stream moved. | Once a round's worth of records has passed the first waiting read and its own round has not begun, it is fetched. |
+| 4 | An urgent fetch of one sample waited for all samples of the fetches that had been hurried before it. | Urgent fetches go round-robin, a block each. |
+| 5 | Urgent fetches were to get two bytes for each of the stream's, but the stream's turn was at least a block. | What it had too much counts towards its next turn. |
+| 6 | Each sender had half a second of the whole link in hand. | Half a second of its share. |
+| 7 | Under `peers`, a restarted sender lost its share while it waited for workers to dial. | That counts as using it. |
+| 8 | A block that left at an eighth of a share was paid off at that rate, for seconds after the share had come back. | The pacer pays its debt at the new rate. |
+| 9 | Without readers, all slices of equal length had their samples in the same segments, so a chunk had one of each worker. | The slices take turns. |
+
+| longest wait of a job, as a share of the limit | jobs | nine in ten | over a half | the worst |
+|---|---|---|---|---|
+| mixtures on the three transports, before | 178 | 0.62 to 0.74 | 38 | 2 failed |
+| with 1 and 2 | | 0.39 to 0.47 | 6 | 0.87 |
+| mixtures over relays and between peers, with 1 and 2 | 377 | 0.45 | 22 | 0.87 |
+| with 4 to 7 too, which were not measured apart | | 0.34 to 0.40 | 13 | 0.87 |
+| with 8 too | | 0.34 to 0.39 | 10 | 0.79 |
+| rounds, before | 178 | 0.20 to 0.40 | 8 | 0.98 |
+| with 3 | | 0.20 to 0.34 | 0 | 0.49 |
+| one source with readers, before | 178 | 0.37 to 0.42 | 3 | 0.59 |
+| with 1 | | 0.27 to 0.31 | 0 | 0.41 |
+| no readers, before | 178 | 0.33 to 0.43 | 3 | 0.65 |
+| with 4 to 9 | 367 | 0.27 to 0.32 | 1 | 0.51 |
+
+Of the worst that are left, most had a connection reset that only one end saw. The other finds out after 4.5 s.
+
+A repeat could await the segment of its first draw too. That was not built: after a late start in a second pass, each read would turn the whole stream to another segment, where now it fetches one sample.
