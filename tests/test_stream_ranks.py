@@ -231,6 +231,7 @@ def test_an_elastic_resume_tells_apart_the_uses_of_a_sample_that_is_repeated(up,
 
 
 def lose_the_spill_folder(folder, rank, socket):
+    laggards.IDLE_S = 0.5
     (own := folder / f"spill{rank}").mkdir()
     with pytest.raises(reshuffle.Error, match="for each local rank"):
         open_stream(socket, local=(0, 2))
@@ -251,7 +252,7 @@ def test_a_rank_that_cannot_set_its_rest_aside_tells_those_who_wait(up, tmp_path
 
 def run_an_epoch_ahead(rank, socket):
     """Rank 1 has nearly all of epoch 0 to keep."""
-    tempfile.tempdir = "/no/such/folder"
+    tempfile.tempdir, laggards.IDLE_S = "/no/such/folder", 0.5
     refusal = pytest.raises(reshuffle.Error, match=r"in memory.*spill_dir")
     for has_room in True, False:
         share.MEMORY_FRACTION *= has_room
@@ -271,6 +272,30 @@ def test_a_rank_keeps_its_rest_on_no_disk_and_in_bounded_memory(up):
     cluster = up(2)
     keys = on_ranks(cluster, cluster.workers, run_an_epoch_ahead)
     assert keys == [flat(own)[:80] for own in shares(cluster, cluster.workers, 2)]
+
+
+def run_out_of_memory(folder, rank, socket):
+    """Each step has a collective call, and takes one batch or several, as when gradients accumulate."""
+    share.MEMORY_FRACTION, stops = 0, []
+    for policy, batches_a_step in [("raise", 1), ("raise", 7), ("skip", 1), ("skip", 7)]:
+        open_ours = partial(open_stream, socket, reshuffle.pack(32 + 8 * rank, 1), laggards=policy)
+        stream, batches = open_ours(), []
+        with pytest.raises(reshuffle.Unreadable, match=r"rank w0/0 cannot keep .*spill_dir"):  # noqa: PT012
+            for count, batch in enumerate(stream, 1):
+                batches.append(tokens_of(batch))
+                stream.commit(count)
+                if count % batches_a_step == 0:
+                    dist.barrier()
+        stream.gather()
+        batches += train(open_ours(state=stream.state_dict(), spill_dir=folder), 5)[0]
+        assert batches == train(open_ours(spill_dir=folder), len(batches))[0]
+        stops.append(len(batches))
+    return stops
+
+
+def test_ranks_with_no_room_for_a_rest_all_raise_at_one_batch_and_can_save(up, tmp_path):
+    one, other = on_ranks(up(2), ["w0", "w1"], partial(run_out_of_memory, tmp_path))
+    assert one == other
 
 
 def test_a_loop_that_waits_for_ranks_with_batches_left_is_told_why(up, monkeypatch, caplog):

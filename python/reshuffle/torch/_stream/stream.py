@@ -216,9 +216,10 @@ class Stream:
         while source is self._ledger.source:
             pace.idle_since = None
             try:
-                epochs.check()
-                if meetings:
-                    source.skip_to(meetings.leading_epoch(pace.batches) - 1)
+                # A batch counts as begun only once no other rank can hold it up.
+                leading_epoch = meetings.leading_epoch(pace.batches) if meetings else 0
+                epochs.begin_batch()
+                source.skip_to(leading_epoch - 1)
                 batch, mark = _checked_pair(next(pairs, None), mark)
             finally:
                 pace.idle_since = time.monotonic()
