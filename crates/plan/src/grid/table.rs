@@ -30,10 +30,10 @@ pub struct StepTable {
     pub all_holes: u64,
     /// The positions whose samples come in a round before their step's, each with that round. Only workers need them.
     #[serde(skip)]
-    pub early: Vec<(usize, u32)>,
+    pub early: Box<[(usize, u32)]>,
     /// In a mixture, each cell's segment of a stream in reading order. Only workers need them.
     #[serde(skip)]
-    pub segments: Vec<u16>,
+    pub segments: Box<[u16]>,
 }
 
 impl StepTable {
@@ -113,8 +113,8 @@ impl Grid {
                 holes,
                 most_holes,
                 all_holes,
-                early,
-                segments: columns.segments(),
+                early: early.into(),
+                segments: columns.segments().into(),
             },
         )
     }
