@@ -341,7 +341,7 @@ impl TrainerSessions {
         if let Some(slice) = state.arriving_slice() {
             cache.set_awaited_by_reads(self.waiting_reads(state).into_values().collect());
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
-            self.rounds.set_first_read(self.first_waiting_position());
+            self.rounds.set_first_read(self.waiting_positions().first().copied());
             let wanted = self.waiters.values().filter_map(|it| {
                 if let Request::Name { position, .. } = it.request { Some(position as usize) } else { None }
             });
