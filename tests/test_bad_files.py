@@ -324,9 +324,9 @@ def test_a_last_sample_may_be_odd_in_a_way_that_others_are(folder, caption):
     assert indexed(folder)[0] == 40
 
 
-@pytest.mark.parametrize("label", [None, bytes(4)])
-def test_only_the_last_sample_may_lack_a_label_or_have_one_of_zeros(folder, label):
-    fields = {"jpg": b"x" * 3000, "cls": (7).to_bytes(4, "little")}
+@pytest.mark.parametrize(("usual", "label"), [(b"7", None), (b"\7\0\0\0", None), (b"\7\0\0\0", bytes(4))])
+def test_only_the_last_sample_may_lack_a_label_or_have_one_of_zeros(folder, usual, label):
+    fields = {"jpg": b"x" * 3000, "cls": usual}
     files = {f"{number}.{field}": data for number in range(20) for field, data in fields.items()}
     files["19.cls"] = label
     (folder / "0.tar").write_bytes(tar_of({key: data for key, data in files.items() if data}))
