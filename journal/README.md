@@ -294,6 +294,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A folder stood for whoever had its port](bug-folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [New machines forgot a drop](bug-new-machines-forgot-a-drop.md)
+- [A worker that was cut off served dropped samples](bug-a-cut-off-worker-served-dropped-samples.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)
@@ -349,7 +350,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A lease that could not be revoked](bug-a-lease-that-could-not-be-revoked.md)
 - [A wipe after an install](bug-a-wipe-after-an-install.md)
 - [A budget that stopped growing](bug-a-budget-that-stopped-growing.md)
-- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md), which is fixed in part
+- [With no spare, the index passed its allowance](bug-an-index-past-its-allowance.md)
 - [A repack of thousands of syncs](bug-a-repack-of-thousands-of-syncs.md), which is open
 - [A small disk that went unsaid](bug-a-small-disk-unsaid.md)
 - [A crash as Python exits](bug-a-crash-as-python-exits.md)

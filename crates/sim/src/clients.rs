@@ -16,7 +16,7 @@ use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
     control::{Release, ToMaster},
-    local::{Entry, Holding, Lease, LocalRank, Request, Response, SliceHeader},
+    local::{Entry, Holding, Lease, LocalRank, Refusal, Request, Response, SliceHeader},
     message,
 };
 
@@ -218,6 +218,12 @@ impl Machine for Trainer {
             (Response::Located(entry), Some(reading)) => {
                 (reading.located, reading.locates) = (Some(entry), reading.locates + 1);
             }
+            (Response::Refused(Refusal::Dropped), Some(reading)) => {
+                let discard =
+                    Request::Discard { lease: reading.header.lease, positions: vec![reading.position] };
+                (reading.position, reading.locates) = (reading.position + u32::from(self.config.rank.of), 0);
+                self.tell(&discard, out);
+            }
             _ => self.reading = None,
         }
         let list = self.config.folder.attachments.take(self.host(), link);
@@ -256,8 +262,18 @@ impl Machine for Trainer {
             }
             let first_position = self.config.slice_samples * launcher.borrow().skipped_percent[1] / 100;
             let (rank, early_start) = (self.config.rank, self.config.starts_early.then_some(first_position));
+            let in_hand =
+                self.holding.as_ref().filter(|it| !it.has_left).map(|it| it.lease).unwrap_or_default();
             self.ask(
-                Request::Epoch { epoch, checkpoint, members, rank, made_at: Time::ZERO, early_start },
+                Request::Epoch {
+                    epoch,
+                    checkpoint,
+                    members,
+                    rank,
+                    made_at: Time::ZERO,
+                    early_start,
+                    in_hand,
+                },
                 out,
             );
         } else if let Some(reading) = self.reading.take_if(|_| self.pending.is_none()) {
