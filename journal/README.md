@@ -331,6 +331,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`run` killed the wrong processes, and missed signals](bug-run-and-other-processes.md)
 - [`run` aborted as it exited](bug-run-aborted-as-it-exited.md)
 - [Tests met each other's ports and process ids](bug-tests-met-each-other.md)
+- [One rig, and tests that failed on a busy machine](one-rig.md)
 - [Torchrun forgot its agents when the clock leapt](bug-torchrun-forgets-its-agents.md)
 - [An install ended a launch that was gathering](bug-an-install-ended-a-launch.md)
 - [Mistakes that nobody named](bug-mistakes-that-nobody-named.md)
