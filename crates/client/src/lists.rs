@@ -39,6 +39,13 @@ impl Lists {
         _ = entries[position].set(Box::new(entry));
     }
 
+    /// See [`MappedList::prefetch`].
+    pub fn prefetch(&self, positions: impl Iterator<Item = usize>) {
+        if let Some(link) = self.first.get() {
+            link.list.prefetch(positions);
+        }
+    }
+
     /// The key and hash are the first that were given, whatever a worker says later. The place is the latest.
     pub fn get(&self, position: usize) -> io::Result<Option<ListEntry<'_>>> {
         let mut found = self.unlisted.get().and_then(|entries| entries[position].get()).map(as_listed);

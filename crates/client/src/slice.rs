@@ -210,6 +210,8 @@ impl Slice {
         most_bytes: usize,
     ) -> Vec<(&[u8], Cow<'a, [u8]>)> {
         let (mut read, mut room) = (Vec::new(), most_bytes);
+        let known = positions.iter().filter(|&&position| position < self.len());
+        self.lists.prefetch(known.map(|&position| self.edition.in_release(position)));
         let mut append = |data: &File, position| {
             let entry = self.listed(position).ok()?.filter(|entry| entry.is_readable)?;
             let (start, size) = (stored.len(), total_bytes(&entry.extents)?);

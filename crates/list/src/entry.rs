@@ -18,13 +18,32 @@ pub struct ListEntry<'a> {
     pub is_readable: bool,
 }
 
-impl<'a> ListEntry<'a> {
-    pub(crate) fn encode(&self, mut out: Vec<u8>) -> Vec<u8> {
-        out.extend(self.hash);
-        postcard::to_extend(&(self.key, self.original_size, &self.extents[..]), out)
-            .expect("writing to a Vec cannot fail")
+/// Entries in the form in which a list has them.
+#[derive(Default)]
+pub struct Records {
+    pub(crate) bytes: Vec<u8>,
+    /// Where each starts in those, and its length.
+    pub(crate) places: Vec<(u64, u64)>,
+}
+
+impl Records {
+    pub fn push(&mut self, entry: &ListEntry) {
+        let start = self.bytes.len() as u64;
+        self.bytes.extend_from_slice(entry.hash);
+        // Postcard would take the key byte by byte.
+        self.put(&entry.key.len());
+        self.bytes.extend_from_slice(entry.key);
+        self.put(&(entry.original_size, &entry.extents[..]));
+        self.places.push((start, self.bytes.len() as u64 - start));
     }
 
+    fn put(&mut self, fields: &impl serde::Serialize) {
+        let bytes = std::mem::take(&mut self.bytes);
+        self.bytes = postcard::to_extend(fields, bytes).expect("writing to a Vec cannot fail");
+    }
+}
+
+impl<'a> ListEntry<'a> {
     pub(crate) fn decode(record: &'a [u8], is_readable: bool) -> Option<Self> {
         let (hash, fields) = record.split_first_chunk()?;
         let ((key, original_size, count), mut rest): ((_, _, usize), _) =

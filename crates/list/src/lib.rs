@@ -16,7 +16,7 @@ mod mapped;
 mod pointer;
 mod writer;
 
-pub use entry::{Extents, ListEntry};
+pub use entry::{Extents, ListEntry, Records};
 pub use mapped::MappedList;
 pub use pointer::Pointer;
 pub use writer::List;

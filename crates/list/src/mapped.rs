@@ -25,6 +25,7 @@ use crate::{
 
 /// The first mapping covers this many times the file's length, and each later one this many times the last.
 const GROWTH: usize = 2;
+const MOST_PREFETCHED: usize = 256;
 
 #[derive(Debug)]
 pub struct MappedList {
@@ -67,11 +68,24 @@ impl MappedList {
 
     /// Absent if the worker has yet to list the position, which must be inside the list.
     pub fn get(&self, position: usize) -> io::Result<Option<ListEntry<'_>>> {
+        let pointer = self.pointer(position)?;
+        let Some(range) = pointer.record() else { return Ok(None) };
+        ListEntry::decode(self.record(range)?, pointer.is_readable()).map(Some).ok_or_else(malformed)
+    }
+
+    /// Brings the first of these records into the processor's cache, all at once. They lie in no order.
+    pub fn prefetch(&self, positions: impl Iterator<Item = usize>) {
+        let record_at = |position| self.record(self.pointer(position).ok()?.record()?).ok();
+        let records = Vec::from_iter(positions.take(MOST_PREFETCHED).filter_map(record_at));
+        let ends = records.iter().filter_map(|record| Some(record.first()? ^ record.last()?));
+        std::hint::black_box(ends.fold(0, |all, bytes| all ^ bytes));
+    }
+
+    fn pointer(&self, position: usize) -> io::Result<Pointer> {
         // Only a relaxed load is certain to work on read-only memory.
         let pointer = Pointer(pointer::table(self.map_up_to(0)?, self.len)[position].load(Relaxed));
         fence(Acquire);
-        let Some(range) = pointer.record() else { return Ok(None) };
-        ListEntry::decode(self.record(range)?, pointer.is_readable()).map(Some).ok_or_else(malformed)
+        Ok(pointer)
     }
 
     fn record(&self, range: Range<usize>) -> io::Result<&[u8]> {

@@ -22,7 +22,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{self, FallocateFlags, MemfdFlags, Mode, SealFlags};
 
 use crate::{
-    entry::ListEntry,
+    entry::{ListEntry, Records},
     pointer::{self, POINTER_BYTES, Pointer},
 };
 
@@ -72,21 +72,23 @@ impl List {
 
     /// Writes a record for each entry, which no reader sees before [`Self::publish`].
     pub fn append<'a>(&self, entries: impl IntoIterator<Item = ListEntry<'a>>) -> io::Result<Vec<Pointer>> {
-        let (mut bytes, mut bounds) = (Vec::new(), vec![0]);
-        for entry in entries {
-            bytes = entry.encode(bytes);
-            bounds.push(bytes.len() as u64);
-        }
+        let mut records = Records::default();
+        entries.into_iter().for_each(|entry| records.push(&entry));
+        self.append_records(&records)
+    }
+
+    /// As [`Self::append`].
+    pub fn append_records(&self, Records { bytes, places }: &Records) -> io::Result<Vec<Pointer>> {
         let start = self.end.fetch_add(bytes.len() as u64, Relaxed);
-        let pointers = bounds.windows(2).map(|record| Pointer::to(start + record[0], record[1] - record[0]));
+        let pointers = places.iter().map(|&(offset, len)| Pointer::to(start + offset, len));
         let pointers = Option::from_iter(pointers).ok_or(io::ErrorKind::FileTooLarge)?;
         match &self.memory {
-            Memory::Shared { file, .. } => file.write_all_at(&bytes, start)?,
+            Memory::Shared { file, .. } => file.write_all_at(bytes, start)?,
             Memory::Private { file, .. } => {
                 let (file, start) =
                     (&mut *file.lock().unwrap_or_else(PoisonError::into_inner), start as usize);
                 file.resize(file.len().max(start + bytes.len()), 0);
-                file[start..][..bytes.len()].copy_from_slice(&bytes);
+                file[start..][..bytes.len()].copy_from_slice(bytes);
             }
         }
         Ok(pointers)

@@ -107,9 +107,12 @@ impl BlockingStore {
     pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Description> {
         let mut task = Default::default();
         self.store.describe_in(&mut task, sample);
-        let (described, mut descriptions) = task.run(&*self.disk);
+        let mut found = None;
+        let described = task.run(&*self.disk, |_, Description { key, hash, extents, original_size }| {
+            found = Some(Description { key: key.to_vec(), hash, extents, original_size })
+        });
         self.store.finish_describing(described);
-        descriptions.pop()?
+        found
     }
 }
 

@@ -159,13 +159,22 @@ impl Holdings {
     pub fn prefetch(&self, samples: &[RecordId]) {
         let likely =
             Vec::from_iter(samples.iter().filter_map(|&it| self.row_numbers.find(hash_of(it), |_| true)));
-        let rows = likely.into_iter().map(|&number| &self.rows[number as usize]);
-        touch(rows);
+        let numbers = Vec::from_iter(likely.into_iter().copied());
+        touch(numbers.iter().map(|&number| &self.rows[number as usize]));
     }
 
     /// As [`Self::prefetch`], for [`Self::has`] and [`Self::mark_verified`].
     pub fn prefetch_copies<'a>(&self, copies: impl Iterator<Item = &'a Held>) {
         touch(copies.filter_map(|held| self.rows.get(held.row_hint as usize)));
+    }
+
+    /// Those rows take the place of the next that are removed.
+    pub fn prefetch_last(&self, count: usize) {
+        self.prefetch(&Vec::from_iter(self.rows.iter().rev().take(count).map(|row| row.sample)));
+    }
+
+    pub fn sample_in_row(&self, number: usize) -> Option<RecordId> {
+        Some(self.rows.get(number)?.sample)
     }
 
     pub fn peek(&self, sample: RecordId) -> Option<Summary> {

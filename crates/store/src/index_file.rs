@@ -42,19 +42,21 @@ impl<'a> Reader<'a> {
     }
 
     /// Absent if the slot no longer holds this copy's record.
-    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<IndexRecord>> {
-        let record = self.record_in(held.slot).ok();
+    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<IndexRecord<&[u8]>>> {
+        let len = self.bytes(held.slot.offset(), held.slot.len()).len();
         if let Some(error) = self.error.take() {
             self.window.clear();
             return Err(error);
         }
+        let bytes = &self.window[(held.slot.offset() - self.start) as usize..][..len];
+        let record = IndexRecord::decode(bytes, held.slot).ok();
         let expected = (held.sample, &held.extents, usize::from(held.key_bytes));
         Ok(record.filter(|record| (record.sample, &record.extents, record.key.len()) == expected))
     }
 
     /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between
     /// them. Fails with the version of the first record that has another.
-    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, IndexRecord)) -> Result<usize, u8> {
+    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, IndexRecord<&[u8]>)) -> Result<usize, u8> {
         let (mut offset, mut damaged, mut in_damage) = (0, 0, false);
         self.ahead = std::iter::once(0..end).collect();
         while offset < end {
@@ -77,7 +79,7 @@ impl<'a> Reader<'a> {
         Ok(damaged)
     }
 
-    fn record_in(&mut self, slot: Slot) -> Result<IndexRecord, Unreadable> {
+    fn record_in(&mut self, slot: Slot) -> Result<IndexRecord<&[u8]>, Unreadable> {
         IndexRecord::decode(self.bytes(slot.offset(), slot.len()), slot)
     }
 

@@ -33,8 +33,8 @@ pub(crate) fn job_tag(job: JobId) -> JobTag {
 
 /// All that a trainer needs to read and check a sample.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Description {
-    pub key: Vec<u8>,
+pub struct Description<Key = Vec<u8>> {
+    pub key: Key,
     pub hash: [u8; 32],
     pub extents: Extents,
     /// The length after decompression. Absent if only the sample itself can tell.
@@ -42,13 +42,13 @@ pub struct Description {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct IndexRecord {
+pub(crate) struct IndexRecord<Key = Vec<u8>> {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
     pub sequence: u64,
     pub sample: RecordId,
     pub hash: [u8; 32],
-    pub key: Vec<u8>,
+    pub key: Key,
     /// Their lengths add up to the sample's size.
     pub extents: Extents,
     /// A record without it ends here, or in zeros, and both read as unknown.
@@ -141,9 +141,16 @@ impl IndexRecord {
         }
         out.output.finalize()
     }
+}
+
+impl<'a> IndexRecord<&'a [u8]> {
+    pub fn into_owned(self) -> IndexRecord {
+        let Self { job, sequence, sample, hash, key, extents, original_size } = self;
+        IndexRecord { job, sequence, sample, hash, key: key.to_vec(), extents, original_size }
+    }
 
     /// Fails unless these are the bytes of an intact record that was written to this slot.
-    pub fn decode(bytes: &[u8], slot: Slot) -> Result<Self, Unreadable> {
+    pub fn decode(bytes: &'a [u8], slot: Slot) -> Result<Self, Unreadable> {
         match unseal(bytes, slot).and_then(<[u8]>::split_first) {
             Some((&VERSION, fields)) => Self::from_fields(fields).ok_or(Unreadable::Damaged),
             Some((&version, _)) => Err(Unreadable::OtherVersion(version)),
@@ -151,7 +158,7 @@ impl IndexRecord {
         }
     }
 
-    fn from_fields(fields: &[u8]) -> Option<Self> {
+    fn from_fields(fields: &'a [u8]) -> Option<Self> {
         let ((job, sequence, sample), rest) = postcard::take_from_bytes(fields).ok()?;
         let (&hash, rest) = rest.split_first_chunk()?;
         let ((key, count), mut rest) = postcard::take_from_bytes::<(&[u8], usize)>(rest).ok()?;
@@ -164,7 +171,7 @@ impl IndexRecord {
         }
         let original_size = postcard::from_bytes(rest).unwrap_or(OriginalSize::UNKNOWN);
         let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
-        is_sane.then(|| Self { job, sequence, sample, hash, key: key.to_vec(), extents, original_size })
+        is_sane.then_some(Self { job, sequence, sample, hash, key, extents, original_size })
     }
 }
 

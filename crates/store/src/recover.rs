@@ -99,7 +99,9 @@ impl Store {
     pub fn give_to(disk: &dyn Disk, job: JobId, worker_record: Vec<u8>) -> Result<(), OpenError> {
         let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
         let end = Index::new(disk.len(File::Index)?).space.end();
-        let retag = |slot, record| records.push((slot, IndexRecord { job: job_tag(job), ..record }));
+        let retag = |slot, record: IndexRecord<&[u8]>| {
+            records.push((slot, IndexRecord { job: job_tag(job), ..record.into_owned() }))
+        };
         Reader::new(disk).scan(end, retag).map_err(|_| OpenError::OtherJob)?;
         disk.set_len(File::Index, 0).and_then(|()| disk.sync_all())?;
         Header { job, worker_record, ..header }.write(disk)?;
@@ -154,9 +156,9 @@ impl Store {
 }
 
 fn is_intact(disk: &dyn Disk, held: &Held) -> bool {
-    let Ok(Some(record)) = Reader::new(disk).record_of(held) else { return false };
+    let Ok(Some(IndexRecord { hash, .. })) = Reader::new(disk).record_of(held) else { return false };
     let mut device = DeviceReader::expecting(disk, held.extents.clone());
-    device.has_hash(&held.extents, &record.hash).unwrap_or(false)
+    device.has_hash(&held.extents, &hash).unwrap_or(false)
 }
 
 #[cfg(test)]

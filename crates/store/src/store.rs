@@ -136,6 +136,11 @@ impl Store {
         std::iter::from_fn(next_chunk).flatten()
     }
 
+    /// Held samples have rows from 0 on, mostly in the order of their records. A removal moves the last into the gap.
+    pub fn sample_in_row(&self, row: usize) -> Option<RecordId> {
+        self.held.sample_in_row(row)
+    }
+
     /// Where it begins in the data file.
     pub fn offset_of(&self, sample: RecordId) -> Option<u64> {
         Some(self.held.peek(sample)?.offset)
@@ -457,7 +462,9 @@ impl Store {
     /// For a loop over `samples` that has come to this one.
     fn prefetch_from(&self, number: usize, samples: &[RecordId]) {
         if number % PREFETCHED == 1 {
-            self.prefetch(&samples[number..samples.len().min(number + PREFETCHED)]);
+            let next = &samples[number..samples.len().min(number + PREFETCHED)];
+            self.prefetch(next);
+            self.held.prefetch_last(next.len());
         }
     }
 

@@ -397,7 +397,7 @@ impl Worker {
             out,
         );
 
-        let vouchers = &self.receiver.transport.vouchers;
+        let vouchers = &mut self.receiver.transport.vouchers;
         let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.

@@ -41,6 +41,7 @@ mod job_record;
 mod needs;
 mod receive;
 mod reputation;
+mod sample_table;
 mod serve;
 mod storage;
 mod tasks;

@@ -182,7 +182,7 @@ impl PeerServer {
         now: Time,
         exchange: Option<ExchangeId>,
         cache: &mut SampleCache,
-        vouchers: &Vouchers,
+        vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -220,7 +220,7 @@ impl PeerServer {
         &mut self,
         now: Time,
         cache: &SampleCache,
-        vouchers: &Vouchers,
+        vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
         while self.reads < MOST_SERVES {
@@ -240,7 +240,7 @@ impl PeerServer {
             }
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            let vouchers = samples.into_iter().filter_map(|it| Some((it, vouchers.of(it)?))).collect();
+            let vouchers = vouchers.of(&samples);
             pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None

@@ -9,13 +9,16 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_client::Worker;
+use reshuffle_client::{OnWait, Slice, Worker};
 use reshuffle_corpus::Manifest;
 use reshuffle_plan::{Epoch, SampleId};
 use reshuffle_program::host::random;
 
 /// A trainer that is ahead of its time sleeps, and discards what it has read, about this often.
 const STEP: Duration = Duration::from_millis(20);
+/// Small samples are read a batch at a time, as the PyTorch dataset does.
+const BATCH_SAMPLES: usize = 64;
+const BATCH_BYTES: usize = 64 << 10;
 const DISCARDS_A_ROUND: usize = 16;
 
 pub struct Training {
@@ -65,14 +68,15 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
         let slice = worker.epoch(epoch, None, None, on_wait)?;
         let time = training.time.mul_f64(1.0 - training.spread * random() as f64 / u64::MAX as f64);
         let (began, mut checksum, mut discarded) = (Instant::now(), Checksum::default(), 0);
+        let mut read = 0;
         for position in 0..slice.len() {
             ensure!(!is_stopped(), "interrupted");
-            sample.resize(slice.size(position, on_wait)?, 0);
-            slice.read_into(position, &mut sample, on_wait)?;
-            checksum =
-                checksum.plus(Checksum::of(slice.key(position, on_wait)?, slice.hash(position, on_wait)?));
-            let ahead =
-                time.mul_f64((position + 1) as f64 / slice.len() as f64).saturating_sub(began.elapsed());
+            if position == read {
+                checksum = checksum.plus(read_batch(&slice, position, &mut sample, on_wait)?);
+                read = checksum.samples as usize;
+            }
+            let due = || time.mul_f64((position + 1) as f64 / slice.len() as f64);
+            let ahead = if time.is_zero() { time } else { due().saturating_sub(began.elapsed()) };
             let needs_room = training.rounds > 1
                 && (position + 1 - discarded) * DISCARDS_A_ROUND * training.rounds as usize >= slice.len();
             if needs_room || (training.discard && ahead >= STEP) {
@@ -86,4 +90,23 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
         checksums.push(checksum);
     }
     Ok(checksums)
+}
+
+/// Reads the sample at `first`, and the next ones if they are small and ready.
+fn read_batch(slice: &Slice, first: usize, buffer: &mut Vec<u8>, on_wait: OnWait) -> Result<Checksum> {
+    let size = slice.size(first, on_wait)?;
+    if size <= BATCH_BYTES / 8 {
+        buffer.clear();
+        let positions = Vec::from_iter((first..slice.len()).take(BATCH_SAMPLES));
+        let mut checksum = Checksum::default();
+        for ((key, _), position) in slice.read_ready(&positions, buffer, BATCH_BYTES).iter().zip(first..) {
+            checksum = checksum.plus(Checksum::of(key, slice.hash(position, on_wait)?));
+        }
+        if checksum.samples > 0 {
+            return Ok(checksum);
+        }
+    }
+    buffer.resize(size, 0);
+    slice.read_into(first, buffer, on_wait)?;
+    Ok(Checksum::of(slice.key(first, on_wait)?, slice.hash(first, on_wait)?))
 }

@@ -45,7 +45,7 @@ impl LabelTask {
         let label = |held: Held| {
             let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
             Some((
-                Label { sample: sample.sample()?, size: total_len(&extents), hash, key },
+                Label { sample: sample.sample()?, size: total_len(&extents), hash, key: key.to_vec() },
                 ReadTask { extents },
             ))
         };
@@ -124,21 +124,20 @@ pub struct Described {
 }
 
 impl DescribeTask {
-    /// The descriptions are in the order in which the samples were added. One is absent if its record was not read.
-    pub fn run(self, disk: &dyn Disk) -> (Described, Vec<Option<Description>>) {
+    /// Shows `found` each record that can be read, with the number of samples that were added before it.
+    pub fn run(self, disk: &dyn Disk, mut found: impl FnMut(usize, Description<&[u8]>)) -> Described {
         let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot).zip(0_u32..));
         by_slot.sort_unstable();
         let mut copies = Vec::from_iter(self.copies.into_iter().map(|held| (held, Ok(None))));
-        let (mut index, mut descriptions) =
-            (Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot)), vec![None; copies.len()]);
+        let mut index = Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot));
         for (_, number) in by_slot {
             let (held, finding) = &mut copies[number as usize];
-            let describe = |IndexRecord { key, hash, extents, original_size, .. }| {
-                let original_size = original_size.get(&key, total_len(&extents), held.verified_in.is_some());
-                descriptions[number as usize] = Some(Description { key, hash, extents, original_size });
+            let describe = |IndexRecord { key, hash, extents, original_size, .. }: IndexRecord<&[u8]>| {
+                let original_size = original_size.get(key, total_len(&extents), held.verified_in.is_some());
+                found(number as usize, Description { key, hash, extents, original_size });
             };
             *finding = index.record_of(held).map(|record| record.map(describe));
         }
-        (Described { copies }, descriptions)
+        Described { copies }
     }
 }

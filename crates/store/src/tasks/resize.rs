@@ -109,7 +109,7 @@ impl ShrinkTask {
         let (mut index, mut records, mut chunk) = (Reader::new(disk), Vec::new(), Vec::new());
         for Move { old, new, sequence, copies, is_damaged } in &mut self.moves {
             // A sample that cannot be read must not keep the file from shrinking.
-            let mut record = index.record_of(old).unwrap_or(None);
+            let mut record = index.record_of(old).unwrap_or(None).map(IndexRecord::into_owned);
             for (from, to) in copies.iter() {
                 if !copy(disk, *from, to)? {
                     record = None;

@@ -133,10 +133,14 @@ impl Checks {
     }
 
     /// A sample of it that has no hash yet must be [checked on arrival](Self::check_arrival).
-    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) {
+    /// Returns those that are of the coming slice.
+    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) -> Vec<RecordId> {
+        let mut of_slice = Vec::new();
         for (sample, offset) in write.samples().filter(|&(sample, _)| contents.plan.is_in_slice(sample)) {
             self.slice.file(sample, offset, contents.store.verified_in(sample).unwrap_or(self.trust.round()));
+            of_slice.push(sample);
         }
+        of_slice
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.

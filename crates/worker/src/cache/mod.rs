@@ -69,6 +69,9 @@ pub struct SampleCache {
     plans: u64,
     /// Those that have come alone.
     labels: Vec<(Label, u64)>,
+    /// The samples of the coming slice in the write that is under way, and in those that have ended.
+    arriving: Vec<RecordId>,
+    arrived: Vec<RecordId>,
 }
 
 /// All that a new disk plan is made from, besides what the disk holds.
@@ -120,6 +123,8 @@ impl SampleCache {
             erasure: Erasure::default(),
             plans: 0,
             labels: Vec::new(),
+            arriving: Vec::new(),
+            arrived: Vec::new(),
         }
     }
 
@@ -229,6 +234,11 @@ impl SampleCache {
     /// Each has its sample's length before compression.
     pub fn take_labels(&mut self) -> Vec<(Label, u64)> {
         std::mem::take(&mut self.labels)
+    }
+
+    /// The samples of the coming slice that have been written since the last call, in that order.
+    pub fn take_arrivals(&mut self) -> Vec<RecordId> {
+        std::mem::take(&mut self.arrived)
     }
 
     pub fn backlog_is_full(&self) -> bool {

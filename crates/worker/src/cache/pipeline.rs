@@ -77,6 +77,7 @@ impl SampleCache {
             CacheDone::Write(written) => {
                 self.backlog.note_all_written();
                 let outcome = contents.store.finish_write(written);
+                self.arrived.append(&mut self.arriving);
                 self.erasure.finish_write(outcome.is_err());
                 outcome.map_err(|error| {
                     contents.lose(&error.lost);
@@ -129,7 +130,7 @@ impl SampleCache {
         if !room_check_is_due(self) {
             self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
-                self.checks.note_write(&task, &self.contents);
+                self.arriving = self.checks.note_write(&task, &self.contents);
                 return Some(Task::Write(task));
             }
         }

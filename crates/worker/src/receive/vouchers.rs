@@ -4,37 +4,57 @@
 
 use reshuffle_plan::{DiskPlan, SampleId};
 use reshuffle_wire::voucher::Voucher;
-use rustc_hash::FxHashMap;
 
-/// Many small tables grow without a long pause, and their keys need only 32 bits.
-const TABLES: u64 = 251;
+use crate::sample_table::SampleTable;
+
+/// So many can be sorted within a turn of the loop.
+const MOST_SEARCHED: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Vouchers {
-    /// Empty until the first voucher comes.
-    tables: Vec<FxHashMap<u32, Voucher>>,
+    /// Those that came under earlier plans. As a rule, only their samples are asked for.
+    filed: SampleTable<Voucher>,
+    /// Of two for one sample, the later comes last.
+    recent: Vec<(SampleId, Voucher)>,
 }
 
 impl Vouchers {
-    /// Before a table grows, it forgets the samples that `plan` neither holds nor wants.
     pub fn keep(&mut self, sample: SampleId, voucher: Voucher, plan: &DiskPlan) {
-        self.tables.resize_with(TABLES as usize, FxHashMap::default);
-        let Some((table, key)) = place_of(sample) else { return };
-        let table = &mut self.tables[table];
-        if table.len() == table.capacity() {
-            let sample_of = |key| u64::from(key) * TABLES + sample.0 % TABLES;
-            table.retain(|&key, _| plan.holds(sample_of(key)) || plan.wants(sample_of(key)));
-            table.reserve(table.len() / 2);
+        if self.recent.len() > 2 * plan.tracked_samples() + MOST_SEARCHED {
+            self.file(plan);
         }
-        table.insert(key, voucher);
+        self.recent.push((sample, voucher));
     }
 
-    pub fn of(&self, sample: SampleId) -> Option<Voucher> {
-        let (table, key) = place_of(sample)?;
-        self.tables.get(table)?.get(&key).copied()
+    /// Makes all quick to find, and forgets the samples that `plan` neither holds nor wants. It takes a pass over all.
+    pub fn file(&mut self, plan: &DiskPlan) {
+        let Self { filed, recent: mut all } = std::mem::take(self);
+        let is_of_use = |&(sample, _): &(SampleId, _)| plan.holds(sample) || plan.wants(sample);
+        all.reverse();
+        all.extend(filed.iter().filter(is_of_use));
+        all.sort_by_key(|&(sample, _)| sample);
+        all.dedup_by_key(|&mut (sample, _)| sample);
+        all.retain(is_of_use);
+        self.filed = SampleTable::new(&all);
     }
-}
 
-fn place_of(sample: SampleId) -> Option<(usize, u32)> {
-    Some(((sample.0 % TABLES) as usize, u32::try_from(sample.0 / TABLES).ok()?))
+    /// Leaves out the samples that have none.
+    pub fn of(&mut self, samples: &[SampleId]) -> Vec<(SampleId, Voucher)> {
+        self.filed.prefetch(samples.iter().copied());
+        let (mut found, mut unfiled) = (Vec::with_capacity(samples.len()), Vec::new());
+        for &sample in samples {
+            match self.filed.get(sample).next() {
+                Some(voucher) => found.push((sample, voucher)),
+                None => unfiled.push(sample),
+            }
+        }
+        if !unfiled.is_empty() && self.recent.len() <= MOST_SEARCHED {
+            self.recent.sort_by_key(|&(sample, _)| sample);
+            for sample in unfiled {
+                let up_to = &self.recent[..self.recent.partition_point(|it| it.0 <= sample)];
+                found.extend(up_to.last().filter(|it| it.0 == sample));
+            }
+        }
+        found
+    }
 }

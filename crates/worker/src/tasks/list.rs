@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use reshuffle_list::{List, ListEntry, Pointer};
+use reshuffle_list::{List, ListEntry, Pointer, Records};
 use reshuffle_store::{
     Description, Disk,
     tasks::{DescribeTask, Described},
@@ -35,17 +35,18 @@ pub struct Listed {
 impl ListTask {
     pub fn run(self, disk: &dyn Disk) -> Listed {
         let Self { list, cause, positions, records } = self;
-        let (records, descriptions) = records.run(disk);
-        let entries =
-            list.append(descriptions.iter().take(positions.len()).flatten().map(entry_of)).map(|pointers| {
-                let mut pointers = pointers.into_iter();
-                let pointers = descriptions.iter().map(|it| it.as_ref().and_then(|_| pointers.next()));
-                positions.into_iter().zip(pointers).collect()
-            });
+        let (mut batch, mut numbers) = (Records::default(), Vec::with_capacity(positions.len()));
+        let records = records.run(disk, |number, Description { key, hash, original_size, extents }| {
+            if number < positions.len() {
+                batch.push(&ListEntry { key, hash: &hash, original_size, extents, is_readable: false });
+                numbers.push(number);
+            }
+        });
+        let entries = list.append_records(&batch).map(|pointers| {
+            let mut entries = Vec::from_iter(positions.into_iter().map(|position| (position, None)));
+            numbers.into_iter().zip(pointers).for_each(|(number, pointer)| entries[number].1 = Some(pointer));
+            entries
+        });
         Listed { list, cause, records, entries }
     }
-}
-
-fn entry_of(Description { key, hash, original_size, extents }: &Description) -> ListEntry<'_> {
-    ListEntry { key, hash, original_size: *original_size, extents: extents.clone(), is_readable: false }
 }

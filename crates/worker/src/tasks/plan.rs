@@ -9,10 +9,12 @@ use reshuffle_plan::{
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
-use rustc_hash::FxHashSet;
 use twox_hash::XxHash3_64;
 
-use crate::{heritage::Heritage, trainers::Repeats};
+use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
+
+/// The tables of a longer slice do not stay in a core's cache.
+const MOST_CACHED_SAMPLES: usize = 100_000;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -95,6 +97,7 @@ pub struct ValidationPart {
     pub members: Membership,
     /// In reading order.
     pub samples: Arc<[SampleId]>,
+    pub positions: Arc<Positions>,
 }
 
 pub struct ExchangePlan {
@@ -129,6 +132,7 @@ pub struct Source {
 pub struct SlicePlan {
     /// In training order.
     pub samples: Arc<[SampleId]>,
+    pub positions: Arc<Positions>,
     /// Present if the slice is part of the rest of an epoch.
     pub rest: Option<RestHeader>,
     /// Present if the job has readers.
@@ -154,6 +158,22 @@ impl ComingSlice {
 }
 
 impl SlicePlan {
+    fn plain(samples: Vec<SampleId>) -> Self {
+        let (rest, steps, dropped, repeats) = Default::default();
+        Self {
+            positions: Positions::in_slice(&samples).into(),
+            samples: samples.into(),
+            rest,
+            steps,
+            dropped,
+            repeats,
+        }
+    }
+
+    pub fn ascending(&self) -> impl Iterator<Item = SampleId> {
+        self.positions.iter().map(|(sample, _)| sample)
+    }
+
     fn of_readers(spec: &JobSpec, portion: &Portion, members: &Membership, worker: WorkerIx) -> Self {
         let dealing = Dealing::new(spec, members);
         let (samples, table) =
@@ -162,10 +182,10 @@ impl SlicePlan {
         let rest = |checkpoint| RestHeader { checkpoint, samples: left, is_padding: false };
         Self {
             repeats: if spec.has_plain_epochs() { Arc::default() } else { Repeats::of(&samples).into() },
-            samples: samples.into(),
             rest: portion.checkpoint.clone().map(rest),
             dropped: DroppedCells::of(spec, portion.epoch, &table).into(),
             steps: Some(table.into()),
+            ..Self::plain(samples)
         }
     }
 }
@@ -183,7 +203,8 @@ impl PlanTask {
         let coming = share.is_ok().then(|| self.coming_slice()).flatten();
         let budget = self.budget();
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
-        let exchange = share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers));
+        let exchange =
+            share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
         let plan = EpochPlan {
             begun: self.begun(released.as_ref()),
             released,
@@ -213,8 +234,13 @@ impl PlanTask {
         }
         // Where a sample may have several owners, its keeper awaits a receipt from those that had it already too.
         let released = released.filter(|_| self.spec.has_plain_epochs());
-        let ours = FxHashSet::from_iter(released.map_or(&[][..], |it| &it.samples).iter().copied());
-        share.into_iter().flat_map(Share::slice).filter(|sample| !ours.contains(sample)).collect()
+        let mut newcomers = Vec::from_iter(share.into_iter().flat_map(Share::slice));
+        // In the order of their ids, so that both ends of an exchange go through their tables from front to back.
+        if newcomers.len() > MOST_CACHED_SAMPLES {
+            newcomers.sort_unstable();
+        }
+        newcomers.retain(|&sample| released.is_none_or(|ours| ours.positions.get(sample).next().is_none()));
+        newcomers
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {
@@ -228,9 +254,10 @@ impl PlanTask {
     fn validation(&self) -> Vec<ValidationPart> {
         let Target { release, members, .. } = &self.target;
         let released = release.as_ref().map(|release| &release.members).filter(|&it| it != members);
-        let part = |members: &Membership| ValidationPart {
-            samples: reshuffle_plan::validation_part(&self.spec, members, &self.worker).into(),
-            members: members.clone(),
+        let part = |members: &Membership| {
+            let SlicePlan { samples, positions, .. } =
+                SlicePlan::plain(reshuffle_plan::validation_part(&self.spec, members, &self.worker));
+            ValidationPart { samples, positions, members: members.clone() }
         };
         released.into_iter().chain([members]).map(part).collect()
     }
@@ -239,7 +266,12 @@ impl PlanTask {
     /// at a time, and each gives samples away about as fast as it gets them.
     ///
     /// After the rest of an epoch, the owners are those of the whole epoch. They have kept what they had room for.
-    fn exchange(&mut self, share: &mut Share, newcomers: &[SampleId]) -> Option<ExchangePlan> {
+    fn exchange(
+        &mut self,
+        share: &mut Share,
+        newcomers: &[SampleId],
+        released: Option<&SlicePlan>,
+    ) -> Option<ExchangePlan> {
         let Target { origin, members, goal: Some((portion, Stream::Exchange)), is_filling, leg, .. } =
             &self.target
         else {
@@ -267,7 +299,10 @@ impl PlanTask {
             by_owner.retain(|&(_, owner), _| owner != us);
             if self.spec.has_plain_epochs() {
                 let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
-                share.owed = layout.share(last, us, &[]).slice().collect();
+                share.owed = match released.filter(|it| it.rest.is_none() && it.steps.is_none()) {
+                    Some(released) if *origin == self.target.readable => released.ascending().collect(),
+                    _ => layout.share(last, us, &[]).slice().collect(),
+                };
             } else {
                 let held = training_samples(&self.held, &self.spec);
                 let keepers = layout.keepers(release.epoch, last_leg, &held);
@@ -320,14 +355,7 @@ impl PlanTask {
             return Some(SlicePlan::of_readers(&self.spec, portion, members, worker));
         }
         self.planner.slice_of_rest(&self.spec, portion, members, worker).or_else(|| {
-            let samples = self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker).into();
-            Some(SlicePlan {
-                samples,
-                rest: None,
-                steps: None,
-                dropped: Arc::default(),
-                repeats: Arc::default(),
-            })
+            Some(SlicePlan::plain(self.planner.layout_for(&self.spec, members).slice(portion.epoch, worker)))
         })
     }
 
@@ -404,13 +432,7 @@ impl Planner {
             (
                 portion.clone(),
                 members.clone(),
-                SlicePlan {
-                    samples: rest.slice(worker).into(),
-                    rest: Some(header),
-                    steps: None,
-                    dropped: Arc::default(),
-                    repeats: Arc::default(),
-                },
+                SlicePlan { rest: Some(header), ..SlicePlan::plain(rest.slice(worker)) },
             )
         });
         Some(slice.clone())

@@ -6,7 +6,7 @@ use reshuffle_node::{Memory, Time};
 use reshuffle_plan::JobSpec;
 use reshuffle_store::{Disk, OpenError, ReadErrors, Store};
 
-use crate::{cache::SampleCache, epoch::EpochState};
+use crate::{cache::SampleCache, epoch::EpochState, receive::Vouchers};
 
 pub struct OpenTask {
     pub(crate) spec: JobSpec,
@@ -30,11 +30,13 @@ pub struct TurnTask {
     pub(crate) now: Time,
     pub(crate) state: EpochState,
     pub(crate) cache: Box<SampleCache>,
+    pub(crate) vouchers: Vouchers,
 }
 
 impl TurnTask {
     pub(crate) fn run(mut self: Box<Self>) -> Box<Self> {
         self.state.apply_plan(self.now, &mut self.cache);
+        self.vouchers.file(self.cache.plan());
         self
     }
 }

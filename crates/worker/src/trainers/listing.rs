@@ -2,23 +2,26 @@
 //!
 //! Tasks copy keys and hashes from the index. The loop only chooses the samples and sets the pointers, a bounded number
 //! in each turn. An entry outlasts its sample, so keys and sizes are known after a discard too.
+//!
+//! Training order is random, and would take a read of the index for each sample. So a long slice is listed in the order in
+//! which it was written, and a pass over the positions only finds what that has missed.
 
 use std::{
-    hash::BuildHasher,
+    collections::VecDeque,
     io, mem,
     ops::Range,
     sync::{Arc, mpsc::Receiver},
 };
 
-use hashbrown::HashTable;
 use reshuffle_list::{List, ListEntry};
 use reshuffle_plan::{Label, RecordId, SampleId};
+use reshuffle_store::PREFETCHED;
 use reshuffle_wire::local::Entry;
-use rustc_hash::FxBuildHasher;
 
 use crate::{
     cache::SampleCache,
     config::NewList,
+    sample_table::Positions,
     tasks::{DiskPool, ListCause, ListTask, Listed, MOST_SWEEP_READS, Task},
 };
 
@@ -26,6 +29,8 @@ use crate::{
 pub const POSITIONS_A_TURN: usize = 32_768;
 /// Most are of other slices, and cost one lookup.
 const DEPARTURES_A_TURN: usize = 131_072;
+/// Fewer are not worth a task.
+const LEAST_ARRIVALS: usize = 4096;
 /// Trainers read in order, so these are listed together with one that is asked for.
 const POSITIONS_AHEAD: usize = 4096;
 /// A sample that moves or is fetched anew takes a new record. So that a list stays bounded, only as many do as it has
@@ -39,8 +44,12 @@ pub struct Listing {
     states: Vec<EntryState>,
     readable: usize,
     is_being_read: Vec<bool>,
-    /// The positions that are at least [`EntryState::Current`], by their samples.
-    current: HashTable<u32>,
+    absent: usize,
+    positions: Arc<Positions>,
+    /// Samples that were written and have yet to be entered, oldest first.
+    arrivals: VecDeque<RecordId>,
+    /// What is left of a pass over the store's rows.
+    rows: Range<usize>,
     /// What the store removes or moves.
     departures: Receiver<RecordId>,
     has_departures_left: bool,
@@ -70,7 +79,12 @@ pub enum EntryState {
 
 impl Listing {
     /// Lists nothing until it is told to.
-    pub fn new(samples: Arc<[SampleId]>, new_list: NewList, cache: &mut SampleCache) -> Self {
+    pub fn new(
+        samples: Arc<[SampleId]>,
+        positions: Arc<Positions>,
+        new_list: NewList,
+        cache: &mut SampleCache,
+    ) -> Self {
         let len = samples.len();
         Self {
             samples,
@@ -81,7 +95,10 @@ impl Listing {
             states: vec![EntryState::Absent; len],
             readable: 0,
             is_being_read: vec![false; len],
-            current: HashTable::with_capacity(len),
+            absent: len,
+            positions,
+            arrivals: VecDeque::new(),
+            rows: 0..0,
             departures: cache.watch_departures(),
             has_departures_left: false,
             spare_records: len.max(LEAST_SPARE_RECORDS),
@@ -133,8 +150,14 @@ impl Listing {
     }
 
     /// Has every sample entered that is written, so that the [sweep](Self::sweep) after a sync need not read it.
-    pub fn sweep_ahead(&mut self) {
-        (self.is_sweep_due, self.sweeps_ahead) = (true, true);
+    pub fn sweep_ahead(&mut self, cache: &SampleCache) {
+        (self.rows, self.sweeps_ahead) = (0..cache.store().held_samples() as usize, true);
+    }
+
+    /// Likewise, for samples that have been written since.
+    pub fn enter_ahead(&mut self, arrivals: Vec<RecordId>) {
+        self.sweeps_ahead |= !arrivals.is_empty();
+        self.arrivals.extend(arrivals);
     }
 
     /// Has this sample listed ahead of any sweep, and those that follow it.
@@ -164,13 +187,42 @@ impl Listing {
     pub fn follow_the_store(&mut self, cache: &SampleCache) {
         let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
         self.has_departures_left = departed.len() == DEPARTURES_A_TURN;
-        for sample in departed.into_iter().filter_map(RecordId::sample) {
-            // A slice may have a sample more than once.
-            while let Some(position) = self.take_current(sample) {
-                self.set_state(position as usize, EntryState::Named);
-                self.is_sweep_due |= cache.store().is_written(sample);
+        for position in self.positions_of(&departed) {
+            if self.states[position] >= EntryState::Current {
+                self.set_state(position, EntryState::Named);
+                self.is_sweep_due |= cache.store().is_written(self.samples[position]);
             }
         }
+    }
+
+    fn positions_of(&self, records: &[RecordId]) -> Vec<usize> {
+        let mut positions = Vec::new();
+        for some in records.chunks(PREFETCHED) {
+            let samples = some.iter().filter_map(|record| record.sample());
+            self.positions.prefetch(samples.clone());
+            samples.for_each(|sample| positions.extend(self.positions.get(sample).map(|it| it as usize)));
+        }
+        positions
+    }
+
+    /// The next positions of the passes that are under way.
+    fn next_to_sweep(&mut self, cache: &SampleCache) -> Option<Vec<usize>> {
+        let least_arrivals = if self.sweeps_ahead { LEAST_ARRIVALS.min(self.absent / 2) } else { 0 };
+        if self.arrivals.len() > least_arrivals {
+            let arrivals = Vec::from_iter(self.arrivals.drain(..self.arrivals.len().min(POSITIONS_A_TURN)));
+            return Some(self.positions_of(&arrivals));
+        }
+        if !self.rows.is_empty() {
+            let rows = self.rows.by_ref().take(POSITIONS_A_TURN);
+            let held = Vec::from_iter(rows.filter_map(|row| cache.store().sample_in_row(row)));
+            return Some(self.positions_of(&held));
+        }
+        if self.sweep.is_empty() {
+            return None;
+        }
+        let readable = self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
+        self.sweep.start += readable.count();
+        Some(self.sweep.by_ref().take(POSITIONS_A_TURN).collect())
     }
 
     /// Begins the reads that are due. Returns whether it has more to do at once.
@@ -187,13 +239,15 @@ impl Listing {
         }
         if self.sweep.is_empty() && !cache.is_moving() && mem::take(&mut self.is_sweep_due) {
             (self.sweep, has_news) = (0..self.samples.len(), true);
+            let held = cache.store().held_samples() as usize;
+            if self.absent > POSITIONS_A_TURN.max(held / 8) {
+                self.rows = 0..held;
+            }
         }
-        if !self.sweep.is_empty() && self.sweep_reads < MOST_SWEEP_READS.min(pool.width()) {
-            let readable =
-                self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
-            let start = self.sweep.start + readable.count();
-            self.sweep.start = self.sweep.end.min(start + POSITIONS_A_TURN);
-            self.update(start..self.sweep.start, ListCause::Sweep, cache, pool);
+        if self.sweep_reads < MOST_SWEEP_READS.min(pool.width())
+            && let Some(positions) = self.next_to_sweep(cache)
+        {
+            self.update(positions.into_iter(), ListCause::Sweep, cache, pool);
             has_news = true;
         }
         if !self.recheck.is_empty() && self.sweep_reads == 0 {
@@ -210,7 +264,7 @@ impl Listing {
 
     fn begin_private_list(&mut self, cause: &std::io::Error, cache: &mut SampleCache) {
         warn_of_private_list(cause);
-        *self = Self::new(self.samples.clone(), |len| Ok(List::private(len)), cache);
+        *self = Self::new(self.samples.clone(), self.positions.clone(), |len| Ok(List::private(len)), cache);
         self.sweep();
     }
 
@@ -254,14 +308,12 @@ impl Listing {
             Err(error) => return self.begin_private_list(&error, cache),
         };
         for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
-            let (at, sample) = (position as usize, self.samples[position as usize]);
+            let at = position as usize;
             self.is_being_read[at] = false;
             let Some(pointer) = pointer.filter(|_| self.states[at] < EntryState::Current) else { continue };
             listed.list.publish(at, pointer);
             let mut state = EntryState::Named;
             if is_still_held {
-                self.current
-                    .insert_unique(hash_of(sample), position, |&it| hash_of(self.samples[it as usize]));
                 state = if self.is_still_servable(at, cache) {
                     EntryState::Readable
                 } else {
@@ -281,7 +333,7 @@ impl Listing {
         pool: &mut dyn DiskPool,
     ) -> bool {
         let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
-        let (samples, mut unlisted) = (self.samples.clone(), Vec::new());
+        let mut unlisted = Vec::new();
         let is_ahead = self.sweeps_ahead && cause == ListCause::Sweep;
         for at in among {
             if self.states[at] < EntryState::Current && !self.is_being_read[at] {
@@ -292,12 +344,14 @@ impl Listing {
                 has_news = true;
             }
         }
-        for at in cache.store().prefetching(unlisted, |&at| samples[at].into()) {
-            let (sample, state) = (self.samples[at], self.states[at]);
+        let unlisted = Vec::from_iter(unlisted.into_iter().map(|at| (at, self.samples[at])));
+        for (at, sample) in cache.store().prefetching(unlisted, |&(_, sample)| sample.into()) {
+            let state = self.states[at];
             if (state == EntryState::Named && self.is_full()) || !(is_ahead || is_servable(sample, cache)) {
                 continue;
             }
-            if cache.store().describe_in(&mut records, sample) {
+            // A sample may have arrived twice.
+            if !self.is_being_read[at] && cache.store().describe_in(&mut records, sample) {
                 self.is_being_read[at] = true;
                 self.spare_records -= usize::from(state == EntryState::Named);
                 positions.push(at as u32);
@@ -322,13 +376,10 @@ impl Listing {
         !self.sweeps_ahead && is_servable(sample, cache)
     }
 
-    fn take_current(&mut self, sample: SampleId) -> Option<u32> {
-        let found = self.current.find_entry(hash_of(sample), |&it| self.samples[it as usize] == sample);
-        Some(found.ok()?.remove().0)
-    }
-
     fn set_state(&mut self, position: usize, state: EntryState) {
-        self.readable -= usize::from(mem::replace(&mut self.states[position], state) == EntryState::Readable);
+        let was = mem::replace(&mut self.states[position], state);
+        self.absent -= usize::from(was == EntryState::Absent);
+        self.readable -= usize::from(was == EntryState::Readable);
         self.readable += usize::from(state == EntryState::Readable);
         self.list.set_readable(position, state == EntryState::Readable);
     }
@@ -336,10 +387,6 @@ impl Listing {
 
 fn warn_of_private_list(error: &io::Error) {
     tracing::warn!(%error, "cannot share the slice's list, so trainers must ask for each sample; check memory and ulimits");
-}
-
-fn hash_of(sample: SampleId) -> u64 {
-    FxBuildHasher.hash_one(sample)
 }
 
 /// Whether the sample is durable, and nothing speaks against it. After a restart that holds before it has been

@@ -383,6 +383,9 @@ impl TrainerSessions {
 
     fn pin_some(&mut self, state: &EpochState, cache: &mut SampleCache) {
         let slice = state.released_samples().map_or(&[][..], |slice| slice);
+        if cache.plan().unread_samples() as usize == slice.len() {
+            self.to_pin = 0..0;
+        }
         let kept = self.to_pin.by_ref().take(POSITIONS_A_TURN).filter(|&it| !self.discards.contains(it));
         for samples in
             Vec::from_iter(kept.filter_map(|position| slice.get(position).copied())).chunks(PREFETCHED)

@@ -4,7 +4,12 @@
 use std::mem;
 
 use super::listing::Listing;
-use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::DiskPool};
+use crate::{
+    cache::SampleCache,
+    config::NewList,
+    epoch::EpochState,
+    tasks::{DiskPool, SlicePlan},
+};
 
 pub struct SliceListings {
     new_list: NewList,
@@ -14,20 +19,11 @@ pub struct SliceListings {
     has_arrived: bool,
     /// Shorter slices are listed only once they have arrived.
     long_slice_samples: usize,
-    /// How many samples the coming slice lacked when it was last swept.
-    missing_at_sweep: u32,
 }
 
 impl SliceListings {
     pub fn new(new_list: NewList, long_slice_samples: usize) -> Self {
-        Self {
-            new_list,
-            released: None,
-            coming: None,
-            has_arrived: false,
-            long_slice_samples,
-            missing_at_sweep: 0,
-        }
+        Self { new_list, released: None, coming: None, has_arrived: false, long_slice_samples }
     }
 
     pub fn released(&mut self) -> Option<&mut Listing> {
@@ -48,32 +44,32 @@ impl SliceListings {
 
     /// Turns to the slices that `state` has. Call it before trainers are answered.
     pub fn follow(&mut self, state: &EpochState, cache: &mut SampleCache) {
-        if let Some(samples) = state.released_samples()
-            && !self.released.as_mut().is_some_and(|listing| listing.adopt(samples))
+        let new_list = self.new_list;
+        let new = |plan: &SlicePlan, cache: &mut _| {
+            Listing::new(plan.samples.clone(), plan.positions.clone(), new_list, cache)
+        };
+        if let Some(plan) = state.released()
+            && !self.released.as_mut().is_some_and(|listing| listing.adopt(&plan.samples))
         {
-            let prepared = self.coming.take_if(|listing| listing.adopt(samples));
-            self.released = prepared.or_else(|| Some(Listing::new(samples.clone(), self.new_list, cache)));
+            let prepared = self.coming.take_if(|listing| listing.adopt(&plan.samples));
+            self.released = prepared.or_else(|| Some(new(plan, cache)));
         }
-        let coming = state.coming_slice.as_ref().map(|it| &it.plan.samples);
-        self.coming.take_if(|listing| !coming.is_some_and(|samples| listing.adopt(samples)));
+        let (coming, arrivals) = (state.coming_slice.as_ref().map(|it| &it.plan), cache.take_arrivals());
+        self.coming.take_if(|listing| !coming.is_some_and(|plan| listing.adopt(&plan.samples)));
         let has_arrived =
             state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
         let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
-        if let Some(samples) = coming.filter(|_| has_arrived && is_news) {
-            self.coming.get_or_insert_with(|| Listing::new(samples.clone(), self.new_list, cache)).sweep();
-        } else if let Some(samples) = coming.filter(|it| it.len() >= self.long_slice_samples)
+        if let Some(plan) = coming.filter(|_| has_arrived && is_news) {
+            self.coming.get_or_insert_with(|| new(plan, cache)).sweep();
+        } else if let Some(plan) = coming.filter(|it| it.samples.len() >= self.long_slice_samples)
             && state.is_in_effect()
             && !has_arrived
             && !cache.plan().has_rounds()
         {
-            // Each sweep looks up all that is not listed yet, so one comes only when half of that is here.
-            let (held, all) = cache.plan().slice_progress();
-            let unlisted = if self.coming.is_some() { self.missing_at_sweep } else { all };
-            if all - held < unlisted.div_ceil(2) {
-                self.missing_at_sweep = all - held;
-                let new = || Listing::new(samples.clone(), self.new_list, cache);
-                self.coming.get_or_insert_with(new).sweep_ahead();
+            if self.coming.is_none() {
+                self.coming.insert(new(plan, cache)).sweep_ahead(cache);
             }
+            self.coming.as_mut().expect("it was just made").enter_ahead(arrivals);
         }
         self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
     }

@@ -139,7 +139,7 @@ impl ValidationSessions {
             return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
         };
         if !self.listings.iter().any(|(of, _)| of == members) {
-            let listing = Listing::new(part.samples.clone(), self.new_list, cache);
+            let listing = Listing::new(part.samples.clone(), part.positions.clone(), self.new_list, cache);
             self.listings.push((members.clone(), listing));
         }
         let (_, listing) = self.listings.iter_mut().find(|(of, _)| of == members)?;

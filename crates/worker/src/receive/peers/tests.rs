@@ -108,7 +108,7 @@ fn copy_despite(
                 _ => {}
             }
         }
-        server.poll(now, Some(EXCHANGE), &mut owner.cache, &Default::default(), &mut tasks, &mut served);
+        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut Default::default(), &mut tasks, &mut served);
         for task in tasks {
             let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
             server.finish(now, done, &mut served);
