@@ -44,10 +44,11 @@ impl Label {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        let (mut hasher, mut fingerprint) = (blake3::Hasher::new(), Fingerprint::default());
-        hasher.update(&self.sample.0.to_le_bytes()).update(&self.size.to_le_bytes());
-        hasher.update(&self.hash).update(&self.key).finalize_xof().fill(&mut fingerprint);
-        fingerprint
+        let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
+        for field in [&self.sample.0.to_le_bytes()[..], &self.size.to_le_bytes(), &self.hash, &self.key] {
+            bytes.extend_from_slice(field);
+        }
+        *blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer")
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {

@@ -10,6 +10,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use crate::{
     record::{CELL_BYTES, Slot},
     space::{Extents, total_len},
+    store::PREFETCHED,
 };
 
 /// Numbers the copies that one process has held, in the order in which they were placed. A sample that is
@@ -234,13 +235,35 @@ impl Holdings {
     pub fn remove(&mut self, sample: RecordId) -> Option<Held> {
         let is_its_row = |&number: &u32| self.rows[number as usize].sample == sample;
         let (number, _) = self.row_numbers.find_entry(hash_of(sample), is_its_row).ok()?.remove();
-        let (held, row) = (self.unpack(number as usize), self.rows.swap_remove(number as usize));
+        let held = self.forget(number as usize);
+        self.rows.swap_remove(number as usize);
         if let Some(moved) = self.rows.get(number as usize) {
             let listed =
                 self.row_numbers.find_mut(hash_of(moved.sample), |&it| it as usize == self.rows.len());
             *listed.expect("every row is listed") = number;
         }
-        if row.bits & IS_IRREGULAR != 0 {
+        Some(held)
+    }
+
+    /// As [`Self::remove`] of each, by one pass over all rows. The others keep their order.
+    pub fn remove_many(&mut self, samples: &[RecordId], mut removed: impl FnMut(Held)) {
+        let mut goes = vec![false; self.rows.len()];
+        for some in samples.chunks(PREFETCHED) {
+            self.prefetch(some);
+            some.iter().filter_map(|&sample| self.row_number(sample)).for_each(|number| goes[number] = true);
+        }
+        (0..goes.len()).filter(|&number| goes[number]).for_each(|number| removed(self.forget(number)));
+        let mut goes = goes.into_iter();
+        self.rows.retain(|_| goes.next() == Some(false));
+        self.row_numbers.clear();
+        (0..self.rows.len()).for_each(|number| self.list_row(number));
+    }
+
+    /// Takes a row's sample out of all but the rows and their numbers.
+    fn forget(&mut self, number: usize) -> Held {
+        let held = self.unpack(number);
+        let sample = held.sample;
+        if self.rows[number].bits & IS_IRREGULAR != 0 {
             self.irregular.remove(&sample);
         }
         self.unverified -= usize::from(held.verified_in.is_none());
@@ -248,7 +271,7 @@ impl Holdings {
         self.key_bytes -= u64::from(held.key_bytes);
         self.keys_by_remainder[usize::from(held.key_bytes) % CELL_BYTES as usize] -= 1;
         self.extents -= held.extents.len() as u64;
-        Some(held)
+        held
     }
 
     fn row_number(&self, sample: RecordId) -> Option<usize> {

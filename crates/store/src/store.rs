@@ -287,15 +287,19 @@ impl Store {
     /// Gives up those of the samples that are held or are drafts. The next write may use their room.
     pub fn remove_all(&mut self, samples: &[RecordId]) {
         let (mut slots, mut freed) = (Vec::new(), Vec::new());
-        for (number, &sample) in samples.iter().enumerate() {
-            self.prefetch_from(number, samples);
-            if let Some(held) = self.held.remove(sample) {
-                slots.push(held.slot);
-                freed.extend(held.extents);
-            } else if let Some(draft) = self.drafts.remove(&sample) {
-                freed.extend(draft.extents);
+        let mut free = |held: Held| {
+            slots.push(held.slot);
+            freed.extend_from_slice(&held.extents);
+        };
+        if samples.len() > PREFETCHED.max(self.held.len() / 4) {
+            self.held.remove_many(samples, free);
+        } else {
+            for (number, &sample) in samples.iter().enumerate() {
+                self.prefetch_from(number, samples);
+                self.held.remove(sample).into_iter().for_each(&mut free);
             }
         }
+        freed.extend(samples.iter().filter_map(|it| self.drafts.remove(it)).flat_map(|draft| draft.extents));
         self.space.free_each(freed);
         self.index.free_all(&slots);
     }

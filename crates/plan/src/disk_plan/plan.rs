@@ -233,6 +233,17 @@ impl DiskPlan {
     }
 }
 
+/// The items in order. Their memory is given back as they are taken.
+fn freeing<T>(mut items: Vec<T>) -> impl Iterator<Item = T> {
+    items.reverse();
+    std::iter::from_fn(move || {
+        if items.len().is_multiple_of(1 << 18) {
+            items.shrink_to_fit();
+        }
+        items.pop()
+    })
+}
+
 /// Merges the sorted lists in one sweep, and takes those that it has used out of the share.
 fn first_entries(
     share: &mut Share,
@@ -246,7 +257,7 @@ fn first_entries(
     validation.sort_unstable();
     pinned.sort_unstable();
     let mut rows = Vec::with_capacity(holdings.len() + validation.len() + held.len());
-    let (mut holdings, mut held) = (holdings.into_iter().peekable(), held.into_iter().peekable());
+    let (mut holdings, mut held) = (freeing(holdings).peekable(), freeing(held).peekable());
     let [mut validation, mut pinned] =
         [validation, pinned].map(|it| it.into_iter().map(RecordId::from).peekable());
     let is_all_offered = !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest);

@@ -93,14 +93,22 @@ impl Share {
             .copied()
             .chain(pinned)
             .map(RecordId::from);
-        let mut needed = Vec::from_iter(samples.chain(self.holdings.iter().map(|holding| holding.record)));
-        needed.extend(self.arrivals.iter().flat_map(|arrival| arrival.uses.iter().chain(&arrival.wants)));
-        needed.sort_unstable();
-        let (mut needed, mean_bytes) =
-            (needed.into_iter().peekable(), sizes.bytes() / sizes.samples().max(1));
-        let is_useless = |&mut (record, size): &mut (RecordId, u64)| {
-            while needed.next_if(|&next| next < record).is_some() {}
-            needed.peek() != Some(&record) && !(self.has_keepsakes && size > mean_bytes)
+        let mut is_needed = vec![false; held.len()];
+        let mut mark = |mut needed: Vec<RecordId>| {
+            needed.sort_unstable();
+            let mut needed = needed.into_iter().peekable();
+            for (&(record, _), is_needed) in held.iter().zip(&mut is_needed) {
+                while needed.next_if(|&next| next < record).is_some() {}
+                *is_needed |= needed.peek() == Some(&record);
+            }
+        };
+        // One list at a time, to spare memory.
+        mark(samples.collect());
+        mark(self.holdings.iter().map(|holding| holding.record).collect());
+        mark(self.arrivals.iter().flat_map(|it| it.uses.iter().chain(&it.wants)).copied().collect());
+        let (mut is_needed, mean_bytes) = (is_needed.into_iter(), sizes.bytes() / sizes.samples().max(1));
+        let is_useless = |&mut (_, size): &mut (RecordId, u64)| {
+            is_needed.next() == Some(false) && !(self.has_keepsakes && size > mean_bytes)
         };
         let useless = held.extract_if(.., is_useless).map(|(record, _)| record).collect();
         held.shrink_to_fit();

@@ -28,7 +28,7 @@ use std::{
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::{
-    READ_ERRORS_MAY_LAST, Round, Store, Verdict,
+    PREFETCHED, READ_ERRORS_MAY_LAST, Round, Store, Verdict,
     tasks::{CheckTask, Checked, Source, WriteTask},
 };
 
@@ -136,9 +136,16 @@ impl Checks {
     /// Returns those that are of the coming slice.
     pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) -> Vec<RecordId> {
         let mut of_slice = Vec::new();
-        for (sample, offset) in write.samples().filter(|&(sample, _)| contents.plan.is_in_slice(sample)) {
-            self.slice.file(sample, offset, contents.store.verified_in(sample).unwrap_or(self.trust.round()));
-            of_slice.push(sample);
+        for some in Vec::from_iter(write.samples()).chunks(PREFETCHED) {
+            contents.prefetch(&Vec::from_iter(some.iter().map(|&(sample, _)| sample)));
+            for &(sample, offset) in some.iter().filter(|(sample, _)| contents.plan.is_in_slice(*sample)) {
+                self.slice.file(
+                    sample,
+                    offset,
+                    contents.store.verified_in(sample).unwrap_or(self.trust.round()),
+                );
+                of_slice.push(sample);
+            }
         }
         of_slice
     }

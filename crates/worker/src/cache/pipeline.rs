@@ -63,6 +63,8 @@ impl SampleCache {
         let contents = &mut self.contents;
         let outcome = match done {
             CacheDone::Decode(decoded) => {
+                let pieces = decoded.blocks.iter().flat_map(|block| &block.pieces);
+                contents.plan.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
                 for block in &decoded.blocks {
                     for &suspect in &block.suspects {
                         self.checks.check_urgently(suspect);

@@ -199,8 +199,10 @@ impl PlanTask {
             self.released_slice()
         });
         self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
+        // First, since working it out takes about as much memory as the share does.
+        let coming = self.coming_slice();
         let mut share = self.share();
-        let coming = share.is_ok().then(|| self.coming_slice()).flatten();
+        let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange =
