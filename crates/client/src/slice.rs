@@ -1,10 +1,9 @@
 //! One epoch's samples, read straight from the worker's data file and checked against their hashes.
 
 use std::{
-    borrow::Cow,
     fs::File,
     io,
-    os::unix::fs::FileExt,
+    mem::MaybeUninit,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -26,11 +25,9 @@ use crate::{
     files::OpenFiles,
     fork::between_forks,
     lists::Lists,
+    ready::{Extent, ReadySample, read_extents, total_bytes},
     wait::{OnWait, keep_waiting},
 };
-
-/// (offset, length) in the data file.
-type Extent = (u64, u64);
 
 /// How often the worker may vouch for a copy that we then cannot read before we stop believing it.
 const MAX_LOCATES: u32 = 8;
@@ -164,9 +161,13 @@ impl Slice {
 
     /// The sample's bytes, verified, and decompressed if they were stored compressed.
     pub fn read(&self, position: usize) -> Result<Vec<u8>, ClientError> {
-        let mut sample = vec![0; self.size(position, &mut keep_waiting)?];
-        self.read_into(position, &mut sample, &mut keep_waiting)?;
-        Ok(self.decompress(position, &sample)?.unwrap_or(sample))
+        let stored = self.read_stored(position, &mut keep_waiting)?;
+        Ok(self.decompress(position, &stored)?.unwrap_or(stored))
+    }
+
+    fn read_stored(&self, position: usize, on_wait: OnWait) -> Result<Vec<u8>, ClientError> {
+        let mut stored = vec![0; self.size(position, on_wait)?];
+        self.read_into(position, &mut stored, on_wait).map(|()| stored)
     }
 
     /// The original of what [`Slice::read_into`] gave, or `None` if that is the original.
@@ -182,8 +183,7 @@ impl Slice {
         if let Some(size) = original_size {
             return Ok(size as usize);
         }
-        let mut stored = vec![0; self.size(position, on_wait)?];
-        self.read_into(position, &mut stored, on_wait)?;
+        let stored = self.read_stored(position, on_wait)?;
         let size = reshuffle_compression::original_size(key, &stored)
             .map_err(|cause| self.unreadable(key, cause))?;
         Ok(size.unwrap_or(stored.len()))
@@ -201,30 +201,37 @@ impl Slice {
         Some((entry.key, total_bytes(&entry.extents)?))
     }
 
-    /// The keys and bytes of the first of these samples, as [`Slice::read`] gives them but hashed together. It never waits
-    /// for the worker: it stops at a sample that would, or that would bring them over `most_bytes`. `stored` is a buffer.
-    pub fn read_ready<'a>(
+    /// The first of these samples, up to one that would have to wait for the worker, or that would bring several over
+    /// `most_bytes`.
+    pub fn ready(&self, positions: &[usize], most_bytes: usize) -> Vec<ReadySample<'_>> {
+        let (mut ready, mut bytes) = (Vec::with_capacity(positions.len()), 0_usize);
+        for sample in positions.iter().map_while(|&it| ReadySample::new(self.listed(it).ok()??)) {
+            bytes = bytes.saturating_add(sample.bytes_in_memory());
+            if bytes > most_bytes && !ready.is_empty() {
+                break;
+            }
+            ready.push(sample);
+        }
+        ready
+    }
+
+    /// As [`Slice::read_into`] and then [`Slice::decompress`] for each, but hashed together. It never waits: it stops at the
+    /// first that fails, which is left for `read_into` to repair or explain.
+    pub fn read_ready(
         &self,
-        positions: &[usize],
-        stored: &'a mut Vec<u8>,
-        most_bytes: usize,
-    ) -> Vec<(&[u8], Cow<'a, [u8]>)> {
-        let (mut read, mut room) = (Vec::new(), most_bytes);
-        let mut append = |data: &File, position| {
-            let entry = self.listed(position).ok()?.filter(|entry| entry.is_readable)?;
-            let (start, size) = (stored.len(), total_bytes(&entry.extents)?);
-            room = room.checked_sub(size.max(entry.original_size.unwrap_or(0) as usize))?;
-            stored.resize(start + size, 0);
-            read_extents(data, &entry.extents, &mut stored[start..]).ok()?;
-            Some((entry.key, entry.hash, start..start + size))
-        };
-        self.with_leased_data(|data| read.extend(positions.iter().map_while(|&it| append(data, it))));
-        let samples = Vec::from_iter(read.iter().map(|(.., bytes)| &stored[bytes.clone()]));
-        let hashed = read.iter().zip(hash_each(&samples)).zip(samples);
-        Vec::from_iter(hashed.map_while(|((&(key, expected, _), found), sample)| {
-            let sample = is_match(&found, expected).then_some(sample)?;
-            let original = reshuffle_compression::decompress(key, sample).ok()?;
-            Some((key, original.map_or(Cow::Borrowed(sample), Cow::Owned)))
+        samples: &[ReadySample],
+        buffers: Vec<&mut [MaybeUninit<u8>]>,
+    ) -> Vec<Option<Vec<u8>>> {
+        let mut stored = Vec::with_capacity(samples.len());
+        self.with_leased_data(|data| {
+            stored.extend(
+                samples.iter().zip(buffers).map_while(|(sample, buffer)| sample.read(data, buffer).ok()),
+            );
+        });
+        let hashed = samples.iter().zip(hash_each(&stored)).zip(stored);
+        Vec::from_iter(hashed.map_while(|((sample, found), stored)| {
+            let stored = is_match(&found, sample.hash()).then_some(stored)?;
+            reshuffle_compression::decompress(sample.key(), stored).ok()
         }))
     }
 
@@ -240,6 +247,18 @@ impl Slice {
     /// Fills `buffer`, which must be exactly [`Slice::size`] long, with the verified sample as it is stored.
     /// A damaged copy is repaired first. After an error the buffer's contents mean nothing.
     pub fn read_into(&self, position: usize, buffer: &mut [u8], on_wait: OnWait) -> Result<(), ClientError> {
+        // SAFETY: only the file's bytes are written to it, so it stays initialised.
+        let buffer = unsafe { &mut *(std::ptr::from_mut(buffer) as *mut [MaybeUninit<u8>]) };
+        self.read_into_uninit(position, buffer, on_wait)
+    }
+
+    /// As [`Slice::read_into`]. If it succeeds, it has written all of `buffer`.
+    pub fn read_into_uninit(
+        &self,
+        position: usize,
+        buffer: &mut [MaybeUninit<u8>],
+        on_wait: OnWait,
+    ) -> Result<(), ClientError> {
         let entry = self.entry(position, on_wait)?;
         let read = |data: &File| read_verified(data, &entry.extents, entry.hash, buffer);
         if entry.is_readable && matches!(self.with_leased_data(read), Some(Ok(()))) {
@@ -369,9 +388,13 @@ impl Slice {
     }
 }
 
-fn read_verified(file: &File, extents: &[Extent], expected: &[u8; 32], buffer: &mut [u8]) -> io::Result<()> {
-    read_extents(file, extents, buffer)?;
-    if is_match(&hash::hash(buffer), expected) {
+fn read_verified(
+    file: &File,
+    extents: &[Extent],
+    expected: &[u8; 32],
+    buffer: &mut [MaybeUninit<u8>],
+) -> io::Result<()> {
+    if is_match(&hash::hash(read_extents(file, extents, buffer)?), expected) {
         Ok(())
     } else {
         Err(io::Error::other("it keeps failing its hash"))
@@ -380,22 +403,4 @@ fn read_verified(file: &File, extents: &[Extent], expected: &[u8; 32], buffer: &
 
 fn is_match(found: &[u8; 32], expected: &[u8; 32]) -> bool {
     found == expected
-}
-
-fn read_extents(file: &File, extents: &[Extent], buffer: &mut [u8]) -> io::Result<()> {
-    if total_bytes(extents) != Some(buffer.len()) {
-        return Err(io::Error::other("the sample has another size than the buffer"));
-    }
-    let mut rest = &mut *buffer;
-    for &(offset, length) in extents {
-        let (extent, after) = rest.split_at_mut(length as usize);
-        file.read_exact_at(extent, offset)?;
-        rest = after;
-    }
-    Ok(())
-}
-
-fn total_bytes(extents: &[Extent]) -> Option<usize> {
-    let total = extents.iter().try_fold(0_u64, |total, &(_, length)| total.checked_add(length))?;
-    isize::try_from(total).ok().map(isize::cast_unsigned)
 }

@@ -244,6 +244,25 @@ fn a_socket_may_be_late_and_lie_deeper_than_an_address_can_say() {
     connected.unwrap();
 }
 
+fn read_ready(slice: &Slice, positions: &[usize], most_bytes: usize) -> Vec<Vec<u8>> {
+    let ready = slice.ready(positions, most_bytes);
+    let mut buffers = Vec::from_iter(ready.iter().map(|it| vec![std::mem::MaybeUninit::new(0); it.size()]));
+    let read = slice.read_ready(&ready, buffers.iter_mut().map(Vec::as_mut_slice).collect()).len();
+    // SAFETY: the buffers began as zeros.
+    buffers[..read].iter().map(|it| unsafe { it.assume_init_ref() }.to_vec()).collect()
+}
+
+#[test]
+fn a_batch_has_a_first_sample_of_any_size_and_none_that_is_damaged_or_cut_short() {
+    let size = SAMPLE.len() as u64;
+    for (entry, count) in [(good(), 1), (at(&[(0, size)]), 0), (at(&[(1 << 20, size)]), 0)] {
+        let machine = Machine::new();
+        let worker = machine.serve(vec![machine.listing(Some(entry))]);
+        assert_eq!(read_ready(&machine.slice(), &[0, 0], 1), vec![SAMPLE; count]);
+        worker.join().unwrap();
+    }
+}
+
 #[test]
 fn the_list_of_a_restarted_worker_serves_later_reads() {
     let listed = Answer::with_list_of(Response::Listed(good()), Some(good()));
@@ -251,13 +270,12 @@ fn the_list_of_a_restarted_worker_serves_later_reads() {
         let machine = Machine::new();
         let worker = machine.serve(vec![machine.listing(first), answer]);
         let slice = machine.slice();
-        assert!(slice.read_ready(&[0], &mut Vec::new(), 100).is_empty());
+        assert!(read_ready(&slice, &[0], 100).is_empty());
         assert_eq!(slice.read(0).unwrap(), SAMPLE);
         worker.join().unwrap();
-        let mut batch = Vec::new();
-        assert_eq!(slice.read_ready(&[0, 0, 0], &mut batch, 30), vec![(&b"a"[..], SAMPLE.into()); 2]);
+        assert_eq!(read_ready(&slice, &[0, 0, 0], 30), [SAMPLE; 2]);
         machine.write_lease(NO_LEASE);
-        assert!(slice.read_ready(&[0], &mut Vec::new(), 100).is_empty());
+        assert!(read_ready(&slice, &[0], 100).is_empty());
     }
 }
 

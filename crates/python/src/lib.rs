@@ -2,6 +2,7 @@
 //! them in the public API.
 
 mod row;
+mod unfilled_bytes;
 
 use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
@@ -13,6 +14,8 @@ use pyo3::{
 };
 use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Progress, Refusal};
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
+
+use crate::unfilled_bytes::UnfilledBytes;
 
 import_exception!(reshuffle.errors, Error);
 import_exception!(reshuffle.errors, MembershipMismatch);
@@ -208,19 +211,25 @@ impl Slice {
         key_as_text(py, key)
     }
 
-    /// (key, sample) for the first of the positions: as many as are small and ready, and at least one.
+    /// (key, sample) for the first of the positions: as many as are ready and fit in a batch, and at least one.
     fn read_some<'py>(&self, py: Python<'py>, positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
         let Some(&first) = positions.first() else { return Ok(Vec::new()) };
-        if self.0.peek(first).is_some_and(|(_, size)| size <= BATCH_BYTES / 16) {
-            let mut buffer = Vec::with_capacity(BATCH_BYTES);
-            let buffer = &mut buffer;
-            let ready = py.detach(move || self.0.read_ready(&positions, buffer, BATCH_BYTES));
-            if !ready.is_empty() {
-                return ready
-                    .iter()
-                    .map(|(key, sample)| Ok((key_as_text(py, key)?, PyBytes::new(py, sample))))
-                    .collect();
+        let ready = self.0.ready(&positions, BATCH_BYTES);
+        let mut unfilled =
+            ready.iter().map(|it| UnfilledBytes::new(py, it.size())).collect::<PyResult<Vec<_>>>()?;
+        let buffers = Vec::from_iter(unfilled.iter_mut().map(UnfilledBytes::buffer));
+        let originals = py.detach(|| self.0.read_ready(&ready, buffers));
+        if !originals.is_empty() {
+            let mut items = Vec::with_capacity(originals.len());
+            for ((original, sample), stored) in originals.into_iter().zip(&ready).zip(unfilled) {
+                // SAFETY: each sample that `read_ready` answers for has filled its buffer.
+                let stored = unsafe { stored.assume_filled() };
+                items.push((
+                    key_as_text(py, sample.key())?,
+                    original.map_or(stored, |it| PyBytes::new(py, &it)),
+                ));
             }
+            return Ok(items);
         }
         // The sample first: with rounds, asking for a key alone may fetch its label.
         let sample = self.read(py, first)?;
@@ -231,21 +240,21 @@ impl Slice {
         blocking(py, None, |on_wait| self.0.original_size(position, on_wait))
     }
 
-    /// Reads straight into the new `bytes`, which no other thread can see yet, to save a copy.
     fn read<'py>(&self, py: Python<'py>, position: usize) -> PyResult<Bound<'py, PyBytes>> {
         let size = match self.0.peek(position) {
             Some((_, size)) => size,
             None => blocking(py, None, |on_wait| self.0.size(position, on_wait))?,
         };
-        let mut decompressed = None;
-        let stored = PyBytes::new_with(py, size, |buffer| {
-            decompressed = blocking(py, None, |on_wait| {
-                self.0.read_into(position, buffer, on_wait)?;
-                self.0.decompress(position, buffer)
-            })?;
-            Ok(())
+        let mut unfilled = UnfilledBytes::new(py, size)?;
+        let buffer = unfilled.buffer();
+        let original = blocking(py, None, |on_wait| {
+            self.0.read_into_uninit(position, buffer, on_wait)?;
+            // SAFETY: a read that succeeds has filled its buffer.
+            self.0.decompress(position, unsafe { buffer.assume_init_ref() })
         })?;
-        Ok(decompressed.map_or(stored, |sample| PyBytes::new(py, &sample)))
+        // SAFETY: as above.
+        let stored = unsafe { unfilled.assume_filled() };
+        Ok(original.map_or(stored, |it| PyBytes::new(py, &it)))
     }
 
     fn discard(&self, py: Python, positions: Vec<usize>) -> PyResult<()> {

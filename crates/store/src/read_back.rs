@@ -3,10 +3,9 @@
 
 use std::{io, ops::Range};
 
-use crate::{
-    disk::{DEVICE_BLOCK_BYTES, Disk},
-    verified::hash_all,
-};
+use reshuffle_plan::hash::hash_each;
+
+use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
 
 /// The longest read. The file system keeps writers out of the file while one is under way.
 const READ_BYTES: u64 = 1 << 20;
@@ -48,7 +47,7 @@ impl<'a> DeviceReader<'a> {
         while let Some((&(extents, hash), rest)) = samples.split_first() {
             outcomes.push(self.has_hash(extents, hash));
             let bytes = Vec::from_iter(rest.iter().map_while(|(extents, _)| self.ahead.whole(extents)));
-            outcomes.extend(hash_all(&bytes).into_iter().zip(rest).map(|(found, it)| Ok(found == *it.1)));
+            outcomes.extend(hash_each(&bytes).into_iter().zip(rest).map(|(found, it)| Ok(found == *it.1)));
             samples = &rest[bytes.len()..];
         }
         outcomes

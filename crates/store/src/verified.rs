@@ -6,19 +6,6 @@ use reshuffle_plan::{
     hash::{hash, hash_each},
 };
 
-/// A longer sample fills the lanes of a vector by itself.
-const MOST_BYTES_SIDE_BY_SIDE: usize = 8 << 10;
-
-/// The hash of each. Short ones go side by side, which is several times as fast.
-pub(crate) fn hash_all(samples: &[&[u8]]) -> Vec<[u8; 32]> {
-    let is_short = |bytes: &[u8]| bytes.len() <= MOST_BYTES_SIDE_BY_SIDE;
-    let mut short = hash_each(&Vec::from_iter(samples.iter().copied().filter(|it| is_short(it)))).into_iter();
-    samples
-        .iter()
-        .map(|it| if is_short(it) { short.next().expect("it was hashed") } else { hash(it) })
-        .collect()
-}
-
 /// Bytes, and the hash that they have.
 pub struct Hashed {
     bytes: Bytes,
@@ -27,7 +14,7 @@ pub struct Hashed {
 
 impl Hashed {
     pub fn each(all: Vec<Bytes>) -> impl Iterator<Item = Self> {
-        let hashes = hash_all(&Vec::from_iter(all.iter().map(|bytes| &bytes[..])));
+        let hashes = hash_each(&Vec::from_iter(all.iter().map(|bytes| &bytes[..])));
         all.into_iter().zip(hashes).map(|(bytes, hash)| Self { bytes, hash })
     }
 }

@@ -10,7 +10,10 @@ use blake3::{
     platform::{MAX_SIMD_DEGREE, Platform, words_from_le_bytes_32},
 };
 
-use super::{CHUNK_END, CHUNK_START, ChainingValue, IV, PARENT, ROOT, finish_chunk};
+use super::{CHUNK_END, CHUNK_START, ChainingValue, IV, PARENT, ROOT, finish_chunk, hash};
+
+/// A longer sample fills the lanes of a vector by itself.
+const MOST_BYTES_SIDE_BY_SIDE: usize = 8 << 10;
 
 struct Chunk<'a> {
     bytes: &'a [u8],
@@ -23,8 +26,15 @@ struct Chunk<'a> {
 
 /// The same as [`blake3::hash`] of each.
 pub fn hash_each(samples: &[&[u8]]) -> Vec<[u8; OUT_LEN]> {
+    let is_short = |bytes: &[u8]| bytes.len() <= MOST_BYTES_SIDE_BY_SIDE;
+    let mut short = hash_side_by_side(samples.iter().copied().filter(|it| is_short(it))).into_iter();
+    let next = |&it| if is_short(it) { short.next().expect("it was hashed") } else { hash(it) };
+    samples.iter().map(next).collect()
+}
+
+fn hash_side_by_side<'a>(samples: impl Iterator<Item = &'a [u8]>) -> Vec<[u8; OUT_LEN]> {
     let (platform, mut chunks, mut trees) = (Platform::detect(), Vec::new(), Vec::new());
-    for &sample in samples {
+    for sample in samples {
         let (first, is_root) = (chunks.len(), sample.len() <= CHUNK_LEN);
         let pieces = sample.chunks(CHUNK_LEN).chain(sample.is_empty().then_some(sample));
         chunks.extend(pieces.enumerate().map(|(at, bytes)| Chunk {
