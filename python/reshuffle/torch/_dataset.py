@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
 from functools import partial
+from operator import itemgetter
 from typing import Any, TypeVar, get_args
 
 import torch.distributed as dist
@@ -445,7 +446,7 @@ class Dataset(WorkerDataset[T]):
             first, done = done, done + max(len(pairs), 1)
             if self._discards:  # after each run, since with rounds a batch may be larger than the disk
                 read = view.positions.read_once(positions[first:done])
-                size = sum([len(sample) for _, sample in pairs]) if may_gather else None
+                size = sum(map(len, map(itemgetter(1), pairs))) if may_gather else None
                 self._discards.add(view.part, read, size)
         # Samples that were dropped while the read waited leave the batch as holes would.
         least = min(1, len(positions)) if self._batches or self._tail == "uneven" else len(positions)

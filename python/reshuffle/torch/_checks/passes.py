@@ -9,6 +9,7 @@ import operator
 import zlib
 from array import array
 from collections.abc import Sequence, Sized
+from functools import lru_cache
 from itertools import count
 from typing import Any, NamedTuple
 
@@ -52,6 +53,13 @@ class Summary(NamedTuple):
         return sorted(set(array("I", self.lowest)))
 
 
+@lru_cache(maxsize=8)
+def _packed(first: tuple[int, ...], lowest: tuple[int, ...]) -> tuple[int, bytes]:
+    """A summary's `order` and `lowest`. They are asked for at each batch, and soon stop changing."""
+    padded = lowest + lowest[:1] * (LOWEST_INDICES - len(lowest))
+    return zlib.crc32(array("I", first)), array("I", padded).tobytes()
+
+
 class Pass:
     """Reads of one epoch that belong together. All indices lie between 0 and `length`."""
 
@@ -70,6 +78,7 @@ class Pass:
     def summary(self) -> Summary:
         self._number = self._number or next(_numbers)
         samples, lowest = self.samples * self.processes, self._lowest or [0]
+        order, packed_lowest = _packed(tuple(self._first), tuple(lowest))
         return Summary(
             self._number,
             self.generation,
@@ -79,8 +88,8 @@ class Pass:
             batch_size=self._mean_batch(),
             is_scattered=2 * (self._highest - lowest[0]) > 3 * samples,
             is_shuffled=self._is_shuffled(),
-            order=zlib.crc32(array("I", self._first)),
-            lowest=array("I", lowest + lowest[:1] * (LOWEST_INDICES - len(lowest))).tobytes(),
+            order=order,
+            lowest=packed_lowest,
         )
 
     def _mean_batch(self) -> int:

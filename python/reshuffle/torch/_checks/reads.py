@@ -250,33 +250,37 @@ class ReadChecks:
         # A wrapper may have read little of this dataset, and a short epoch may have too few batches to tell.
         is_long = reader.taken > PEEK_BATCHES and seen.samples > PEEK_BATCHES * seen.batch_size
         if is_long or (has_ended and reader.taken > 1 and 2 * seen.samples > seen.length):
-            self._count((reader, seen.number), seen.samples, seen.length, loader.framework)
-            self._check_coverage(reader, loader, seen, has_ended=has_ended)
+            self._count(turn, (reader, seen.number), seen.samples, seen.length, loader.framework)
+            self._check_coverage(turn, reader, loader, seen, has_ended=has_ended)
         elif is_first and 1 < seen.length <= seen.margin // loader.processes:
             # An epoch's only batch may be a peek, or a whole pass.
-            self._count((reader, seen.number), seen.length // 2, seen.length, loader.framework)
+            self._count(turn, (reader, seen.number), seen.length // 2, seen.length, loader.framework)
 
-    def _count(self, name: object, samples: int, length: int, framework: Framework | None) -> None:
+    def _count(
+        self, turn: Turn, name: object, samples: int, length: int, framework: Framework | None
+    ) -> None:
         """Raises if a pass is more than a peek, after others that were."""
-        passes = self._turn().passes
+        passes = turn.passes
         if name not in passes and is_repeat(list(passes.values()), length):
             fix = (framework or stack.current_framework()).to_set_epoch
             raise epoch_repeated(self._cursor.get().epoch, fix)
         passes[name] = samples
 
     def _check_coverage(
-        self, reader: Reader, loader: stack.Loader, seen: Summary, *, has_ended: bool
+        self, turn: Turn, reader: Reader, loader: stack.Loader, seen: Summary, *, has_ended: bool
     ) -> None:
         """Raises if a pass ends with a share of the samples. A job's last epoch has no later chance."""
-        planned, turn = loader.planned_batches, self._turn()
+        planned = loader.planned_batches
         if planned is not None and seen.is_scattered:
             if reader.taken == planned > PEEK_BATCHES and 2 * seen.batch_size * (planned - 1) < seen.length:
                 raise only_a_share(max(round(seen.length / seen.samples), 2))
         elif reader.taken > PEEK_BATCHES and self.peers:
             turn.open_ended = None if has_ended else reader
+            if not has_ended:
+                return
             # Even on one rank, a sampler that ends after a shuffled half was written for two.
             counts = self.peers.counts or ([] if loader.is_iterable else [2])
-            if has_ended and (suspicion := self.peers.suspect(seen, counts, has_ended=True)):
+            if suspicion := self.peers.suspect(seen, counts, has_ended=True):
                 suspicion.check(waits=True)
 
     def _check_direct(self, current: DirectPass, before: int, epoch: int) -> None:
@@ -285,7 +289,7 @@ class ReadChecks:
             self.peers.check_direct(current, before, epoch)
             self._turn().open_ended = current
         if current.samples > max(current.length // 2, 1):
-            self._count(current, current.samples, current.length, None)
+            self._count(self._turn(), current, current.samples, current.length, None)
         if current.has_wrapped_round():
             raise wrapped_round(epoch, stack.current_framework().to_set_epoch)
 
