@@ -36,13 +36,14 @@ def train(cluster: Cluster, corpus: dict[str, bytes], epochs: range, **options: 
 def passes(cluster: Cluster, corpus: dict[str, bytes], epochs: range) -> list[float]:
     """The link bytes of each epoch, over those of the corpus.
 
-    Repairs of lost frames count only under `--loss`. Any others stem from a busy machine: a worker that has
-    no core for a tenth of a second lets its socket overflow.
+    Under multicast with no `--loss`, repairs of lost frames do not count. They stem from a busy machine: a
+    worker that has no core for a tenth of a second lets its socket overflow.
     """
-    is_lossy = float(flag(cluster, "m0", "--loss")) > 0
+    has_loss = float(flag(cluster, "m0", "--loss")) > 0
+    counts_repairs = has_loss or "multicast" not in cluster.nodes["m0"]["argv"]
 
     def cost(row: dict[str, int]) -> int:
-        return row["link_bytes"] - (0 if is_lossy else row["repair_bytes"] - row["fetch_bytes"])
+        return row["link_bytes"] - (0 if counts_repairs else row["repair_bytes"] - row["fetch_bytes"])
 
     def figures() -> dict[int, int] | None:
         link_bytes = {row["epoch"]: cost(row) for row in cluster.status()["epochs"]}

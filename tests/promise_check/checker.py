@@ -29,7 +29,7 @@ RULES = {
     "validation_parts": "D21 D72",
     "one_history": "B1 D23",
     "release_is_kept": "B4 D24",
-    "change_is_kept": "D26",
+    "change_is_kept": "D26 D206",
     "fair_eviction": "D27 D33",
     "goes_on_alone": "D28",
     "progress": "D30",
@@ -39,7 +39,7 @@ RULES = {
     "outlives": "D31 D46 D47 D51 D198",
     "needs_nobody": "B3 D9 D13 D38",
     "advice_works": "D29 D91",
-    "stands_still": "D34 D194 D195",
+    "stands_still": "D34 D194 D195 D207",
     "same_steps": "G2 G3",
     "by_weight": "G8 G9",
     "corpus_is_kept": "G10 G11",
@@ -370,9 +370,6 @@ class Checker(Record):
     def check_errors(self):
         for error in self.of["error"]:
             worker, t = error["worker"], error["t"]
-            is_after_a_drop = any(it["verb"] == "drop" and it["began"] < t for it in self.of["corpus"])
-            if is_after_a_drop and (error["during"], error["error"]) == ("read", "SampleDropped"):
-                continue
             if error["error"] not in ERRORS[error["during"]]:
                 yield (
                     "known_errors",
@@ -413,6 +410,20 @@ class Checker(Record):
             )
         for exit in self.of["exit"]:
             yield "no_crash", exit["t"], f"{exit['node']} ended with {exit['code']}: {exit['text']!r}"
+
+    def check_passed_over(self):
+        """Only a dropped sample raises `SampleDropped`. With rounds its key may be out of reach too."""
+        nameless = collections.defaultdict(set)
+        most_draws = max(2, *(math.ceil(it) + 1 for it in (self.settings.get("weights") or {"": 1}).values()))
+        for it in self.of["passed_over"]:
+            drops = [drop for drop in self.of["corpus"] if drop["verb"] == "drop" and drop["began"] < it["t"]]
+            dropped = {key for drop in drops for key in drop["keys"]}
+            key = it["key"] or self.slices[self.release_of(it), it["worker"]].get(it["position"])
+            if key is None:
+                nameless[it["lease"]].add(it["position"])
+            if key not in {None, *dropped} or len(nameless[it["lease"]]) > most_draws * len(dropped):
+                text = f"{it['worker']}: {key or it['position']} raised SampleDropped, and was not dropped"
+                yield "known_errors", it["t"], text
 
     def check_progress(self):
         done = collections.defaultdict(dict)
@@ -587,6 +598,12 @@ class LaunchChecker(Record):
             known += ["DistNetworkError"] * any(it["what"] in ENDS_RANKS for it in faults)
             if error["error"] not in known:
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
+
+    def check_standbys(self):
+        for it in self.of["lone_standby"]:
+            if it["leads"]:
+                text = f"{it['host']} leads, though no worker remembers the launch and its master is silent"
+                yield "stands_still", it["t"], text
 
     def check_second_jobs(self):
         for it in self.of["foreign_state"]:

@@ -92,9 +92,12 @@ class Draws:
         return times_an_epoch(self.weights[source_of(key)])
 
     def check_divisions(self):
+        last_got = {self.release_of(got): got for got in self.leases.values()}
         for got in self.leases.values():
             name, t = self.release_of(got), got["t"]
-            (must, may), counts, lengths = self.corpus_of(got), self.counts(name), self.lengths[name]
+            may, counts, lengths = self.corpus_of(got)[1], self.counts(name), self.lengths[name]
+            # A worker that hands its slice over late rightly leaves out what was dropped meanwhile.
+            must = self.corpus_of(last_got[name])[0]
             if strays := sorted(counts.keys() - may):
                 yield "corpus_is_kept", t, f"{name} has {strays[:3]}, which were dropped or not yet added"
             if extra := [key for key in may if counts[key] > self.times_an_epoch(key)[1]]:

@@ -163,6 +163,7 @@ class Job:
         # What the rounds steer by. The checker uses only the record.
         self.waiting = {}
         self.last_got = {}
+        self.last_read = collections.defaultdict(list)
         self.leases = {}
         self.statuses = {}
         self.finished = collections.defaultdict(set)
@@ -213,6 +214,7 @@ class Job:
                 self.positions[self.leases[event["lease"]], who[0]].update(
                     position for position, _, _ in event["seen"]
                 )
+                self.last_read[who[0]] = [key for _, key, _ in event["seen"]] or self.last_read[who[0]]
             elif kind == "done":
                 self.finished[self.leases[event["lease"]]].add(who[0])
 
@@ -248,7 +250,7 @@ class Job:
         )
         self.disks = {host: Disk(self.root / f"disk-{host}", "256M") for host in OWN_DISK}
         self.disks["shared"] = Disk(self.root / "disk-shared")
-        self.order(held=[], take_back=0, idle=True, discards=settings["discards"])
+        self.order(held=[], ask_again=[], take_back=0, idle=True, discards=settings["discards"])
         self.uncut()
         for host in rng.sample(self.hosts, len(self.hosts)):
             self.start(host)

@@ -125,8 +125,12 @@ class LaunchDraws:
                     text = f"the step at {other['t']:.3f} began at the same state, and had other batches"
                     yield "same_batches", step["t"], text
                 last[start] = step
-        for it in self.of["fell_behind"]:
-            if len(set(it["epochs"])) == 1:
+
+    def check_alarms(self):
+        for it in self.of["alarm"]:
+            if len(set(it["raised"])) > 1:
+                yield "known_errors", it["t"], f"after one batch, the ranks raised {it['raised']}"
+            if "fell_behind" in it["raised"] and len(set(it["epochs"])) == 1:
                 yield (
                     "known_errors",
                     it["t"],

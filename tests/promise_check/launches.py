@@ -469,6 +469,42 @@ def requeued(site):
     site.launch()
 
 
+def nodes_of(role, hosts):
+    return {pid: argv for host in hosts for pid, argv in processes(host).items() if argv[1:2] == [role]}
+
+
+def standby_missed_the_launch(site):
+    """The standbys sleep through a launch. They wake once its master is silent and every worker is wiped,
+    and must not make that launch take effect again.
+    """
+    preempted(site, signal.SIGKILL)
+    standbys, others = {}, [host for host in site.hosts if host != site.head]
+
+    def are_all_paused():
+        for host in others:
+            send(found := nodes_of("master", [host]), signal.SIGSTOP)
+            standbys.update(dict.fromkeys(found, host))
+        return len(standbys) == site.settings["masters"] - 1
+
+    if until(are_all_paused, LAUNCH_TIMEOUT_S) and site.goes_on():
+        site.note("fault", what="wipe workers", hosts=site.hosts)
+        addresses = site.addresses().split(",")
+        send(leader := nodes_of("master", [site.head]), signal.SIGSTOP)
+        send(workers := nodes_of("worker", site.hosts), signal.SIGSTOP)
+        for argv in workers.values():
+            shutil.rmtree(re.search(r"--dir[ =](\S+)", " ".join(argv))[1])
+        send(workers, signal.SIGKILL)
+        send(standbys, signal.SIGCONT)
+        time.sleep(15)
+        for address in addresses:
+            code, out, _ = site.command("status", address, "--json", timeout=2)
+            if code == 0:
+                site.note("lone_standby", host=address, leads=json.loads(out)["leads"])
+        send(leader, signal.SIGCONT)
+    send(standbys, signal.SIGCONT)
+    site.goes_on_or_ends()
+
+
 def corpus_changes(site):
     """Samples are added and dropped just before another round's fault."""
     for _ in range(site.rng.randint(1, 3)):
@@ -482,6 +518,20 @@ def corpus_changes(site):
         site.note("refused")
     elif site.goes_on():
         site.curator.search([site.disks[host].path for host in site.runs])
+
+
+def bad_files_dropped(site):
+    """Files go missing, and every worker loses its samples. The ranks that then wait go on after a drop."""
+    what, words = site.curator.removal()
+    site.note("fault", what="bad files", hosts=list(site.runs))
+    send(workers := nodes_of("worker", site.runs), signal.SIGSTOP)
+    samples = [path for host in site.runs for path in site.disks[host].path.glob("dir/**/reshuffle.data")]
+    for path in samples + [site.curator.paths[key] for key in what["keys"]]:
+        path.unlink()
+    send(workers, signal.SIGKILL)
+    time.sleep(site.rng.uniform(0, 6))
+    if not until(lambda: site.curator.put(what, words), 30):
+        site.note("refused")
 
 
 def second_job(site):
@@ -551,15 +601,19 @@ ROUNDS = {
     etcd_restarts: 1,
     resumed: 2,
     requeued: 1,
+    standby_missed_the_launch: 2,
     corpus_changes: 14,
+    bad_files_dropped: 4,
     second_job: 3,
 }
 
 
 def suits(play, settings):
+    if play is standby_missed_the_launch:
+        return settings["masters"] > 1 and not settings["etcd"]
     if play is second_job:
         return settings["readers"] or settings["transport"] == "peers"
-    return play is not corpus_changes or settings["changes"]
+    return play not in (corpus_changes, bad_files_dropped) or settings["changes"]
 
 
 def name_the_machines(folder):

@@ -54,8 +54,9 @@ class Curator:
         self.droppable = [key for key in list(self.paths)[10:] if corpus[key][1] >= MARK.stop]
         self.additions, self.began = 0, float("inf")
 
-    def change(self, masters=None):
-        change = self.addition() if self.additions < 4 and self.job.rng.random() < 0.4 else self.removal()
+    def change(self, masters=None, drops=()):
+        adds = not drops and self.additions < 4 and self.job.rng.random() < 0.4
+        change = self.addition() if adds else self.removal(drops)
         if not self.put(*change, masters):
             self.unconfirmed.append(change)
 
@@ -75,9 +76,12 @@ class Curator:
         what = {"verb": "add", "keys": keys, "source": name, "weight": weight}
         return what, [f"{name}={folder}", "--repeat", f"{name}={weight}"]
 
-    def removal(self):
+    def removal(self, aimed_at=()):
+        """Of some samples at random, and of up to two of `aimed_at`."""
         rng, file = self.job.rng, self.job.root / f"drop-{time.monotonic()}"
         keys = [self.droppable.pop(rng.randrange(len(self.droppable))) for _ in range(rng.randint(1, 4))]
+        keys += [key for key in self.droppable if key in aimed_at][:2]
+        self.droppable = [key for key in self.droppable if key not in keys]
         file.write_text("\n".join(keys))
         return {"verb": "drop", "keys": keys}, ["--keys", file]
 

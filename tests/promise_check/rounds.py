@@ -396,7 +396,7 @@ def degraded(job):
 
 def alone(job):
     """With no sender, the power is cut. Then, with no master or peer either, trainers restart. All must read
-    their slices. With readers they need a master, which alone knows of drops.
+    their slices. With readers a new trainer needs a master, so there those that run ask again.
     """
     job.order(discards=False)
     expect(job, "progress", job.settings["bound"])
@@ -421,14 +421,17 @@ def alone(job):
             if host not in job.carriers:
                 job.start(host)
         job.start_trainers([name for name in WORKERS if name not in names], status["epoch"], insists=False)
-        for step in range(1 if job.settings.get("readers") else 2):
+        for step in range(2):
             for host in job.hosts * step:
                 split(job, [host])
-            job.stop_trainers(names)
+            restarted = [] if step and job.settings["readers"] else names
+            job.stop_trainers(restarted)
             job.note("expect", rule="needs_nobody", bound=20, workers=names)
             job.finished.pop((release := job.leases[job.last_got[names[0]]["lease"]]), None)
-            job.start_trainers(names, status["epoch"])
+            job.start_trainers(restarted, status["epoch"])
+            job.order(ask_again=[] if restarted else names)
             until(lambda: job.finished[release] >= set(names), 20)
+        job.order(ask_again=[])
 
 
 def rollback(job):
@@ -504,6 +507,26 @@ def remove_half(job):
     time.sleep(2)
     job.change("remove", others, [leader])
     time.sleep(EVICT_AFTER + 6)
+
+
+def remove_minority(job):
+    """A bare majority confirms a change. Most of it is then wiped, as is every ledger, and the rest is down.
+    Removing that rest with no --force must not undo the change.
+    """
+    names, half = job.rng.sample(job.members, len(job.members)), (len(job.members) - 1) // 2
+    unaware, wiped, witnesses = names[:half], names[half : 2 * half], names[2 * half :]
+    for name in unaware + [name for name in WORKERS if name not in names]:
+        bounce(job, name, stays_down=True)
+    job.change("remove", unaware[:1])
+    wiped += job.masters + ["etcd"] * job.settings["etcd"]
+    for host in witnesses + wiped:
+        bounce(job, host, "wiped" if host in wiped else None, stays_down=True)
+    for host in unaware + wiped:
+        job.start(host)
+    time.sleep(4)
+    began = time.monotonic()
+    if job.change("remove", witnesses):
+        until(lambda: job.whole_releases(began), 8)
 
 
 def hung_sender(job):
@@ -778,20 +801,47 @@ def corpus_then_restart(job):
     time.sleep(2)
 
 
-def bad_files_dropped(job):
-    """Files of the corpus change or go missing, and disks are wiped. The operator drops those samples, and
-    restarts the trainers, which may be reading one.
+def cut_off_drop(job):
+    """A worker misses a drop of samples that it is reading, and its trainers restart. It was paused, or is
+    cut off, perhaps with a leader that has been deposed since.
     """
-    what, words = job.curator.removal()
+    rng, leader, masters = job.rng, job.leader()[0], job.masters
+    job.order(held=WORKERS)
+    time.sleep(1)
+    name, how = rng.choice(job.members), rng.choice(["paused", "cut off", "deaf", "with the leader"])
+    if how == "paused":
+        fault(job, "pause", [name], [name])
+        job.pause(name)
+        time.sleep(1.5)  # It then wakes to heartbeats from before the drop.
+    if how == "with the leader":
+        split(job, [name, leader, *job.carriers[1::2]])
+        masters = [master for master in masters if master != leader]
+        until(lambda: (it := job.leader())[1] and it[0] != leader, 15)
+    else:
+        split(job, masters, [name], one_way=how == "deaf")
+    job.curator.change(masters, drops=job.last_read[name])
+    job.pause(name, False)
+    fault(job, "trainers: one restarts")
+    job.start_trainers([name], job.last_got[name]["epoch"], job.last_got[name]["checkpoint"], insists=False)
+    time.sleep(3)
+
+
+def bad_files_dropped(job):
+    """Files of the corpus change or go missing, and disks are wiped. The operator drops those samples. No
+    trainer restarts, though some wait for one.
+    """
+    job.order(held=job.rng.choice([[], WORKERS]))
+    time.sleep(1)
+    wiped = job.rng.sample(job.members, job.rng.randint(0, len(job.members)))
+    what, words = job.curator.removal([key for name in wiped for key in job.last_read[name]])
     fault(job, "bad files")
     for path in [job.curator.paths[key] for key in what["keys"]]:
         path.unlink() if job.rng.random() < 0.5 else path.write_bytes(b"changed")
-    for name in job.rng.sample(job.members, job.rng.randint(0, len(job.members))):
+    for name in wiped:
         bounce(job, name, "wiped")
     time.sleep(job.rng.uniform(0, 3))
     if not until(lambda: job.curator.put(what, words), 30):
         job.note("refused")
-    restart_trainers(job, "all restart")
 
 
 def upgrade(job):
@@ -829,6 +879,7 @@ ROUNDS = {
     stays_down: 0.5,
     rollback: 1,
     remove_half: 0.5,
+    remove_minority: 1,
     lose_half: 0.5,
     hung_sender: 1,
     failing_disk: 2,
@@ -849,13 +900,14 @@ ROUNDS = {
     corpus_changes: 14,
     corpus_then_die: 10,
     corpus_then_restart: 4,
+    cut_off_drop: 4,
     bad_files_dropped: 4,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 
 
 def suits(play, settings):
-    if play in (corpus_changes, corpus_then_die, corpus_then_restart, bad_files_dropped):
+    if play in (corpus_changes, corpus_then_die, corpus_then_restart, cut_off_drop, bad_files_dropped):
         return settings["changes"]
     return play is not alone or settings["rounds"] == 1  # With rounds, no slice is ever whole on its disk.
 

@@ -139,6 +139,11 @@ def doctored_draws():
     drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
     add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
     resume = [event("fault", t, what=it, hosts=[], silences=[]) for t, it in [(17, "power cut"), (18, "")]]
+    late = [
+        it | {"t": it["t"] + 10 * (it["worker"] == "w0" and it["kind"] != "ask")}
+        for it in stepped(10, 0, holed)
+    ]
+    passed_over = event("passed_over", 17, worker="w0", lease="10w0", position=0, key=KEYS[0])
     new = [f"new/{i}" for i in range(8)]
     doubled, pairs = add | {"keys": {key: [key, 1000] for key in new}}, zip(new[:4], new[4:], strict=True)
     return [
@@ -164,6 +169,12 @@ def doctored_draws():
         (None, with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, grown))),
+        (None, with_readers(drop, *late)),
+        ("partition", with_readers(drop | {"began": 22, "t": 23}, *late)),
+        (None, with_readers(*first, drop, passed_over)),
+        ("known_errors", with_readers(*first, drop, passed_over | {"key": KEYS[2]})),
+        ("known_errors", with_readers(*first, drop, passed_over | {"key": None, "position": 1})),
+        ("known_errors", with_readers(*first, passed_over | {"key": None, "position": 9})),
         ("erased", with_readers(*first, drop, event("remains", 40, file="reshuffle.data", what=KEYS[0]))),
         (None, with_readers(*first, event("disks", 14, bytes={"w0": [12_000, 13_000]}), rounds=4)),
         ("disk_budget", with_readers(*first, event("disks", 14, bytes={"w0": [12_100, 13_000]}), rounds=4)),
@@ -258,8 +269,9 @@ def doctored_streams():
         (None, streamed(again={"after": 4})),
         ("same_batches", streamed(again={"after": "other"})),
         (None, streamed(again={"after": "other", "layout": MEMBERS[:1]})),
-        (None, [*streamed(), event("fell_behind", 50, epochs=[1, 3])]),
-        ("known_errors", [*streamed(), event("fell_behind", 50, epochs=[3, 3])]),
+        (None, [*streamed(), event("alarm", 50, epochs=[1, 3], raised=["fell_behind"] * 2)]),
+        ("known_errors", [*streamed(), event("alarm", 50, epochs=[3, 3], raised=["fell_behind"] * 2)]),
+        ("known_errors", [*streamed(), event("alarm", 50, epochs=[3, 3], raised=["out_of_memory", None])]),
     ]
 
 
@@ -351,6 +363,7 @@ def main():
         ("known_errors", [*launched(), event("error", 8, host="w0", error="SliceExpired", text="")]),
         ("launch_goes_on", [*launched(), event("expect", 5, rule="launch_goes_on", bound=10)]),
         ("launch_ends", launched(code=1)),
+        ("stands_still", [*launched(), event("lone_standby", 8, host="w1", leads=True)]),
         ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),
         ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),
         *doctored_draws(),

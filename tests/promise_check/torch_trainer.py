@@ -316,26 +316,38 @@ def with_transformers(model, optimizer, loader, held_out, plan):
     )
 
 
-def make_stream(dataset, plan, skips, is_slow):
+def make_stream(dataset, plan, skips, is_slow, spill_dir):
     def without_some(pairs):
         return ((item, mark) for item, mark in pairs if not is_filtered(item[0] // MOST_TOKENS))
 
     stage = reshuffle.pack(length=8, batch_size=3 - is_slow)
     if SETTINGS["stage"] == "bucket":
         stage = reshuffle.bucket(budget=8 * (3 - is_slow), buffer=BUFFER)
-    laggards = "skip" if skips else "raise"
-    return reshuffle.torch.Stream(dataset, without_some, stage, num_workers=plan.loaders, laggards=laggards)
+    options = {"num_workers": plan.loaders, "laggards": "skip" if skips else "raise", "spill_dir": spill_dir}
+    return reshuffle.torch.Stream(dataset, without_some, stage, **options)
+
+
+def shrink_memory(pages):
+    """From now on this machine seems to have only so many."""
+    sysconf = os.sysconf
+    os.sysconf = lambda name: pages if name == "SC_PHYS_PAGES" else sysconf(name)
 
 
 def with_stream(model, plan):
-    """A hash of all batches so far stands for the weights. Once a rank falls behind, it is let to skip."""
+    """A hash of all batches so far stands for the weights. Once a rank falls behind, it is let to skip. Once
+    one has no memory for its rest, all get a folder.
+    """
     dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=tokenize, elastic=True)
     rank = reshuffle.connect().name(), int(os.environ["LOCAL_RANK"])
     layout, held_out = from_all(rank), validation_loader(plan)
     is_slow = SETTINGS["has_a_laggard"] and rank == min(layout)
     saved = load(model) or {"name": None, "skips": False, "stream": None}
+    spill_dir = None
+    if plan.memory_pages is not None:
+        shrink_memory(plan.memory_pages)
     while True:
-        stream, name, epoch = make_stream(dataset, plan, saved["skips"], is_slow), saved["name"], None
+        stream = make_stream(dataset, plan, saved["skips"], is_slow, spill_dir)
+        name, epoch = saved["name"], None
         if saved["stream"]:
             stream.load_state_dict(saved["stream"])
         stream.commit(0)
@@ -346,10 +358,15 @@ def with_stream(model, plan):
                 batch, mark = next(pairs)
                 own = np.concatenate(batch).tolist()
             except reshuffle.FellBehind:
-                own = None
+                own = "fell_behind"
+            except reshuffle.Unreadable as error:
+                if plan.memory_pages is None or "in memory" not in str(error):
+                    raise
+                own = "out_of_memory"
             everyone = sorted(from_all((rank, own, stream.epoch, stream.skipped - skipped)))
             _, batches, epochs, skips = zip(*everyone, strict=True)
-            if None in batches:
+            alarms = [it if isinstance(it, str) else None for it in batches]
+            if any(alarms):
                 break
             before, name = name, hashlib.sha256(repr((name, batches)).encode()).hexdigest()[:16]
             stream.commit(mark)
@@ -371,9 +388,11 @@ def with_stream(model, plan):
                 stream.close()
                 return name
         if dist.get_rank() == 0:
-            note("fell_behind", epochs=epochs)
+            note("alarm", epochs=epochs, raised=alarms)
         stream.gather()
-        saved = {"name": name, "skips": True, "stream": stream.state_dict()}
+        spill_dir = ROOT if "out_of_memory" in alarms else spill_dir
+        skips = saved["skips"] or "fell_behind" in alarms
+        saved = {"name": name, "skips": skips, "stream": stream.state_dict()}
         stream.close()
 
 
@@ -407,6 +426,7 @@ def make_plan():
         accumulation=1 if IS_EARLIER else random.choice([1, 1, 2, 3]),
         save_every=random.choice([1, 2, 5]),
         saves_when_hit=not IS_EARLIER and random.random() < 0.5,
+        memory_pages=random.choice([None, None, 0, 300]),
         validates_first=random.random() < 0.5,
     )
 

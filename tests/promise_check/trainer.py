@@ -20,6 +20,7 @@ from pauses import was_paused
 import reshuffle
 
 PR_SET_PDEATHSIG = 1
+SAMPLE_DROPPED = getattr(reshuffle, "SampleDropped", ())  # 0.1.0 and 0.2.0 run this program too
 
 me = json.loads(sys.argv[1])
 rng, last_request = random.Random(me["seed"]), None
@@ -126,7 +127,12 @@ def read(part, positions, pause=0.0, discards=False):
     seen = []
     try:
         for position in positions:
-            seen.append([position, part.keys[position], hashlib.sha256(part[position]).hexdigest()[:12]])
+            key = None
+            try:
+                key = part.keys[position]
+                seen.append([position, key, hashlib.sha256(part[position]).hexdigest()[:12]])
+            except SAMPLE_DROPPED:
+                say("passed_over", lease=part.lease, position=position, key=key)
             if discards:
                 part.discard(position)
             if len(seen) > len(part) // 6:
@@ -143,6 +149,13 @@ def read(part, positions, pause=0.0, discards=False):
 
 def read_again(part):
     return read(part, rng.sample(range(len(part)), min(3, len(part))))
+
+
+def ask_and_read_again(part):
+    """A trainer that runs on asks for the slice that it is reading."""
+    again = ask(plain(part.epoch) | {"checkpoint": part.checkpoint}, 5)
+    if not isinstance(again, str) and read(again, range(len(again))):
+        say("done", lease=again.lease)
 
 
 def read_in_a_loader(part):
@@ -193,6 +206,8 @@ def train(part, start):
     # counted.
     while is_fine and me["worker"] in orders()["held"]:
         is_fine = (orders()["idle"] or read_again(part)) and not time.sleep(0.05)
+        if me["worker"] in orders()["ask_again"]:
+            ask_and_read_again(part)
     return is_fine
 
 
