@@ -71,10 +71,31 @@ def test_up_hands_its_samples_to_a_new_seed_between_peers_and_to_no_other_job(tm
         assert sum(link_passes(job.status(), corpus)) < 0.02
 
 
-def test_a_new_seed_keeps_the_samples_with_a_small_spare(tmp_path, folder):
-    corpus, flags = write_corpus(folder, 960), ["--corpus", folder, "--spare", 0.3]
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--corpus {} --spare 0.3",
+        "--corpus {} --spare 0.1 --readers 6",
+        "--corpus {} --spare 1.5 --readers 6 --rounds 4",
+        "--source a={} --spare 0.3 --readers 6 --repeat a=2.5",
+        "--source a={} --spare 2 --readers 6 --repeat a=0.5",
+    ],
+)
+def test_a_new_seed_keeps_the_samples_with_a_small_spare(tmp_path, folder, job):
+    corpus, flags = write_corpus(folder, 960), job.format(folder).split()
     launch(tmp_path, [0, 1, 2], *flags, machines=3)
-    _, status, _ = launch(tmp_path, [0], *flags, "--seed", 1, machines=3)
+    _, status, _ = launch(tmp_path, [0, 1], *flags, "--seed", 1, machines=3)
+    assert sum(link_passes(status, corpus)) < 0.02
+
+
+def test_a_new_seed_keeps_the_first_samples_of_a_job_that_has_changed(tmp_path, folder):
+    corpus, flags = write_corpus(folder / "a", 960), ["--source", f"a={folder}/a", "--readers", 6]
+    write_corpus(folder / "b", 60)
+    (tmp_path / "keys").write_text("a/class0/0.bin")
+    changes = [f"corpus {tmp_path}/m0 {it}" for it in (f"add b={folder}/b", f"drop --keys {tmp_path}/keys")]
+    launch(tmp_path, [0, *changes, 1, 2], *flags, machines=3)
+    keys, status, _ = launch(tmp_path, [0], *flags, "--seed", 1, machines=3)
+    assert sorted(key for (own,) in keys for key in own) == sorted(f"a/{key}" for key in corpus)
     assert sum(link_passes(status, corpus)) < 0.02
 
 

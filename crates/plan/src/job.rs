@@ -66,6 +66,12 @@ impl JobSpec {
         self.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.iter().all(is_plain))
     }
 
+    /// In so many epochs every sample is read.
+    pub fn epochs_a_pass(&self) -> u64 {
+        let sources = self.grid.iter().flat_map(|grid| &grid.sources);
+        sources.map(|it| Weight::ONE.millionths().div_ceil(it.weight.millionths()).into()).max().unwrap_or(1)
+    }
+
     /// What trainers read in an average epoch.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };

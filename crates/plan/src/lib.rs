@@ -33,7 +33,7 @@ mod validation;
 mod xor;
 
 pub use bundle::Bundle;
-pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, Share};
+pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, SLACK_DIVISOR, Share};
 use ids::NarrowId;
 pub use ids::{Place, RecordId, SAMPLE_ID_LIMIT, SampleId};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};

@@ -435,7 +435,11 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
-            held: if self.spec.grid.is_some() { cache.plan().held_for_the_layout() } else { Vec::new() },
+            held: if self.spec.grid.is_some() || heritage.is_some() {
+                cache.plan().held_for_the_layout()
+            } else {
+                Vec::new()
+            },
             target: target.clone(),
             released: self.released().cloned(),
             planner: mem::take(&mut self.planner),

@@ -243,7 +243,7 @@ impl Worker {
                 self.record.note_change();
             }
         }
-        self.heritage.take_if(|_| state.job.open_serial() > 1);
+        self.heritage.take_if(|_| state.job.open_serial() > state.spec.epochs_a_pass());
         if state.job.open_serial() != open_serial {
             self.receiver.peers.received_bytes = 0;
         }

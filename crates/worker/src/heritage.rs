@@ -23,7 +23,13 @@ pub fn bequeath(disk: &dyn Disk, job: JobId, corpus: [u8; 32]) -> Result<bool, O
     if heritage.is_none() {
         return Ok(false);
     }
-    Store::give_to(disk, job, WorkerRecord { heritage, ..WorkerRecord::default() }.encode()).map(|()| true)
+    let has_lost_additions = heritage.as_ref().is_some_and(|it| !it.spec.additions().is_empty());
+    Store::give_to(
+        disk,
+        job,
+        WorkerRecord { heritage, has_lost_additions, ..WorkerRecord::default() }.encode(),
+    )
+    .map(|()| true)
 }
 
 /// The settings of the job whose samples [`bequeath`] would hand on, if it can.
@@ -34,8 +40,5 @@ pub fn settings_to_bequeath(disk: &dyn Disk) -> Result<Option<JobSpec>, OpenErro
 fn heritage_on(disk: &dyn Disk) -> Result<Option<Heritage>, OpenError> {
     let Some(WorkerRecord { holder, heritage, .. }) = WorkerRecord::read(disk)? else { return Ok(None) };
     let decided = holder.record().map(|record| record.payload.clone());
-    if decided.as_ref().is_some_and(|it| it.spec.has_changed_corpus()) {
-        return Ok(None);
-    }
     Ok(decided.and_then(|it| Some(Heritage { release: it.release?, spec: it.spec })).or(heritage))
 }

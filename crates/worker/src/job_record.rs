@@ -35,7 +35,7 @@ pub struct WorkerRecord {
     pub discards: SavedDiscards,
     /// Trainers have left the slices of all earlier releases. That stays true, however old this copy gets.
     pub oldest_serial: u64,
-    /// Until the first epoch is whole, if the disk was an earlier job's.
+    /// Until every sample has been delivered once, if the disk was an earlier job's.
     pub heritage: Option<Heritage>,
     /// It has held a record with added sources that a later record lacks, so their ids may now mean other samples.
     pub has_lost_additions: bool,

@@ -20,7 +20,7 @@ pub fn take_over(folder: &RunFolder, job: &JobFlags, manifest: &Manifest) -> Res
     for dir in folder.worker_dirs() {
         let disk = FolderDisk::open(&dir)?;
         if Header::read(&disk)?.is_some_and(|header| header.job != id) {
-            if !settings_to_bequeath(&disk)?.is_some_and(|it| is_ours(&it)) {
+            if !settings_to_bequeath(&disk)?.is_some_and(|it| is_ours(&it) && !it.has_changed_corpus()) {
                 return Ok(false);
             }
             earlier_disks.push(disk);

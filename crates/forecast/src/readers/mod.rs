@@ -26,8 +26,7 @@ use crate::{
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     let grid = Grid::new(&job.spec);
     let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
-    let passes_in = |weight: f64| weight.recip().ceil() as Epoch;
-    let settled = grid.lots().iter().map(|lot| passes_in(lot.content().weight.as_f64())).max().unwrap_or(1);
+    let settled = job.spec.epochs_a_pass();
     let bands = Bands { job, grid, dealing, room };
     let later = (settled..settled + Epoch::from(epochs)).into_par_iter().map(|epoch| bands.figures(epoch));
     Ok(PlannedEpochs { later: later.collect(), first: bands.figures(0), workers_followed: 0 })

@@ -2,12 +2,15 @@
 
 use std::cmp::Reverse;
 
-use reshuffle_plan::grid::{Band, Grid};
+use reshuffle_plan::{
+    SLACK_DIVISOR,
+    grid::{Band, Grid},
+};
 
 use crate::{figures::DiskTooSmall, job::Job, network::Transport};
 
 /// Between peers, so much of a round is on its way, and on two disks.
-const IN_TRANSIT: f64 = 0.125;
+const IN_TRANSIT: f64 = 1.0 / SLACK_DIVISOR as f64;
 
 pub(super) struct Room {
     /// For each source, the share that fits of what should stay on the disks between two uses.
@@ -38,10 +41,10 @@ impl Room {
             let mut by_weight = Vec::from_iter(sources.into_iter().zip(&mut room.kept));
             by_weight.sort_by_key(|((source, _), _)| Reverse(source.weight));
             for ((source, ids), kept) in by_weight {
-                let resting = 1.0 - source.weight.as_f64() / rounds;
+                let (resting, read_again_at_once) = rests(source.weight.as_f64() / rounds);
                 let resting_bytes = resting * job.spec.sizes.estimate_range(ids) as f64;
                 if resting_bytes > 0.0 {
-                    *kept = (left / resting_bytes).clamp(0.0, 1.0);
+                    *kept = 1.0 - (1.0 - read_again_at_once) * (1.0 - left / resting_bytes).clamp(0.0, 1.0);
                     left -= resting_bytes;
                 }
             }
@@ -68,6 +71,16 @@ impl Room {
     pub fn peak_bytes(&self, read_bytes: f64) -> f64 {
         self.layout_bytes.unwrap_or(2.0 * read_bytes).min(self.budget_bytes) * self.greatest_share
     }
+}
+
+/// For a source of which each round reads this share: how much of it a round does not read, and the share of its uses
+/// that follow one in the round before. Passes are in independent orders, so the gap between two uses has a triangular
+/// distribution, from none to two passes.
+fn rests(read: f64) -> (f64, f64) {
+    if read >= 1.0 {
+        return (0.0, 1.0);
+    }
+    (1.0 - read + read.powi(3) / 6.0, read.powi(2) - (2.0 * read - 1.0).max(0.0).powi(3) / (3.0 * read))
 }
 
 /// The disk that a band takes, for each of its bytes.

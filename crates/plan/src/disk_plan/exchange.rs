@@ -9,7 +9,7 @@ use super::{entry::Place, plan::DiskPlan};
 use crate::{RecordId, SampleId, Stream};
 
 /// What is kept for later exchanges leaves this part of the coming slice free, so that samples can move.
-const SLACK_DIVISOR: u64 = 4;
+pub const SLACK_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Exchange {
@@ -84,12 +84,12 @@ impl DiskPlan {
         self.exchange.most_bytes.saturating_add(self.exchange.lasting_kept_bytes) > self.limit()
     }
 
-    /// The sample's next owner will not ask for it again.
+    /// The sample's next owner will not ask for it again, or another worker keeps it.
     pub fn hand_over(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
         if let Some(to_come @ 1..) = self.exchange.earlier_receipts.get_mut(&record) {
             *to_come -= 1;
-        } else if self.accounts.is(record, |entry| entry.place == Place::Owed) {
+        } else if self.accounts.is(record, |entry| matches!(entry.place, Place::Owed | Place::Kept)) {
             self.accounts.update(record, |entry| entry.place = Place::HandedOver);
         }
     }

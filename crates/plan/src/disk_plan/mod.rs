@@ -51,6 +51,7 @@ mod wants;
 pub use self::{
     budget::{Budget, DiskLimit},
     cohorts::{Cohort, Departure},
+    exchange::SLACK_DIVISOR,
     pins::Discard,
     plan::DiskPlan,
     share::Share,

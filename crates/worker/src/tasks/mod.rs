@@ -13,6 +13,7 @@
 
 mod braid;
 mod decode;
+mod keepers;
 mod list;
 mod plan;
 mod serve;

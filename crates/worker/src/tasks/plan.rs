@@ -1,6 +1,6 @@
 //! Working out this worker's part in an epoch from the seed. Late in a job a new planner takes seconds for that.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{iter::repeat_n, sync::Arc};
 
 use reshuffle_node::Memory;
 use reshuffle_plan::{
@@ -9,9 +9,10 @@ use reshuffle_plan::{
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
+use super::keepers::{Holders, inherited, keepers};
 use crate::{heritage::Heritage, trainers::Repeats};
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
@@ -105,11 +106,18 @@ pub struct ExchangePlan {
     pub owners: usize,
     /// In the order in which to visit them.
     pub sources: Vec<Source>,
+    /// An earlier job's members, and which of them has a sample if its source lacks it.
+    pub second_holders: Option<(Membership, FxHashMap<SampleId, WorkerIx>)>,
 }
 
 impl ExchangePlan {
     /// After an early release all owners are visited so many times, each time for the next part of the slice.
     pub const ROUNDS: usize = 16;
+
+    pub fn second_holder(&self, sample: SampleId) -> Option<&str> {
+        let (members, holders) = self.second_holders.as_ref()?;
+        Some(&members.names()[*holders.get(&sample)? as usize])
+    }
 
     pub fn round_of(position: usize, slice_samples: usize) -> usize {
         position * Self::ROUNDS / slice_samples.max(position + 1)
@@ -117,12 +125,15 @@ impl ExchangePlan {
 }
 
 /// Another worker, and the samples of its last slice that are in our coming one, or in one round of that.
+#[derive(Default)]
 pub struct Source {
     pub name: String,
     pub round: usize,
     /// If not, it may be gone for good.
     pub is_member: bool,
     pub samples: Vec<SampleId>,
+    /// What we had copied from it under an earlier job, once for each receipt that it awaits. We now serve those.
+    pub doubles: Vec<SampleId>,
 }
 
 #[derive(Clone)]
@@ -245,51 +256,75 @@ impl PlanTask {
         else {
             return None;
         };
-        let heritage = self.heritage.as_ref().filter(|_| origin.is_none());
+        let is_plain = self.spec.has_plain_epochs();
+        let heritage = self.heritage.as_ref().filter(|_| origin.is_none() || !is_plain);
         let release = origin.as_ref().or(heritage.map(|it| &it.release))?;
-        let mut inherited = heritage.map(|it| reshuffle_plan::layout(&it.spec, &release.members));
-        let layout = match &mut inherited {
-            Some(layout) => &mut **layout,
-            None => self.planner.layout_for(&self.spec, &release.members),
-        };
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         let last_round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
-        let last_leg = last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END });
-        let owners = layout.keepers(release.epoch, last_leg, newcomers);
-        let is_in_reading_order = *is_filling && self.spec.rounds() == 1;
-        for (position, (&sample, owner)) in newcomers.iter().zip(owners).enumerate() {
-            let Some(owner) = owner else { continue };
+        let last = (release.epoch, last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END }));
+        let (spec, us) = (&self.spec, &*self.worker);
+        let layout = self.planner.layout_for(spec, origin.as_ref().map_or(members, |it| &it.members));
+        // The earlier job's word counts for a sample until this one has delivered it.
+        let holders_of = |layout: &mut dyn Layout, samples: &[SampleId]| {
+            let mut own =
+                origin.as_ref().map(|it| keepers(layout, &it.members, last, samples)).into_iter().flatten();
+            let mut earlier = heritage.map(|it| inherited(it, samples)).into_iter().flatten();
+            (0..samples.len()).map(move |_| match (own.next().flatten(), earlier.next()) {
+                (None, Some(earlier)) => earlier,
+                (first, _) => Holders { first, second: None },
+            })
+        };
+
+        let mut by_owner = FxHashMap::<_, Source>::default();
+        let mut second_holders = FxHashMap::default();
+        let is_in_reading_order = *is_filling && spec.rounds() == 1;
+        for (position, (&sample, holders)) in newcomers.iter().zip(holders_of(layout, newcomers)).enumerate()
+        {
+            let mut others = holders.first.into_iter().chain(holders.second).filter(|&it| it != us);
+            let Some(owner) = others.next() else { continue };
             let round =
                 if is_in_reading_order { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
-            by_owner.entry((round, owner)).or_default().push(sample);
+            by_owner.entry((round, owner)).or_default().samples.push(sample);
+            second_holders
+                .extend(others.next().and_then(|it| Some((sample, heritage?.release.members.index_of(it)?))));
         }
-        if let Some(us) = release.members.index_of(&self.worker) {
-            by_owner.retain(|&(_, owner), _| owner != us);
-            if self.spec.has_plain_epochs() {
-                let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
-                share.owed = layout.share(last, us, &[]).slice().collect();
-            } else {
-                let held = training_samples(&self.held, &self.spec);
-                let keepers = layout.keepers(release.epoch, last_leg, &held);
-                for (sample, _) in held.into_iter().zip(keepers).filter(|&(_, keeper)| keeper == Some(us)) {
-                    let owners = layout.owners(portion.epoch, *leg, sample);
-                    share.owed.extend(owners.iter().map(|_| sample));
-                    share.kept.extend(owners.is_empty().then_some(sample));
+        if !is_plain || heritage.is_some() {
+            let held = training_samples(&self.held, spec);
+            for (&sample, Holders { first, second }) in held.iter().zip(holders_of(layout, &held)) {
+                if first != Some(us) && second != Some(us) {
+                    continue;
+                }
+                let owners = if is_plain { 1 } else { layout.owners(portion.epoch, *leg, sample).len() };
+                share.owed.extend(repeat_n(sample, owners));
+                share.kept.extend((owners == 0).then_some(sample));
+                if let Some(second) = second.filter(|&it| it != us) {
+                    by_owner.entry((0, second)).or_default().doubles.extend(repeat_n(sample, owners.max(1)));
                 }
             }
+        } else if let Some(us) = release.members.index_of(us) {
+            let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
+            share.owed = layout.share(last, us, &[]).slice().collect();
         }
-        let source = |((round, owner), samples): ((_, u32), _)| {
-            let name = release.members.names()[owner as usize].clone();
-            Source { is_member: members.contains(&name), name, round, samples }
+        let source = |((round, name), source): ((_, &str), _)| Source {
+            is_member: members.contains(name),
+            name: name.into(),
+            round,
+            ..source
         };
         let mut sources: Vec<_> = by_owner.into_iter().map(source).collect();
+        sources.sort_unstable_by(|one, other| one.name.cmp(&other.name));
         // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
         let named =
             postcard::to_stdvec(&(release, members, portion, leg)).expect("writing to a Vec cannot fail");
         let (workers, owners) = (members.names().len(), release.members.names().len());
-        Some(ExchangePlan { id: ExchangeId(XxHash3_64::oneshot(&named)), workers, owners, sources })
+        Some(ExchangePlan {
+            id: ExchangeId(XxHash3_64::oneshot(&named)),
+            workers,
+            owners,
+            sources,
+            second_holders: heritage.map(|it| (it.release.members.clone(), second_holders)),
+        })
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

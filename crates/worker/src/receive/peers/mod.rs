@@ -32,15 +32,15 @@ use reshuffle_wire::{
 };
 
 use self::{
-    owner::Owner,
-    quarantine::Quarantine,
+    owner::{Owner, Part},
+    quarantine::{Answer, Quarantine},
     speeds::Speeds,
     visit::{Heard, Visit},
 };
 use super::upstream::Upstream;
 use crate::{
     cache::{Mark, SampleCache},
-    tasks::ExchangePlan,
+    tasks::{ExchangePlan, Source},
 };
 
 /// So many owners are copied from at once.
@@ -157,12 +157,13 @@ impl PeerTransport {
                 owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
                 exchange.waiting.push_back(owner);
             }
-            Ok(Heard::Answer(answer)) => {
+            Ok(Heard::Answer(mut answer)) => {
                 self.received_bytes += body.len() as u64;
                 self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
                 let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
+                exchange.turn_to_second_holders(link, &mut answer, cache);
                 exchange.quarantine.push(answer);
             }
             Err(_) => {
@@ -302,6 +303,26 @@ impl Exchange {
     fn reserved_bytes(&self) -> u64 {
         let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
         asked.fold(self.quarantine.room_bytes(), u64::saturating_add)
+    }
+
+    /// Lines up what an owner lacks for another who may have it, so that it is not left to the senders.
+    fn turn_to_second_holders(&mut self, link: LinkId, answer: &mut Answer, cache: &mut SampleCache) {
+        let (first, plan) = (&self.visits[&link].owner, &self.plan);
+        answer.lacked.retain(|&sample| {
+            let Some(name) = plan.second_holder(sample).filter(|&it| it != first.name) else { return false };
+            let place = self.waiting.iter().rposition(|it| it.round == first.round && it.name == name);
+            match place {
+                Some(place) => self.waiting[place].parts.push_back(Part { sample, stripe: 0, is_last: true }),
+                None => {
+                    let is_member = plan.sources.iter().all(|it| it.is_member || it.name != name);
+                    let (name, round, samples) = (name.into(), first.round, vec![sample]);
+                    let source = Source { name, round, is_member, samples, doubles: Vec::new() };
+                    self.waiting.push_back(Owner::new(&source, cache));
+                }
+            }
+            true
+        });
+        answer.ended.retain(|sample| answer.lacked.binary_search(sample).is_err());
     }
 
     /// Counts the owners' lag, sends receipts, and ends the visits that are over or lag too far.

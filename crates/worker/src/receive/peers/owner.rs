@@ -74,6 +74,7 @@ impl Owner {
                 }
             }
         }
+        held.extend(source.doubles.iter().filter(|&&sample| cache.plan().holds(sample)));
         let part = |sample| Part { sample, stripe: 0, is_last: true };
         let receipt = |samples: &[_]| Receipt {
             in_quarantine: None,

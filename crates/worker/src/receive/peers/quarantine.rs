@@ -25,6 +25,8 @@ pub struct Answer {
     pub blocks: Vec<(Claim, ArrivedBlock)>,
     /// Of these samples no more will come, whether or not they came whole.
     pub ended: Vec<SampleId>,
+    /// Those of them that the owner does not have.
+    pub lacked: Vec<SampleId>,
     /// These two are its request's.
     pub asked_bytes: u64,
     pub room_bytes: u64,

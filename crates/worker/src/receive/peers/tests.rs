@@ -64,10 +64,17 @@ fn copy_despite(
         name: format!("w{nth}"),
         round: 0,
         is_member: true,
+        doubles: Vec::new(),
         samples: (nth * each..(nth + 1) * each).map(SampleId).collect(),
     };
     let (workers, sources) = (OWNERS as usize + 1, (0..OWNERS).map(source).collect());
-    let plan = Arc::new(ExchangePlan { id: EXCHANGE, workers, owners: OWNERS as usize, sources });
+    let plan = Arc::new(ExchangePlan {
+        id: EXCHANGE,
+        workers,
+        owners: OWNERS as usize,
+        sources,
+        second_holders: None,
+    });
     taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
     taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);

@@ -261,7 +261,9 @@ impl Visit {
                 bytes: block_bytes,
             });
         }
-        Answer { blocks: kept, ended, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
+        let lacked = parts.iter().zip(has_come).filter(|(part, has_come)| part.stripe == 0 && !has_come);
+        let lacked = lacked.map(|(part, _)| part.sample).collect();
+        Answer { blocks: kept, ended, lacked, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
     }
 
     /// Sends the receipts for all that is durable, and the waivers.
