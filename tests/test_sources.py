@@ -90,6 +90,27 @@ def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, f
     assert job.connect("w0").job().classes == [f"class{number}" for number in range(7)]
 
 
+def test_between_peers_a_repeated_source_crosses_the_link_once(up, folder):
+    sizes = [sum(map(len, write_corpus(folder / name, 480).values())) for name in "ab"]
+    job = up(4, "--source", f"a={folder}/a", "--repeat", "a=2.5", "--readers", 8, "--transport", "peers")
+    read(job, 0)
+    job.command("corpus", "add", f"b={folder}/b", "--repeat", "b=3")
+    read(job, 1)
+    sent = [epoch["payload_bytes"] for epoch in job.status()["epochs"]]
+    assert sent == pytest.approx(sizes, rel=0.1)
+
+
+@pytest.mark.parametrize("spare", [0.1, 0.3])
+def test_plan_forecasts_a_mixture_between_peers_that_cannot_keep_it(folder, spare):
+    flags = ["--workers", 4, "--readers", 4, "--transport", "peers", "--spare", spare, "--json"]
+    for name, count, weight in [("a", 1200, 0.3), ("b", 600, 1), ("c", 200, 2.5)]:
+        write_corpus(folder / name, count)
+        flags += ["--source", f"{name}={folder / name}", "--repeat", f"{name}={weight}"]
+    sent = [it["payload_bytes"] for it in json.loads(command("bench", *flags, "--epochs", 14).stdout)["epochs"]]
+    planned = json.loads(command("plan", *flags, "--epochs", 10).stdout)["payload_bytes"]
+    assert planned == pytest.approx(sum(sent[4:]) / 10, rel=0.05)
+
+
 def test_the_error_for_a_small_disk_names_flags_that_fit():
     job = ["--workers", 2, "--samples", 2000, "--sample-size", 2000, "--disk", 700_000]
     for verb, *flags in [["plan"], ["bench", "--epochs", 2]]:

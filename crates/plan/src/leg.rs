@@ -20,6 +20,10 @@ impl Leg {
     /// Stands for the last leg of any epoch.
     pub const END: Self = Self { round: u32::MAX, number: u32::MAX };
 
+    /// Between peers, a first round that reads new samples several times comes in two exchanges, so that senders supply
+    /// each only once. This is the second. It brings the rest of the round, from those who got the first leg.
+    pub const REPEATS: Self = Self { round: 0, number: u32::MAX };
+
     pub fn is_first(&self) -> bool {
         *self == Self::default()
     }
@@ -32,20 +36,28 @@ pub struct Itinerary {
     last_numbers: Vec<u32>,
     /// For each round but the first, its first step.
     first_steps: Vec<Step>,
+    repeats_a_new_source: bool,
 }
 
 impl Itinerary {
     pub fn new(spec: &JobSpec, epoch: Epoch) -> Self {
         let mut last_numbers = vec![0; spec.rounds() as usize];
         if spec.has_plain_epochs() {
-            return Self { last_numbers, first_steps: Vec::new() };
+            return Self { last_numbers, first_steps: Vec::new(), repeats_a_new_source: false };
         }
-        let grid = Grid::new(spec);
-        for (Leg { round, number }, _) in stretches_by_leg(&grid, epoch) {
+        let (grid, mut repeats_a_new_source) = (Grid::new(spec), false);
+        for (Leg { round, number }, stretch) in stretches_by_leg(&grid, epoch) {
+            repeats_a_new_source |=
+                round == 0 && number > 0 && grid.band(stretch.band).lot().content().first_epoch == epoch;
             last_numbers[round as usize] = number.max(last_numbers[round as usize]);
         }
         let first_steps = grid.order(epoch).rounds().skip(1).map(|steps| steps.start).collect();
-        Self { last_numbers, first_steps }
+        Self { last_numbers, first_steps, repeats_a_new_source }
+    }
+
+    /// Whether the first round reads a source more than once that no earlier epoch has.
+    pub fn repeats_a_new_source(&self) -> bool {
+        self.repeats_a_new_source
     }
 
     pub fn round_of(&self, step: Step) -> u32 {

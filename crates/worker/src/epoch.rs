@@ -550,7 +550,14 @@ impl EpochState {
                 }
                 share.also_keeping(cache.plan().held())
             }
-            Ok(share) if self.coming().is_some() => share,
+            Ok(share) if self.coming().is_some() => {
+                // What an earlier job has left is owed as an outgoing slice would be, and keeps its room.
+                let is_inherited = self.exchange.as_ref().is_some_and(|it| it.second_holders.is_some());
+                if is_inherited && self.job.open_serial() == 1 && self.disk.fixed_bytes().is_none() {
+                    budget = budget.at_least(cache.store().capacity_bytes());
+                }
+                share
+            }
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
                 if self.disk.fixed_bytes().is_none() {

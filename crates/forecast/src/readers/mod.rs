@@ -1,8 +1,11 @@
 //! The forecast of a job that has readers. It adds up bands, so its time does not grow with the samples.
 
 mod advice;
+mod keeping;
 mod room;
 mod stream;
+
+use std::ops::Range;
 
 use rayon::prelude::*;
 use reshuffle_plan::{
@@ -12,7 +15,7 @@ use reshuffle_plan::{
 
 pub use self::advice::ring_link_bytes;
 pub(crate) use self::advice::{caveat, weak_shuffle};
-use self::room::Room;
+use self::{keeping::Supply, room::Room};
 use crate::{
     figures::{DiskTooSmall, Figures},
     job::Job,
@@ -28,8 +31,8 @@ pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskT
     let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
     let settled = job.spec.epochs_a_pass();
     let bands = Bands { job, grid, dealing, room };
-    let later = (settled..settled + Epoch::from(epochs)).into_par_iter().map(|epoch| bands.figures(epoch));
-    Ok(PlannedEpochs { later: later.collect(), first: bands.figures(0), workers_followed: 0 })
+    let later = bands.of_epochs(settled..settled + Epoch::from(epochs));
+    Ok(PlannedEpochs { later, first: bands.of_epochs(0..1).remove(0), workers_followed: 0 })
 }
 
 struct Bands<'a> {
@@ -40,26 +43,40 @@ struct Bands<'a> {
 }
 
 impl Bands<'_> {
-    fn figures(&self, epoch: Epoch) -> Figures {
+    fn of_epochs(&self, epochs: Range<Epoch>) -> Vec<Figures> {
+        let (first, has_peers) = (epochs.start, matches!(self.job.transport, Transport::Peers));
+        let supplies = has_peers
+            .then(|| keeping::supplies(self.job, &self.grid, self.room.budget_bytes(), epochs.clone()));
+        let supply = |epoch: Epoch| Some(&supplies.as_ref()?[(epoch - first) as usize]);
+        epochs.into_par_iter().map(|epoch| self.figures(epoch, supply(epoch))).collect()
+    }
+
+    /// There is a `supply` between peers.
+    fn figures(&self, epoch: Epoch, supply: Option<&Supply>) -> Figures {
         let (job, workers) = (self.job, f64::from(self.job.members.count()));
         let stretches = self.grid.stretches(epoch);
         let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
         let (moved_bytes, _) =
             self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
-        let kept = |it: &Stretch| if it.tick == 0 { 0.0 } else { self.room.kept_of(self.grid.band(it.band)) };
         let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
-        if let Transport::Peers = job.transport {
-            let (bytes, samples) = self.weigh(&stretches, |it| kept(it) * (1.0 - 1.0 / workers));
+        if let Some(Supply { sent_rows, passed_rows }) = supply {
             let header_bytes =
                 TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
-            peer_bytes = bytes + samples * header_bytes;
-            traffic = traffic + self.plain(&stretches, 1.0, |it| 1.0 - kept(it));
+            let sources = job.spec.grid.iter().flat_map(|it| it.sources_of(&job.spec.sizes));
+            for (number, (source, ids)) in sources.enumerate() {
+                let bytes = job.spec.sizes.estimate_range(ids) as f64 + source.samples as f64 * header_bytes;
+                peer_bytes += bytes * passed_rows[number] / keeping::rows_of(&self.grid, number);
+            }
+            traffic = traffic
+                + self
+                    .plain_passes(1.0, |number, _| sent_rows[number] / keeping::rows_of(&self.grid, number));
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
         } else {
             let ticks = Vec::from_iter(stretches.iter().filter(|it| it.rows.start == 0));
             // A full disk first gives up the records that would wait longest, which free the most for each delivery lost.
-            let unkept = |it: &Stretch| if it.tick == 0 { 0.0 } else { (1.0 - kept(it)).powi(2) };
+            let unkept =
+                |it: &Stretch| if it.tick == 0 { 0.0 } else { (1.0 - self.room.kept_share()).powi(2) };
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }
@@ -98,16 +115,24 @@ impl Bands<'_> {
 
     /// A share of each stretch, sent plain to so many workers.
     fn plain(&self, stretches: &[Stretch], receivers: f64, share: impl Fn(&Stretch) -> f64) -> Traffic {
-        let (sizes, mut meter) = (&self.job.spec.sizes, TrafficMeter::new(self.job));
         let source_of = |stretch: &Stretch| self.grid.band(stretch.band).lot().content().source;
+        self.plain_passes(receivers, |number, samples| {
+            self.weigh(stretches, |it| if source_of(it) == number { share(it) } else { 0.0 }).1
+                / samples as f64
+        })
+    }
+
+    /// The same for so many passes over each source, which is given by its number and its samples.
+    fn plain_passes(&self, receivers: f64, passes_over: impl Fn(usize, u64) -> f64) -> Traffic {
+        let (sizes, mut meter) = (&self.job.spec.sizes, TrafficMeter::new(self.job));
         let settings = self.job.spec.grid.as_ref().expect("the job has readers");
         let mut traffic = Traffic::default();
         for (number, (source, ids)) in settings.sources_of(sizes).into_iter().enumerate() {
-            let (_, sent) = self.weigh(stretches, |it| if source_of(it) == number { share(it) } else { 0.0 });
+            let passes = passes_over(number, source.samples);
             for (run, mean_bytes) in sizes.runs(ids) {
                 let one = meter.plain(SampleId(run.start.midpoint(run.end)), receivers);
                 let mean = Traffic { link: one.link - one.payload + mean_bytes, payload: mean_bytes, ..one };
-                traffic = traffic + mean.times((run.end - run.start) as f64 * sent / source.samples as f64);
+                traffic = traffic + mean.times((run.end - run.start) as f64 * passes);
             }
         }
         Traffic { port: traffic.link * receivers / f64::from(self.job.members.count()), ..traffic }

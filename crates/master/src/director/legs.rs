@@ -14,14 +14,17 @@ impl Director {
         self.state.leg.filter(|_| self.state.coming().is_some_and(|coming| coming.epoch == portion.epoch))
     }
 
-    /// The leg that this stream leads to, of the coming portion. A plain stream brings a whole round.
+    /// The leg that this stream leads to, of the coming portion. A plain stream brings a whole round, or leaves [`Leg::REPEATS`].
     pub(super) fn leg_for(&self, stream: Stream, itinerary: &Itinerary) -> Leg {
         let Some(coming) = self.state.coming().filter(|it| self.lays_a_layout(it)) else {
             return itinerary.last();
         };
+        let may_split = coming.checkpoint.is_none() && self.early_start().is_none();
         self.state.leg.unwrap_or_else(|| match stream {
             _ if self.last_whole_epoch() == Some(coming.epoch) && coming.epoch > 0 => itinerary.last(),
             Stream::Step => Leg::default(),
+            Stream::Owners if may_split => Leg::default(),
+            Stream::Exchange if may_split && itinerary.repeats_a_new_source() => Leg::default(),
             _ => itinerary.end_of(itinerary.round_of(coming.first_step())),
         })
     }
@@ -63,8 +66,12 @@ impl Director {
     }
 }
 
-/// The leg after one that this stream has brought. Only steps need more than one for a round.
+/// The leg after one that this stream has brought.
 pub(super) fn leg_after(leg: Leg, stream: Stream, itinerary: &Itinerary) -> Option<Leg> {
     let next = itinerary.after(leg)?;
-    Some(if matches!(stream, Stream::Step | Stream::Fill) { next } else { itinerary.end_of(next.round) })
+    Some(match stream {
+        Stream::Step | Stream::Fill => next,
+        Stream::Owners | Stream::Exchange if next.round == 0 => Leg::REPEATS,
+        _ => itinerary.end_of(next.round),
+    })
 }

@@ -258,15 +258,27 @@ impl PlanTask {
         };
         let is_plain = self.spec.has_plain_epochs();
         let heritage = self.heritage.as_ref().filter(|_| origin.is_none() || !is_plain);
-        let release = origin.as_ref().or(heritage.map(|it| &it.release))?;
-        let last_round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
-        let last = (release.epoch, last_round.map_or(Leg::END, |round| Leg { round, ..Leg::END }));
+        // Among whom this job has delivered samples, and up to which leg.
+        let delivered = match origin {
+            _ if *leg == Leg::REPEATS => Some((members, (portion.epoch, Leg::default()))),
+            Some(release) => {
+                let round = leg.round.checked_sub(1).filter(|_| release.epoch == portion.epoch);
+                Some((
+                    &release.members,
+                    (release.epoch, round.map_or(Leg::END, |round| Leg { round, ..Leg::END })),
+                ))
+            }
+            None => None,
+        };
+        let last_members = delivered.map(|(members, _)| members).or(heritage.map(|it| &it.release.members))?;
         let (spec, us) = (&self.spec, &*self.worker);
-        let layout = self.planner.layout_for(spec, origin.as_ref().map_or(members, |it| &it.members));
+        let layout = self.planner.layout_for(spec, if delivered.is_some() { last_members } else { members });
         // The earlier job's word counts for a sample until this one has delivered it.
         let holders_of = |layout: &mut dyn Layout, samples: &[SampleId]| {
-            let mut own =
-                origin.as_ref().map(|it| keepers(layout, &it.members, last, samples)).into_iter().flatten();
+            let mut own = delivered
+                .map(|(members, last)| keepers(layout, members, last, samples))
+                .into_iter()
+                .flatten();
             let mut earlier = heritage.map(|it| inherited(it, samples)).into_iter().flatten();
             (0..samples.len()).map(move |_| match (own.next().flatten(), earlier.next()) {
                 (None, Some(earlier)) => earlier,
@@ -300,7 +312,7 @@ impl PlanTask {
                     by_owner.entry((0, second)).or_default().doubles.extend(repeat_n(sample, owners.max(1)));
                 }
             }
-        } else if let Some(us) = release.members.index_of(us) {
+        } else if let Some((release, us)) = origin.as_ref().zip(last_members.index_of(us)) {
             let last = Route { stream: Stream::Owners, epoch: release.epoch, leg: Leg::default() };
             share.owed = layout.share(last, us, &[]).slice().collect();
         }
@@ -315,9 +327,10 @@ impl PlanTask {
         // Trainers are waiting for the rest of an epoch, and a machine that it goes on without is most likely gone.
         sources.retain(|source| source.is_member || portion.checkpoint.is_none());
         sources.sort_by_key(|source| (source.round, source.name < self.worker));
+        let release = origin.as_ref().or(heritage.map(|it| &it.release));
         let named =
             postcard::to_stdvec(&(release, members, portion, leg)).expect("writing to a Vec cannot fail");
-        let (workers, owners) = (members.names().len(), release.members.names().len());
+        let (workers, owners) = (members.names().len(), last_members.names().len());
         Some(ExchangePlan {
             id: ExchangeId(XxHash3_64::oneshot(&named)),
             workers,
