@@ -1,137 +1,132 @@
 //! What senders must supply between peers, who keep what they have read for as long as there is room.
 //!
-//! A full disk gives up the source that is read least, and of that the lowest ids. A row has ids from all over its
-//! source, so of all rows that were last read in one round, the same share is left.
+//! A full disk gives up the source that is read least, and of that the lowest ids. Each pass has a fresh order, so a
+//! round reads equal shares of what each round of the pass before has read. Amounts here are shares of one source.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, mem, ops::Range};
 
-use reshuffle_plan::{
-    Epoch, SLACK_DIVISOR,
-    grid::{Grid, Stretch},
-};
+use reshuffle_plan::{Epoch, SLACK_DIVISOR};
 
 use crate::job::Job;
 
-/// A pass of more rounds is followed only over its last ones, since each then changes next to nothing.
+/// Earlier rounds are taken as one, which bounds the time for a source that is hardly read.
 const MOST_ROUNDS_BEFORE: u64 = 256;
 
-/// For each source, how many of its rows the senders supply in one epoch, and how many the workers.
-#[derive(Clone)]
+/// Of one source in one epoch.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Supply {
-    pub sent_rows: Vec<f64>,
-    pub passed_rows: Vec<f64>,
+    pub by_senders: f64,
+    pub by_workers: f64,
 }
 
-/// The rows of one source that were last read in one round.
+/// For each of these epochs, each source's supply.
+pub(super) fn supplies(job: &Job, budget_bytes: f64, epochs: Range<Epoch>) -> Vec<Vec<Supply>> {
+    let (rounds, workers) = (job.spec.rounds(), f64::from(job.members.count()));
+    let first = epochs.start.saturating_sub(MOST_ROUNDS_BEFORE.div_ceil(rounds.into()));
+    let listed = job.spec.grid.as_ref().expect("the job has readers").sources_of(&job.spec.sizes);
+    let mut sources = Vec::from_iter(listed.into_iter().enumerate().map(|(number, (source, ids))| {
+        let on_disks = OnDisks::after(source.weight.as_f64() * first as f64);
+        (number, source.weight, job.spec.sizes.estimate_range(ids).max(1) as f64, on_disks)
+    }));
+    sources.sort_by_key(|&(_, weight, ..)| Reverse(weight));
+
+    let mut all = vec![vec![Supply::default(); sources.len()]; (epochs.end - first) as usize];
+    for (epoch, supplies) in (first..).zip(&mut all) {
+        for round in 0..rounds {
+            let mut room_bytes = budget_bytes;
+            for (number, weight, bytes, on_disks) in &mut sources {
+                let read = on_disks.read(weight.as_f64() / f64::from(rounds), workers);
+                let sent = if (epoch, round) == (0, 0) {
+                    read.missing
+                } else {
+                    read.missing * read.copies / read.distinct
+                };
+                supplies[*number].by_senders += sent;
+                supplies[*number].by_workers += (read.copies - sent) * (1.0 - 1.0 / workers);
+                room_bytes -= read.copies * *bytes * (1.0 + 1.0 / SLACK_DIVISOR as f64);
+            }
+            for (.., bytes, on_disks) in &mut sources {
+                room_bytes -= on_disks.shrink_to(room_bytes / *bytes) * *bytes;
+            }
+        }
+    }
+    all.split_off((epochs.start - first) as usize)
+}
+
+/// The samples that were last read in one round.
 #[derive(Clone, Copy)]
 struct Generation {
-    rows: f64,
+    amount: f64,
+    /// Of that amount.
     kept_share: f64,
 }
 
-struct SourceOnDisks {
-    row_bytes: f64,
-    /// By round. No share is less than an earlier one.
-    generations: BTreeMap<u32, Generation>,
+/// One source on all workers' disks together. No generation has less kept than an older one.
+struct OnDisks {
+    /// What this pass has yet to read, oldest first.
+    unread: Vec<Generation>,
+    /// What it has read before the round in hand.
+    read: Vec<Generation>,
+    /// What that round has read, in this pass and only in the last.
+    in_hand: f64,
+    in_hand_of_last_pass: f64,
 }
 
-pub(super) fn supplies(job: &Job, grid: &Grid, budget_bytes: f64, epochs: Range<Epoch>) -> Vec<Supply> {
-    let first = epochs.start.saturating_sub(MOST_ROUNDS_BEFORE.div_ceil(job.spec.rounds().into()));
-    let mut disks = Disks::new(job, grid, budget_bytes, first > 0);
-    Vec::from_iter((first..epochs.end).map(|epoch| disks.read(epoch)))
-        .split_off((epochs.start - first) as usize)
+/// What one round reads.
+#[derive(Default)]
+struct Reading {
+    distinct: f64,
+    /// Of that, what was on no disk.
+    missing: f64,
+    /// Counting a sample once for each worker that reads it.
+    copies: f64,
 }
 
-/// All workers' together.
-struct Disks<'a> {
-    grid: &'a Grid,
-    workers: f64,
-    budget_bytes: f64,
-    sources: Vec<SourceOnDisks>,
-    /// Their numbers, from the one that is read most.
-    by_weight: Vec<usize>,
-    /// By band and row. Rounds count from 1, and a row that is absent has 0.
-    last_rounds: BTreeMap<(u32, u32), u32>,
-    round: u32,
-}
+impl OnDisks {
+    fn after(passes: f64) -> Self {
+        let unread = Generation { amount: 1.0 - passes.fract(), kept_share: passes.floor().min(1.0) };
+        let read = Generation { amount: passes.fract(), kept_share: 1.0 };
+        Self { unread: vec![unread], read: vec![read], in_hand: 0.0, in_hand_of_last_pass: 0.0 }
+    }
 
-impl<'a> Disks<'a> {
-    fn new(job: &Job, grid: &'a Grid, budget_bytes: f64, has_read_before: bool) -> Self {
-        let listed = job.spec.grid.as_ref().expect("the job has readers").sources_of(&job.spec.sizes);
-        let mut by_weight = Vec::from_iter(0..listed.len());
-        by_weight.sort_by_key(|&number| Reverse(listed[number].0.weight));
-        let sources = listed.into_iter().enumerate().map(|(number, (_, ids))| {
-            let rows = rows_of(grid, number);
-            let all = Generation { rows, kept_share: f64::from(u8::from(has_read_before)) };
-            SourceOnDisks {
-                row_bytes: job.spec.sizes.estimate_range(ids) as f64 / rows,
-                generations: [(0, all)].into(),
+    fn read(&mut self, passes: f64, workers: f64) -> Reading {
+        let whole = |amount: f64| (amount > 0.0).then_some(Generation { amount, kept_share: 1.0 });
+        self.unread.extend(whole(mem::take(&mut self.in_hand_of_last_pass)));
+        self.read.extend(whole(mem::take(&mut self.in_hand)));
+        let (mut reading, mut left) = (Reading::default(), passes);
+        while left > 0.0 {
+            let unread = self.unread.iter().map(|it| it.amount).sum::<f64>() + self.in_hand_of_last_pass;
+            let (share, amount) = ((left / unread).min(1.0), left.min(unread));
+            let repeated = share * self.in_hand_of_last_pass;
+            if repeated > 0.0 {
+                reading.copies += repeated * (1.0 - reading.copies / reading.distinct / workers);
             }
-        });
-        let (sources, workers) = (sources.collect(), job.members.count().into());
-        Self { grid, workers, budget_bytes, sources, by_weight, last_rounds: BTreeMap::new(), round: 0 }
-    }
-
-    fn read(&mut self, epoch: Epoch) -> Supply {
-        let none = vec![0.0; self.sources.len()];
-        let mut supply = Supply { sent_rows: none.clone(), passed_rows: none };
-        for stretches in self.grid.stretches(epoch).chunk_by(|one, other| one.round == other.round) {
-            let held_bytes = self.read_round(stretches, epoch == 0 && stretches[0].round == 0, &mut supply);
-            let mut room_bytes = self.budget_bytes - held_bytes - held_bytes / SLACK_DIVISOR as f64;
-            for &source in &self.by_weight {
-                room_bytes -= self.sources[source].shrink_to(room_bytes.max(0.0), self.round);
+            for generation in &mut self.unread {
+                reading.missing += share * generation.amount * (1.0 - generation.kept_share);
+                generation.amount *= 1.0 - share;
+            }
+            reading.distinct += amount - repeated;
+            reading.copies += amount - repeated;
+            self.in_hand_of_last_pass -= repeated;
+            self.in_hand += amount;
+            left -= amount;
+            if share == 1.0 {
+                (self.unread, self.in_hand_of_last_pass) =
+                    (mem::take(&mut self.read), mem::take(&mut self.in_hand));
             }
         }
-        supply
+        reading
     }
 
-    /// Returns the bytes that the round takes on the disks.
-    fn read_round(&mut self, stretches: &[Stretch], is_first: bool, supply: &mut Supply) -> f64 {
-        let mut reads =
-            Vec::from_iter(stretches.iter().flat_map(|it| it.rows.clone().map(|row| (it.band, row))));
-        reads.sort_unstable();
-        self.round += 1;
-        let mut held_bytes = 0.0;
-        for uses in reads.chunk_by(PartialEq::eq) {
-            let number = self.grid.band(uses[0].0).lot().content().source;
-            let (source, elsewhere) = (&mut self.sources[number], 1.0 - 1.0 / self.workers);
-            let kept = source.read_row(self.last_rounds.insert(uses[0], self.round).unwrap_or(0), self.round);
-            let owners = self.workers * (1.0 - elsewhere.powi(uses.len() as i32));
-            let sent_to = if is_first { 1.0 } else { owners };
-            supply.sent_rows[number] += (1.0 - kept) * sent_to;
-            supply.passed_rows[number] += kept * owners * elsewhere + (1.0 - kept) * (owners - sent_to);
-            held_bytes += owners * source.row_bytes;
+    /// Lowers the greatest kept shares until all but the round in hand fits in `room`. Returns what that takes.
+    fn shrink_to(&mut self, room: f64) -> f64 {
+        let mut younger: f64 = self.unread.iter().chain(&self.read).map(|it| it.amount).sum();
+        let mut taken = 0.0;
+        for it in self.unread.iter_mut().chain(&mut self.read) {
+            it.kept_share = it.kept_share.min((room - taken).max(0.0) / younger.max(it.amount));
+            taken += it.kept_share * it.amount;
+            younger -= it.amount;
         }
-        held_bytes
-    }
-}
-
-pub(super) fn rows_of(grid: &Grid, source: usize) -> f64 {
-    grid.lots().iter().filter(|lot| lot.content().source == source).map(|lot| f64::from(lot.rows())).sum()
-}
-
-impl SourceOnDisks {
-    /// Returns the share of the row that was on the disks.
-    fn read_row(&mut self, last_round: u32, round: u32) -> f64 {
-        self.generations.entry(round).or_insert(Generation { rows: 0.0, kept_share: 1.0 }).rows += 1.0;
-        let last = self.generations.get_mut(&last_round).expect("every row is in one");
-        last.rows -= 1.0;
-        let Generation { rows, kept_share } = *last;
-        if rows == 0.0 {
-            self.generations.remove(&last_round);
-        }
-        kept_share
-    }
-
-    /// Lowers the greatest shares of the rows that `round` does not read, until they fit. Returns their bytes.
-    fn shrink_to(&mut self, room_bytes: f64, round: u32) -> f64 {
-        let mut later_rows: f64 = self.generations.range(..round).map(|(_, it)| it.rows).sum();
-        let mut bytes = 0.0;
-        for (_, it) in self.generations.range_mut(..round) {
-            it.kept_share = it.kept_share.min((room_bytes - bytes).max(0.0) / (later_rows * self.row_bytes));
-            bytes += it.kept_share * it.rows * self.row_bytes;
-            later_rows -= it.rows;
-        }
-        bytes
+        taken
     }
 }

@@ -45,31 +45,29 @@ struct Bands<'a> {
 impl Bands<'_> {
     fn of_epochs(&self, epochs: Range<Epoch>) -> Vec<Figures> {
         let (first, has_peers) = (epochs.start, matches!(self.job.transport, Transport::Peers));
-        let supplies = has_peers
-            .then(|| keeping::supplies(self.job, &self.grid, self.room.budget_bytes(), epochs.clone()));
+        let supplies =
+            has_peers.then(|| keeping::supplies(self.job, self.room.budget_bytes(), epochs.clone()));
         let supply = |epoch: Epoch| Some(&supplies.as_ref()?[(epoch - first) as usize]);
         epochs.into_par_iter().map(|epoch| self.figures(epoch, supply(epoch))).collect()
     }
 
-    /// There is a `supply` between peers.
-    fn figures(&self, epoch: Epoch, supply: Option<&Supply>) -> Figures {
+    /// There are `supplies` between peers, one for each source.
+    fn figures(&self, epoch: Epoch, supplies: Option<&Vec<Supply>>) -> Figures {
         let (job, workers) = (self.job, f64::from(self.job.members.count()));
         let stretches = self.grid.stretches(epoch);
         let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
         let (moved_bytes, _) =
             self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
         let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
-        if let Some(Supply { sent_rows, passed_rows }) = supply {
+        if let Some(supplies) = supplies {
             let header_bytes =
                 TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
             let sources = job.spec.grid.iter().flat_map(|it| it.sources_of(&job.spec.sizes));
-            for (number, (source, ids)) in sources.enumerate() {
+            for ((source, ids), supply) in sources.zip(supplies) {
                 let bytes = job.spec.sizes.estimate_range(ids) as f64 + source.samples as f64 * header_bytes;
-                peer_bytes += bytes * passed_rows[number] / keeping::rows_of(&self.grid, number);
+                peer_bytes += bytes * supply.by_workers;
             }
-            traffic = traffic
-                + self
-                    .plain_passes(1.0, |number, _| sent_rows[number] / keeping::rows_of(&self.grid, number));
+            traffic = traffic + self.plain_passes(1.0, |number, _| supplies[number].by_senders);
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
         } else {

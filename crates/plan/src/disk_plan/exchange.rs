@@ -19,6 +19,8 @@ pub(super) struct Exchange {
     earlier_receipts: FxHashMap<RecordId, usize>,
     /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
     lasting_kept_bytes: u64,
+    /// The rest of that.
+    surplus_kept_bytes: u64,
     /// See [`DiskPlan::keep_room_for_trainers`].
     kept_room_bytes: u64,
 }
@@ -51,13 +53,18 @@ impl DiskPlan {
         let needed_bytes = self.totals().incoming_bytes()
             + self.totals().incoming_bytes() / SLACK_DIVISOR
             + self.totals().validation_bytes();
-        self.exchange.lasting_kept_bytes =
-            self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
+        let kept_bytes = kept.map(|entry| entry.size).sum();
+        self.exchange.lasting_kept_bytes = self.budget_bytes().saturating_sub(needed_bytes).min(kept_bytes);
+        self.exchange.surplus_kept_bytes = kept_bytes - self.exchange.lasting_kept_bytes;
     }
 
     /// Whether so many bytes more would leave all that can be kept beside the coming slice. If not, it pays to wait
-    /// for receipts.
+    /// for receipts, and for trainers. Not for those of a job with rounds, who need the next before they end the last.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
+        // These will make way, but not while trainers read them.
+        let lingering_bytes = self.totals().pinned_handed_over_bytes()
+            + self.totals().pinned_kept_bytes().min(self.exchange.surplus_kept_bytes);
+        let bytes = bytes.saturating_add(if self.has_rounds() { 0 } else { lingering_bytes });
         self.exchange.lasting_kept_bytes == 0
             || (self.totals().exchanging_bytes() + self.exchange.lasting_kept_bytes).saturating_add(bytes)
                 <= self.budget_bytes()

@@ -8,6 +8,8 @@ pub(super) struct Totals {
     idle_bytes: u64,
     dispensable_bytes: u64,
     exchanging_bytes: u64,
+    pinned_handed_over_bytes: u64,
+    pinned_kept_bytes: u64,
     pinned_bytes: u64,
     pinned_samples: u32,
     outgoing_samples: u32,
@@ -53,6 +55,14 @@ impl Totals {
     /// What is held of the coming slice, and until its next owner has it.
     pub fn exchanging_bytes(&self) -> u64 {
         self.exchanging_bytes
+    }
+
+    pub fn pinned_kept_bytes(&self) -> u64 {
+        self.pinned_kept_bytes
+    }
+
+    pub fn pinned_handed_over_bytes(&self) -> u64 {
+        self.pinned_handed_over_bytes
     }
 
     pub fn pinned_bytes(&self) -> u64 {
@@ -126,6 +136,11 @@ impl Totals {
         bytes(&mut self.idle_bytes, entry.is_idle());
         bytes(&mut self.dispensable_bytes, entry.is_dispensable());
         bytes(&mut self.exchanging_bytes, entry.held && entry.place <= Place::Owed);
+        bytes(
+            &mut self.pinned_handed_over_bytes,
+            entry.held && entry.pinned && entry.place == Place::HandedOver,
+        );
+        bytes(&mut self.pinned_kept_bytes, entry.held && entry.pinned && entry.place == Place::Kept);
         bytes(&mut self.pinned_bytes, entry.pinned);
         samples(&mut self.pinned_samples, entry.pinned);
         samples(&mut self.outgoing_samples, entry.is_outgoing());
