@@ -5,6 +5,7 @@
 //! | `multicast` | the groups, and the blocks that come as datagrams |
 //! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
 //! | `fetch` | which samples to ask for plain, and how many at once |
+//! | `backoff`, `retries` | what follows fetches that bring nothing |
 //! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
@@ -16,6 +17,7 @@ mod gaps;
 mod labels;
 mod multicast;
 mod peers;
+mod retries;
 #[cfg(test)]
 mod tests;
 mod upstream;
@@ -24,13 +26,16 @@ mod vouchers;
 use std::ops::Range;
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{ReadingOrder, SampleId, grid::StepTable};
+use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
 pub use self::vouchers::Vouchers;
 use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
-use super::cache::{Mark, SampleCache};
+use super::{
+    cache::{Mark, SampleCache},
+    epoch::EpochState,
+};
 
 pub struct Receiver {
     pub transport: Upstream,
@@ -92,17 +97,16 @@ impl Receiver {
         &mut self,
         now: Time,
         slice: &[SampleId],
-        steps: Option<&StepTable>,
+        state: &EpochState,
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
         for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
-            let positions = match steps {
-                Some(steps) => steps.positions(segments),
-                None => ReadingOrder::positions(segments, slice.len()),
-            };
-            for &sample in &slice[positions] {
-                cache.stop_awaiting(sample);
+            let give_up = |position: usize| cache.stop_awaiting(slice[position]);
+            match (state.arriving_steps(), state.interleaved_slice()) {
+                (Some(steps), _) => steps.positions(segments).for_each(give_up),
+                (_, Some(slice)) => slice.positions(segments).for_each(give_up),
+                _ => ReadingOrder::positions(segments, slice.len()).for_each(give_up),
             }
         }
         self.fetcher.complete_drafts(cache);

@@ -289,8 +289,12 @@ impl TrainerSessions {
         self.waiting_reads(state).into_values().collect()
     }
 
-    pub fn first_waiting_position(&self) -> Option<usize> {
-        self.waiters.values().filter_map(|waiter| Some(position_in(&waiter.request)? as usize)).min()
+    /// The positions that reads wait for, in order.
+    pub fn waiting_positions(&self) -> Vec<usize> {
+        let mut positions =
+            Vec::from_iter(self.waiters.values().filter_map(|it| Some(position_in(&it.request)? as usize)));
+        positions.sort_unstable();
+        positions
     }
 
     /// By position in the released slice.
@@ -337,6 +341,7 @@ impl TrainerSessions {
         if let Some(slice) = state.arriving_slice() {
             cache.set_awaited_by_reads(self.waiting_reads(state).into_values().collect());
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
+            self.rounds.set_first_read(self.waiting_positions().first().copied());
             let wanted = self.waiters.values().filter_map(|it| {
                 if let Request::Name { position, .. } = it.request { Some(position as usize) } else { None }
             });
