@@ -130,3 +130,37 @@ impl OnDisks {
         taken
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use reshuffle_plan::RandomKey;
+
+    use super::*;
+
+    #[test]
+    fn shares_agree_with_a_count_of_single_samples() {
+        const SAMPLES: usize = 20_000;
+        for (weight, room) in [(0.3, 0.0), (0.3, 0.4), (0.5, 0.45), (0.125, 0.3), (0.8, 0.1)] {
+            let passes = (0..3).flat_map(|pass| {
+                let mut order = Vec::from_iter(0..SAMPLES);
+                RandomKey::new(pass, "a pass").shuffle(&mut order);
+                order
+            });
+            let (mut on_disks, mut held) = (OnDisks::after(0.0), BTreeSet::new());
+            for round in Vec::from_iter(passes).chunks_exact((weight * SAMPLES as f64) as usize) {
+                let round = BTreeSet::from_iter(round.iter().copied());
+                let missing = round.difference(&held).count() as f64 / SAMPLES as f64;
+                assert!((on_disks.read(weight, 1.0).missing - missing).abs() < 0.01, "{weight} in {room}");
+                on_disks.shrink_to(room);
+                held = (&held - &round)
+                    .into_iter()
+                    .rev()
+                    .take((room * SAMPLES as f64) as usize)
+                    .chain(round)
+                    .collect();
+            }
+        }
+    }
+}

@@ -61,6 +61,7 @@ impl Totals {
         self.pinned_kept_bytes
     }
 
+    /// Also of copies that no worker will come for.
     pub fn pinned_handed_over_bytes(&self) -> u64 {
         self.pinned_handed_over_bytes
     }
@@ -138,7 +139,7 @@ impl Totals {
         bytes(&mut self.exchanging_bytes, entry.held && entry.place <= Place::Owed);
         bytes(
             &mut self.pinned_handed_over_bytes,
-            entry.held && entry.pinned && entry.place == Place::HandedOver,
+            entry.held && entry.pinned && entry.place >= Place::HandedOver,
         );
         bytes(&mut self.pinned_kept_bytes, entry.held && entry.pinned && entry.place == Place::Kept);
         bytes(&mut self.pinned_bytes, entry.pinned);
