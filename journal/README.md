@@ -28,6 +28,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The grid's planner](the-grid-planner.md): what is pinned, its forecast, and its multicast groups
 - [Even mixtures](even-mixtures.md): proportions within two samples in any stretch, by edge colouring
 - [A job whose corpus or order changes](a-job-that-changes.md): mixtures, additions, removals and second jobs
+- [What peers keep](what-peers-keep.md): a new seed, repeated and thinned sources, and their forecast
 - [Warnings from the forecast](warnings-from-the-forecast.md): telling a job that it will gain little
 
 ## Transports

@@ -99,11 +99,9 @@ Counting from the highest epoch ever released could put the addition off for day
 A master's flags change the order only if no worker has run since the last record. Otherwise a standby with old flags could reorder a running job.
 
 Between peers, a new seed is a new job with a new record. The launcher gives the store the new id, and leaves the old settings and last release with the worker. The first epoch is then an exchange from those owners: under 0.02 passes of payload, where it was 1.0.
-Machines that come in another order get other names, and fetch from the senders.
 `up` does the same. A worker that was started by hand must be told the new seed: a blank master with another seed may be a typing mistake, and would end the job that the disk belongs to.
 
-**With a small spare this misses 0.02 passes:** 0.17 to 0.34 at a spare of 0.3. The first job has by then moved part of its next epoch, and the last owners have given those samples up.
-Asking both owners was worked out and not built. The disks are full, and nobody knows which copies are doubles, so both would be owed and there would be no room to begin.
+[Small spares, rounds and thinned sources](what-peers-keep.md#a-new-seed) took more.
 
 ## Measured
 

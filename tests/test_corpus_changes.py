@@ -358,6 +358,7 @@ def test_a_bad_change_is_refused_and_changes_nothing(up, tmp_path, corpus):
     job, keys = up(2, "--readers", "2"), tmp_path / "keys"
     for text, line in [
         ("class0/0.bin\nnone.bin", 'no sample "none.bin"'),
+        ("\ufeffclass0/0.bin\r\nnone.bin", 'no sample "none.bin"'),
         ("", "has no keys"),
         ('"class0/0.bin', "line 1 is no JSON string"),
         ("\n".join(corpus), "not all that it has"),

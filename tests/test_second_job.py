@@ -88,6 +88,14 @@ def test_a_new_seed_keeps_the_samples_with_a_small_spare(tmp_path, folder, job):
     assert sum(link_passes(status, corpus)) < 0.02
 
 
+def test_a_new_seed_keeps_the_samples_of_machines_that_come_in_another_order(tmp_path, folder):
+    corpus, flags = write_corpus(folder, 960), ["--corpus", folder, "--spare", 0.5]
+    launch(tmp_path, [0], *flags, machines=3)
+    for old, new in [("m1", "aside"), ("m2", "m1"), ("aside", "m2")]:
+        (tmp_path / old).rename(tmp_path / new)
+    assert sum(link_passes(launch(tmp_path, [0], *flags, "--seed", 1, machines=3)[1], corpus)) < 0.02
+
+
 def test_a_new_seed_keeps_the_first_samples_of_a_job_that_has_changed(tmp_path, folder):
     corpus, flags = write_corpus(folder / "a", 960), ["--source", f"a={folder}/a", "--readers", 6]
     write_corpus(folder / "b", 60)

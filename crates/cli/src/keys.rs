@@ -18,6 +18,7 @@ pub fn quoted(key: &[u8]) -> String {
 
 /// Each line that is not empty is a bare key, or one that is [`quoted`].
 pub fn parse_lines(text: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
     let key = |(number, line): (usize, &[u8])| match line {
         [b'"', ..] => unquoted(line).with_context(|| format!("line {number} is no JSON string; correct it")),

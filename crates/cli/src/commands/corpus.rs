@@ -172,7 +172,14 @@ impl Args {
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
         let addition = Addition { digest, samples: sizes.samples(), flags: corpus.to_args()?, extends };
-        let what = format!("added {} samples as {name}", sizes.samples());
+        let what = if job.grid.added().any(|(source, it)| source.name == name && it.digest == digest) {
+            format!(
+                "{name} has no file that is new to the job; its last {} samples were added earlier",
+                sizes.samples()
+            )
+        } else {
+            format!("added {} samples as {name}", sizes.samples())
+        };
         let grid = self.put(CorpusChange::Add {
             name: name.into(),
             weight,

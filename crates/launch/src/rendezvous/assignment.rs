@@ -122,6 +122,13 @@ pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> 
         (None, Some(Recorded { launch, members })) => Some(told(*launch, members)),
         (None, None) => launch_to_resume(machines, &remembered)?,
     };
+    if resumed.is_none() {
+        // A new job gets the same members either way, but can inherit samples only under the names that they were for.
+        let earlier = Vec::from_iter(machines.iter().filter_map(|it| Some(it.last.as_ref()?.worker.clone())));
+        if BTreeSet::from_iter(earlier.clone()) == name_candidates(None).take(machines.len()).collect() {
+            return Ok(earlier);
+        }
+    }
     let is_survivor = |at: usize, last: &LastLaunch| {
         let is_resumed = |own: Remembered| resumed.is_some_and(|resumed| resumed.latest == own.latest);
         remembered[at].is_some_and(|own| is_resumed(own) && own.latest.contains(&last.worker))
