@@ -132,7 +132,9 @@ fn only_what_a_plan_would_free_is_taken_for_useless() {
     let mut held = Vec::from_iter((0..8).map(|sample| (sample.into(), 100)));
     let mut plan = DiskPlan::new(share.clone(), &sizes, Budget::Fixed(800), held.clone(), [SampleId(4)], 100);
     assert_eq!(share.take_useless(&mut held, [SampleId(4)].into_iter(), &sizes), plan.take_spent());
-    assert!(plan.has_room_to_spare(400), "what is kept for later makes way");
+    assert!(plan.has_room_to_spare(300) && !plan.has_room_to_spare(400), "prefetch waits for the trainers");
+    plan.stop_owing();
+    assert!(plan.has_room_to_spare(500), "what is kept for later makes way");
 }
 
 #[test]
