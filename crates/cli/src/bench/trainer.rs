@@ -1,6 +1,7 @@
 //! A stand-in for a trainer: it asks for each epoch through the real client and reads all of its slice.
 
 use std::{
+    mem::MaybeUninit,
     ops::{ControlFlow, Range},
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
@@ -96,11 +97,12 @@ pub fn train(socket: &Path, training: &Training, stop: &AtomicBool) -> Result<Ve
 fn read_batch(slice: &Slice, first: usize, buffer: &mut Vec<u8>, on_wait: OnWait) -> Result<Checksum> {
     let size = slice.size(first, on_wait)?;
     if size <= BATCH_BYTES / 8 {
-        buffer.clear();
-        let positions = Vec::from_iter((first..slice.len()).take(BATCH_SAMPLES));
+        let ready = slice.ready(&Vec::from_iter((first..slice.len()).take(BATCH_SAMPLES)), BATCH_BYTES);
+        let mut memory = &mut [MaybeUninit::uninit(); BATCH_BYTES][..];
+        let buffers = ready.iter().map_while(|sample| memory.split_off_mut(..sample.size())).collect();
         let mut checksum = Checksum::default();
-        for ((key, _), position) in slice.read_ready(&positions, buffer, BATCH_BYTES).iter().zip(first..) {
-            checksum = checksum.plus(Checksum::of(key, slice.hash(position, on_wait)?));
+        for (sample, position) in ready.iter().zip(first..).take(slice.read_ready(&ready, buffers).len()) {
+            checksum = checksum.plus(Checksum::of(sample.key(), slice.hash(position, on_wait)?));
         }
         if checksum.samples > 0 {
             return Ok(checksum);
