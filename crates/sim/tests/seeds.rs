@@ -395,3 +395,15 @@ fn a_read_of_a_mixture_waits_for_the_very_segment_that_has_its_sample() {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }
+
+#[test]
+fn a_sender_that_is_slow_to_plan_does_not_have_a_round_fetched_plain() {
+    for seed in [300_020_000_410, 300_020_000_492] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
+    assert_eq!(run(300_020_000_152).err(), None);
+}

@@ -410,6 +410,8 @@ pub enum Order {
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.
     Crossed { goal: GoalId, segments: Range<u32> },
+    /// To a worker, with rounds: the stream has paused for its senders, and for nobody's disk, so reads should wait on.
+    SendersAreBusy,
 
     /// To an operator: the change may last or not, for this reason. It can be asked for again.
     Unconfirmed(String),

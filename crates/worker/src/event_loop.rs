@@ -160,6 +160,7 @@ impl Worker {
             Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
                 self.receiver.segments_have_crossed(segments)
             }
+            Order::SendersAreBusy => self.trainers.rounds.expect_progress(now),
             Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
             Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
                 if let Some(cache) = self.storage.cache_mut() {

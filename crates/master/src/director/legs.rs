@@ -3,10 +3,35 @@
 //! Each leg is a goal of its own. The epoch is released once its first round is whole, and the job is filling from then
 //! until the last one is.
 
-use reshuffle_node::Time;
-use reshuffle_plan::{Itinerary, Leg, Portion, Stream};
+use std::time::Duration;
 
-use super::Director;
+use reshuffle_node::{Outbox, Time, machine::ms};
+use reshuffle_plan::{Itinerary, Leg, Portion, Stream};
+use reshuffle_wire::control::Order;
+
+use super::{Director, delivery::Stopwatch};
+
+/// Well within the time after which a worker takes a stream to stand still.
+const ANNOUNCE_PAUSE_EVERY: Duration = ms(400);
+/// After so many the senders may be stuck, and a fetch may find one that is not.
+const MOST_ANNOUNCEMENTS: u32 = 25;
+
+/// A time in which senders have segments in hand and send nothing, as while they plan or wait for a store.
+#[derive(Default)]
+pub struct SendersPause {
+    lasts: Stopwatch,
+    announcements: u32,
+}
+
+impl SendersPause {
+    fn announce_if_due(&mut self, now: Time, senders_have_work: bool) -> bool {
+        self.lasts.run_while(now, senders_have_work);
+        let is_due = self.announcements < MOST_ANNOUNCEMENTS
+            && self.lasts.has_run_for(now, ANNOUNCE_PAUSE_EVERY * (self.announcements + 1));
+        self.announcements = if senders_have_work { self.announcements + u32::from(is_due) } else { 0 };
+        is_due
+    }
+}
 
 impl Director {
     /// The leg that the disks are heading for in this portion's epoch, if they got there from the one before.
@@ -45,6 +70,18 @@ impl Director {
         self.delivery.as_ref()?.next_leg
     }
 
+    /// Reads fetch when the stream stands still, in case a full disk holds it up. If its senders do, that would only
+    /// have a round sent plain.
+    pub(super) fn tell_of_busy_senders(&mut self, now: Time, out: &mut Outbox) {
+        let is_being_read = self.state.is_filling && self.has_rounds();
+        let Some(delivery) = self.delivery.as_mut().filter(|_| is_being_read) else { return };
+        let have_work = delivery.segments.senders().any(|link| delivery.segments.has_work_for(link));
+        if delivery.pause.announce_if_due(now, have_work && delivery.over_at.is_none()) {
+            let welcomed = self.members().filter_map(|(_, slot)| slot.link.filter(|_| slot.told.welcome));
+            self.send_orders(Vec::from_iter(welcomed.map(|link| (link, Order::SendersAreBusy))), out);
+        }
+    }
+
     /// Turns to the next leg once the live members have this one. The others fetch what they have missed.
     pub(super) fn go_to_next_leg_if_due(&mut self, now: Time) {
         let Some((goal, next)) = self.goal().zip(self.next_leg()) else { return };
@@ -67,4 +104,16 @@ impl Director {
 pub(super) fn leg_after(leg: Leg, stream: Stream, itinerary: &Itinerary) -> Option<Leg> {
     let next = itinerary.after(leg)?;
     Some(if matches!(stream, Stream::Step | Stream::Fill) { next } else { itinerary.end_of(next.round) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_announced_for_ten_seconds_and_only_while_senders_have_work() {
+        let mut pause = SendersPause::default();
+        let due = (0..200).filter(|&tenths| pause.announce_if_due(ms(100 * tenths), tenths >= 20));
+        assert!(due.eq((24..=120).step_by(4)));
+    }
 }

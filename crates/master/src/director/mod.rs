@@ -269,5 +269,6 @@ impl Director {
         self.announce_addresses(is_heartbeat_due, out);
         self.update_workers(council, out);
         self.tell_of_crossed_segments(out);
+        self.tell_of_busy_senders(now, out);
     }
 }

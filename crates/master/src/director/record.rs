@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use reshuffle_node::{Outbox, Time, names::some_of};
-use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_plan::{Itinerary, JobSpec, Membership};
 use reshuffle_wire::{
     control::{BallotNumber, Course, JobState, Release, Roster, RunId},
     record::{JobName, JobRecord},
@@ -113,11 +113,23 @@ impl Director {
 
     /// Turns the link to where the last master had it heading, as far as the ledger or any member knows.
     pub(super) fn resume_course(&mut self) {
-        let courses = self.members().filter_map(|(_, slot)| slot.course.as_ref()).chain([&self.log.course]);
-        let latest =
-            courses.filter(|it| it.serial == self.state.serial()).max_by_key(|it| (it.term, it.goal));
+        let latest_after = |serial| {
+            let courses =
+                self.members().filter_map(|(_, slot)| slot.course.as_ref()).chain([&self.log.course]);
+            courses.filter(|it| it.serial == serial).max_by_key(|it| (it.term, it.goal))
+        };
+        let latest = latest_after(self.state.serial());
         let is_early = self.job.as_ref().is_some_and(|job| job.is_release_early);
-        let leg = latest.and_then(|course| course.leg);
+        let leg = match (latest, &self.state.release) {
+            // No goal has followed the release yet. If steps led to its first round, steps go on from there.
+            (None, Some(release)) if is_early && self.has_rounds() => {
+                let before = latest_after(release.serial.saturating_sub(1));
+                before
+                    .filter(|it| it.serial > 0 && it.jump.is_none())
+                    .map(|_| Itinerary::new(&self.spec(), release.epoch).end_of(0))
+            }
+            _ => latest.and_then(|course| course.leg),
+        };
         (self.state.is_filling, self.state.jump) = match latest {
             None | Some(Course { is_filling: true, .. }) if is_early => {
                 (true, self.state.release.as_ref().map(Release::portion))

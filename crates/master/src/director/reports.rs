@@ -194,6 +194,9 @@ impl Director {
                     delivery
                         .segments
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
+                    if report.stream_bytes > last.stream_bytes {
+                        delivery.pause = Default::default();
+                    }
                 }
                 *last = SenderReport { problem, address: report.address.map(clipped), ..report };
             }
