@@ -3,6 +3,9 @@ use std::{fs, path::PathBuf, process::ExitCode, time::Instant};
 use clap::Parser;
 use reshuffle_sim::fuzz::Target;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs whole jobs under faults on a simulated clock, network and disk, and checks the promises.
 #[derive(Parser)]
 enum Command {

@@ -1,14 +1,18 @@
 //! What a worker's disk really holds, and how much room that takes.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    cell::{RefCell, RefMut},
+    collections::BTreeSet,
+    time::Duration,
+};
 
 use reshuffle_plan::{JobId, RecordId, SampleId};
-use reshuffle_store::{BlockingStore, File, MemoryDisk, Snapshot, Store};
+use reshuffle_store::{Disk, File, MemoryDisk, Snapshot};
 use reshuffle_wire::control::{GoalId, WorkerReport};
 use reshuffle_wire::record::JobHolder;
 use reshuffle_worker::WorkerRecord;
 
-use super::{Verdict, damage::Damage, ensure};
+use super::{Verdict, damage::Damage, ensure, recovery::Recovery};
 
 /// How long a running worker on a healthy disk may take to open its store, or to cut it back to the budget.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
@@ -17,6 +21,8 @@ pub struct DiskWatch {
     disk: MemoryDisk,
     name: String,
     job: JobId,
+    /// Of what was durable when that was last asked.
+    recovery: RefCell<Option<Recovery>>,
     /// How many faults it has now.
     pub faults: u32,
     /// Since the worker started. It may hand trainers a flipped byte that it has yet to find.
@@ -46,6 +52,7 @@ impl DiskWatch {
             disk,
             name,
             job,
+            recovery: RefCell::default(),
             faults: 0,
             damage,
             recent_damage,
@@ -72,8 +79,8 @@ impl DiskWatch {
     /// A worker's opening sync decides whether it goes by what is visible or by what is durable.
     fn recorded_but_not_intact(&self) -> BTreeSet<SampleId> {
         let (visible, durable) = (self.visible(), self.disk.snapshot());
-        let recorded = &self.recorded(&visible) | &self.recorded(&durable);
-        &recorded - &(&self.recover(&visible) & &self.recover(&durable))
+        let recorded = &self.recorded(visible.clone()) | &self.recorded(durable);
+        &recorded - &(&self.recover(visible) & &self.durable())
     }
 
     pub fn heard_of_a_release(&mut self) {
@@ -144,18 +151,21 @@ impl DiskWatch {
     /// The promise and the job record that would come through a power cut.
     pub fn saved_holder(&self) -> JobHolder {
         let copy = MemoryDisk::new();
-        copy.restore(&Snapshot { header: self.disk.snapshot().header, ..Snapshot::default() });
+        copy.restore(&Snapshot {
+            header: self.disk.read_header(usize::MAX).expect("it is in memory"),
+            ..Snapshot::default()
+        });
         WorkerRecord::read(&copy).ok().flatten().map(|saved| saved.holder).unwrap_or_default()
     }
 
     /// What would come through a power cut that loses every unsynced write.
     pub fn durable(&self) -> BTreeSet<SampleId> {
-        self.recover(&self.disk.snapshot())
+        samples_among(self.recovery().intact())
     }
 
     /// The same with the XORs, sorted.
     pub fn durable_records(&self) -> Vec<RecordId> {
-        self.intact_records(&self.disk.snapshot()).into_iter().collect()
+        self.recovery().intact().iter().copied().collect()
     }
 
     /// For a slice that is acknowledged: only flips since the last release are an excuse.
@@ -173,14 +183,17 @@ impl DiskWatch {
         samples: impl Iterator<Item = SampleId>,
         claim: &str,
     ) -> Verdict {
-        let snapshot = self.disk.snapshot();
-        let durable = self.recover(&snapshot);
-        let mut missing: BTreeSet<_> = samples.filter(|it| !durable.contains(it)).collect();
-        let mut undone = damage.undone(&snapshot);
+        let records = BTreeSet::from_iter(samples.map(RecordId::from));
+        if records.is_empty() {
+            return Ok(());
+        }
+        let mut recovery = self.recovery();
+        let mut missing = samples_among(&recovery.not_intact(&records));
+        let mut undone = damage.undone(recovery.contents());
         while !missing.is_empty()
             && let Some(undamaged) = undone.next()
         {
-            missing = &missing - &self.recover(&undamaged);
+            missing = &missing - &self.recover(undamaged);
         }
         ensure!(
             missing.is_empty(),
@@ -226,32 +239,33 @@ impl DiskWatch {
         Snapshot { data, index, header: Vec::new() }
     }
 
-    /// The samples that are intact.
-    fn recover(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
-        self.intact_records(contents).into_iter().filter_map(RecordId::sample).collect()
+    /// Of what is durable now.
+    fn recovery(&self) -> RefMut<'_, Recovery> {
+        RefMut::map(self.recovery.borrow_mut(), |recovery| {
+            recovery.take_if(|it| !self.disk.has_durable_files_of(it.contents()));
+            recovery.get_or_insert_with(|| Recovery::of(self.disk.snapshot(), self.job, &self.name))
+        })
     }
 
-    fn intact_records(&self, contents: &Snapshot) -> BTreeSet<RecordId> {
-        let store = BlockingStore::open(Box::new(disk_with(contents)), self.job, &self.name, 1);
-        store.expect("a healthy disk opens").samples().map(|(record, _)| record).collect()
+    /// The samples that are intact.
+    fn recover(&self, contents: Snapshot) -> BTreeSet<SampleId> {
+        samples_among(Recovery::of(contents, self.job, &self.name).intact())
     }
 
     /// The samples that have a record, whatever their bytes.
-    fn recorded(&self, contents: &Snapshot) -> BTreeSet<SampleId> {
-        let store = Store::open(&disk_with(contents), self.job, &self.name, 1);
-        store.expect("a healthy disk opens").samples().filter_map(|(record, _)| record.sample()).collect()
+    fn recorded(&self, contents: Snapshot) -> BTreeSet<SampleId> {
+        samples_among(&Recovery::of(contents, self.job, &self.name).into_recorded())
     }
 }
 
-fn disk_with(contents: &Snapshot) -> MemoryDisk {
-    let disk = MemoryDisk::new();
-    disk.restore(contents);
-    disk
+fn samples_among(records: &BTreeSet<RecordId>) -> BTreeSet<SampleId> {
+    records.iter().filter_map(|record| record.sample()).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use reshuffle_plan::Label;
+    use reshuffle_store::BlockingStore;
 
     use super::*;
 

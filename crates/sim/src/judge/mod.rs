@@ -18,6 +18,7 @@ mod master;
 mod peers;
 mod quorum;
 mod records;
+mod recovery;
 mod rest;
 mod slices;
 mod validation;

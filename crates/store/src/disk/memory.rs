@@ -148,6 +148,11 @@ impl MemoryDisk {
         Snapshot { data, index, header: state.header.clone() }
     }
 
+    /// Whether a snapshot would have the same data and index as this one.
+    pub fn has_durable_files_of(&self, snapshot: &Snapshot) -> bool {
+        self.state().files.each_ref().map(|file| &file.durable) == [&snapshot.data, &snapshot.index]
+    }
+
     /// Replaces the contents. Failures and the capacity stay as they were set.
     pub fn restore(&self, snapshot: &Snapshot) {
         let mut state = self.state();
