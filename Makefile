@@ -91,7 +91,7 @@ test-schedulers: develop
 
 # 100,000 simulated jobs under faults. Others: make sweep ARGS='--from 100000 --seeds 500000'
 sweep:
-	cargo run --profile sim -p reshuffle-sim -- sweep $(ARGS)
+	cargo run --profile sweep -p reshuffle-sim -- sweep $(ARGS)
 
 # The exhaustive model of the ballot, further than `make test` takes it.
 model:

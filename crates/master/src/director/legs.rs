@@ -15,6 +15,8 @@ use super::{Director, delivery::Stopwatch};
 const ANNOUNCE_PAUSE_EVERY: Duration = ms(400);
 /// After so many the senders may be stuck, and a fetch may find one that is not.
 const MOST_ANNOUNCEMENTS: u32 = 25;
+/// About what senders may have queued for a slow link.
+const QUEUED_BYTES: u64 = 96 << 10;
 
 /// A time in which senders have segments in hand and send nothing, as while they plan or wait for a store.
 #[derive(Default)]
@@ -24,10 +26,11 @@ pub struct SendersPause {
 }
 
 impl SendersPause {
-    fn announce_if_due(&mut self, now: Time, senders_have_work: bool) -> bool {
+    /// For the first `queued` of it, senders may only be waiting for what they have sent to cross the link.
+    fn announce_if_due(&mut self, now: Time, senders_have_work: bool, queued: Duration) -> bool {
         self.lasts.run_while(now, senders_have_work);
         let is_due = self.announcements < MOST_ANNOUNCEMENTS
-            && self.lasts.has_run_for(now, ANNOUNCE_PAUSE_EVERY * (self.announcements + 1));
+            && self.lasts.has_run_for(now, queued + ANNOUNCE_PAUSE_EVERY * (self.announcements + 1));
         self.announcements = if senders_have_work { self.announcements + u32::from(is_due) } else { 0 };
         is_due
     }
@@ -75,8 +78,9 @@ impl Director {
     pub(super) fn tell_of_busy_senders(&mut self, now: Time, out: &mut Outbox) {
         let is_being_read = self.state.is_filling && self.has_rounds();
         let Some(delivery) = self.delivery.as_mut().filter(|_| is_being_read) else { return };
+        let queued = ms(self.log.link.bits_per_second.map_or(0, |cap| 8000 * QUEUED_BYTES / cap.max(1)));
         let have_work = delivery.segments.senders().any(|link| delivery.segments.has_work_for(link));
-        if delivery.pause.announce_if_due(now, have_work && delivery.over_at.is_none()) {
+        if delivery.pause.announce_if_due(now, have_work && delivery.over_at.is_none(), queued) {
             let welcomed = self.members().filter_map(|(_, slot)| slot.link.filter(|_| slot.told.welcome));
             self.send_orders(Vec::from_iter(welcomed.map(|link| (link, Order::SendersAreBusy))), out);
         }
@@ -113,7 +117,7 @@ mod tests {
     #[test]
     fn a_pause_is_announced_for_ten_seconds_and_only_while_senders_have_work() {
         let mut pause = SendersPause::default();
-        let due = (0..200).filter(|&tenths| pause.announce_if_due(ms(100 * tenths), tenths >= 20));
+        let due = (0..200).filter(|&tenths| pause.announce_if_due(ms(100 * tenths), tenths >= 19, ms(100)));
         assert!(due.eq((24..=120).step_by(4)));
     }
 }
