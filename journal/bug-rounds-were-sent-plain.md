@@ -15,7 +15,7 @@ looks just the same. All workers then fetched their round plain, and the sender 
 | **the master says when its senders are the cause** | Chosen. `SendersAreBusy` goes out every 0.4 s while senders have segments and send nothing, for 10 s at most. |
 
 At first it was sent after any 0.4 s without bytes. On a link of 350 kbit/s that is the normal gap between two blocks, so reads that used to fetch now waited for most of a first round:
-7 of 210 jobs waited over half of their limit, where none of 139 had. The master now first allows for what may be queued at the link.
+7 of 210 jobs waited over half of their limit. The master now first allows for what may be queued at the link, which leaves 4.
 
 ## A release that another master began
 
