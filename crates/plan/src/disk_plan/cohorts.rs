@@ -18,6 +18,8 @@ pub struct Departure {
     pub epochs: u16,
     /// 0 is before that epoch's stream, and the others are parts of the stream.
     pub part: u8,
+    /// The worker that will come for it, where a long slice is laid out by those. Otherwise 0.
+    pub next_owner: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,8 @@ pub struct Cohort {
 
 impl Cohort {
     /// For a sample that nobody foresaw. No other cohort leaves before its own epoch.
-    pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0 }, bytes_to_come: 0 };
+    pub const OF_ONE: Self =
+        Self { departure: Departure { epochs: 0, part: 0, next_owner: 0 }, bytes_to_come: 0 };
 }
 
 pub(super) struct Cohorts {
@@ -52,7 +55,7 @@ impl Departure {
     }
 
     fn new(epochs: u32, part: usize) -> Self {
-        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8 }
+        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8, next_owner: 0 }
     }
 }
 

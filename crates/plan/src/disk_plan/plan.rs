@@ -294,5 +294,12 @@ fn first_entries(
             *packed = Entry { departure: entry.departure.map(|_| Departure::at(last_use)), ..entry }.into();
         }
     }
+    for (sample, next_owner) in mem::take(&mut share.next_owners) {
+        if let Some(packed) = entries.get_mut(sample.into()) {
+            let entry = packed.unpack();
+            *packed =
+                Entry { departure: entry.departure.map(|it| Departure { next_owner, ..it }), ..entry }.into();
+        }
+    }
     entries
 }

@@ -26,6 +26,14 @@ pub struct ReadTask {
 }
 
 impl ReadTask {
+    /// Reads this sample and then the next, if both are in one piece and lie end to end.
+    pub fn joined_with(&self, next: &Self) -> Option<Self> {
+        let (&[(offset, len)], &[(next_offset, more)]) = (&self.extents[..], &next.extents[..]) else {
+            return None;
+        };
+        (offset + len == next_offset).then(|| Self { extents: [(offset, len + more)].into() })
+    }
+
     pub fn run(&self, disk: &dyn Disk, offset: u64, into: &mut [u8]) -> io::Result<()> {
         data::read(disk, &self.extents, offset, into)
     }

@@ -5,7 +5,7 @@ use std::{iter::repeat_n, sync::Arc};
 use reshuffle_node::Memory;
 use reshuffle_plan::{
     Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId,
-    Share, Stream, WorkerIx,
+    SchemeKind, Share, Stream, WorkerIx,
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
@@ -17,6 +17,10 @@ use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
 
 /// The tables of a longer slice do not stay in a core's cache.
 const MOST_CACHED_SAMPLES: usize = 100_000;
+/// With more, a write would have too few samples for each next owner.
+const MOST_NEXT_OWNERS: u32 = 32;
+/// A longer sample is worth a read of its own.
+pub const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -219,6 +223,9 @@ impl PlanTask {
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange =
             share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
+        if let Some((share, coming)) = share.as_mut().ok().zip(coming.as_ref()) {
+            share.next_owners = self.next_owners(share.stream, coming);
+        }
         let plan = EpochPlan {
             begun: self.begun(released.as_ref()),
             released,
@@ -255,6 +262,22 @@ impl PlanTask {
         }
         newcomers.retain(|&sample| released.is_none_or(|ours| ours.positions.get(sample).next().is_none()));
         newcomers
+    }
+
+    /// Empty unless it pays to lay the slice out by them. That takes room for a run each.
+    fn next_owners(&mut self, stream: Stream, coming: &ComingSlice) -> Vec<(SampleId, u16)> {
+        let (spec, ComingSlice { portion, members, plan, .. }) = (&self.spec, coming);
+        let pays = matches!(stream, Stream::Owners | Stream::Exchange)
+            && matches!(spec.scheme, SchemeKind::Lookahead | SchemeKind::Uncoded)
+            && plan.samples.len() > MOST_CACHED_SAMPLES
+            && members.count() <= MOST_NEXT_OWNERS
+            && spec.sizes.bytes() / spec.sizes.samples() <= SHORT_SAMPLE_BYTES
+            && self.disk == DiskLimit::JobSpare
+            && spec.spare >= 1.0;
+        let Some(next) = portion.epoch.checked_add(1).filter(|_| pays) else { return Vec::new() };
+        let samples = Vec::from_iter(plan.ascending());
+        let owners = self.planner.layout_for(spec, members).keepers(next, Leg::END, &samples);
+        samples.into_iter().zip(owners).filter_map(|(sample, owner)| Some((sample, owner? as u16))).collect()
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {

@@ -1,12 +1,17 @@
 //! Reading samples for another worker. They are not hashed here, since that worker must do so anyway.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use reshuffle_node::LinkId;
 use reshuffle_plan::SampleId;
-use reshuffle_store::{Disk, tasks::LabelTask};
+use reshuffle_store::{
+    Disk,
+    tasks::{LabelTask, ReadTask},
+};
 use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher::Voucher};
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
+
+use super::plan::SHORT_SAMPLE_BYTES;
 
 pub struct ServeTask {
     pub caller: LinkId,
@@ -46,11 +51,16 @@ impl ServeTask {
         let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, ..)| bytes).sum();
         let (mut buffer, mut listed, mut end) =
             (self.buffers.take(heads.len() + payload_bytes), Vec::new(), 0);
-        for (head, offset, bytes, read, voucher) in to_read {
+        let mut ahead = Bytes::new();
+        for (number, &(ref head, offset, bytes, ref read, voucher)) in to_read.iter().enumerate() {
+            if ahead.is_empty() && self.stripe == 0 {
+                ahead = read_run(disk, to_read[number..].iter().map(|(_, _, bytes, read, _)| (*bytes, read)))
+                    .unwrap_or_default();
+            }
             let length = head.len() + bytes;
             let (into_head, into_payload) = buffer[end..end + length].split_at_mut(head.len());
-            into_head.copy_from_slice(&heads[head]);
-            if read.run(disk, offset, into_payload).is_ok() {
+            into_head.copy_from_slice(&heads[head.clone()]);
+            if ahead.try_copy_to_slice(into_payload).is_ok() || read.run(disk, offset, into_payload).is_ok() {
                 listed.push((length as u32, voucher));
                 end += length;
             }
@@ -61,4 +71,16 @@ impl ServeTask {
             blocks: self.buffers.share(buffer).slice(..end),
         }
     }
+}
+
+/// By one read, the first of these samples as far as they are short and lie end to end. Absent unless those are several.
+fn read_run<'a>(disk: &dyn Disk, samples: impl Iterator<Item = (usize, &'a ReadTask)>) -> Option<Bytes> {
+    let mut short = samples.take_while(|&(bytes, _)| bytes as u64 <= SHORT_SAMPLE_BYTES);
+    let ((mut run_bytes, first), mut run) = (short.next()?, None);
+    for (bytes, read) in short {
+        let Some(longer) = run.as_ref().unwrap_or(first).joined_with(read) else { break };
+        (run, run_bytes) = (Some(longer), run_bytes + bytes);
+    }
+    let (run, mut bytes) = (run?, vec![0; run_bytes]);
+    run.run(disk, 0, &mut bytes).ok().map(|()| bytes.into())
 }
