@@ -5,6 +5,7 @@
 //! thread watches for restarts from the first slice on. A forked child has been handed nothing.
 
 use std::{
+    collections::HashMap,
     fs,
     os::unix::{fs::MetadataExt, net::UnixDatagram},
     path::{Path, PathBuf},
@@ -30,7 +31,6 @@ pub(crate) fn socket_stamp(socket: &Path) -> SocketStamp {
 }
 
 struct Note {
-    socket: PathBuf,
     /// One for each rank that this process has asked as.
     holdings: Vec<Holding>,
     told: SocketStamp,
@@ -54,7 +54,8 @@ impl Note {
 
 #[derive(Default)]
 struct Notes {
-    notes: Vec<Note>,
+    /// By the worker's socket. One process may read from thousands.
+    notes: HashMap<PathBuf, Note>,
     is_watched: bool,
 }
 
@@ -86,7 +87,7 @@ pub(crate) fn note_request(
     members: Option<&Membership>,
 ) -> Lease {
     let mut all = notes();
-    let mut holdings = all.notes.iter_mut().filter(|it| it.socket == socket).flat_map(|it| &mut it.holdings);
+    let mut holdings = all.notes.get_mut(socket).into_iter().flat_map(|it| &mut it.holdings);
     let Some(Holding { release, has_left, lease, .. }) = holdings.find(|it| it.rank == rank) else {
         return NO_LEASE;
     };
@@ -97,14 +98,14 @@ pub(crate) fn note_request(
 /// The rank has been handed this, by that process of the worker or a later one.
 pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: SocketStamp) {
     let mut all = notes();
-    let earlier = all.notes.extract_if(.., |it| it.socket == socket).next();
+    let earlier = all.notes.remove(socket);
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
     let (mut holdings, marks) = earlier.map(|it| (it.holdings, it.marks)).unwrap_or_default();
     holdings.retain(|it| it.rank != rank && it.lease == header.lease);
     holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
-    let mut note = Note { socket: socket.into(), holdings, told, marks };
+    let mut note = Note { holdings, told, marks };
     note.mark_ranks();
-    all.notes.push(note);
+    all.notes.insert(socket.into(), note);
     all.is_watched =
         all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
 }
@@ -113,21 +114,21 @@ pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, t
 pub(crate) fn news_for(socket: &Path) -> Vec<Request> {
     let now = socket_stamp(socket);
     let all = notes();
-    let untold = all.notes.iter().filter(|it| it.socket == socket && it.told != now);
+    let untold = all.notes.get(socket).into_iter().filter(|it| it.told != now);
     untold.flat_map(|it| it.holdings.iter().cloned().map(Request::Holding)).collect()
 }
 
 fn watch() {
     loop {
         thread::sleep(LOOK_EVERY);
-        let sockets = Vec::from_iter(notes().notes.iter().map(|it| (it.socket.clone(), it.told)));
+        let sockets = Vec::from_iter(notes().notes.iter().map(|(socket, note)| (socket.clone(), note.told)));
         for (socket, told) in sockets {
             let now = socket_stamp(&socket);
             let greet = || Exchange::new(&socket, String::new(), Some(LOOK_EVERY), &mut keep_waiting).greet();
             if now.is_some()
                 && now != told
                 && greet()
-                && let Some(note) = notes().notes.iter_mut().find(|it| it.socket == socket)
+                && let Some(note) = notes().notes.get_mut(&socket)
             {
                 note.told = now;
             }
