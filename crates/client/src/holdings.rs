@@ -40,11 +40,11 @@ struct Note {
 
 impl Note {
     /// Tries again each time, since a rank's last process may still have had its mark.
-    fn mark_ranks(&mut self) {
+    fn mark_ranks(&mut self, socket: &Path) {
         self.marks.retain(|(rank, _)| self.holdings.iter().any(|it| it.rank == *rank));
         for &Holding { rank, .. } in &self.holdings {
             if self.marks.iter().all(|it| it.0 != rank)
-                && let Ok(mark) = set_mark(&self.socket, rank)
+                && let Ok(mark) = set_mark(socket, rank)
             {
                 self.marks.push((rank, mark));
             }
@@ -104,7 +104,7 @@ pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, t
     holdings.retain(|it| it.rank != rank && it.lease == header.lease);
     holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
     let mut note = Note { holdings, told, marks };
-    note.mark_ranks();
+    note.mark_ranks(socket);
     all.notes.insert(socket.into(), note);
     all.is_watched =
         all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
