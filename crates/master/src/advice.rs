@@ -16,7 +16,12 @@ const ADVISE_UNDER_ETCD_WITHIN: Duration = ms(7000);
 
 impl Master {
     pub(crate) fn has_quorum(&self, now: Time) -> bool {
-        self.may_decide() && self.council.has_quorum(self.director.are_the_absent_overdue(now))
+        self.may_decide() && self.council.has_quorum(self.is_late(now))
+    }
+
+    /// Whether only a late quorum is left to hope for, and the time for it has come.
+    fn is_late(&self, now: Time) -> bool {
+        !self.council.has_warm_quorum() && self.director.are_the_absent_overdue(now)
     }
 
     pub(crate) fn work_out_standing(&self, now: Time) -> Standing {

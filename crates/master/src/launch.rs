@@ -20,11 +20,15 @@ use reshuffle_wire::{
     status::LaunchReport,
 };
 
-use crate::{Master, director::clipped};
+use crate::{
+    Master,
+    director::{Director, clipped},
+};
 
 /// Each `reshuffle run` asks well within these two together.
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
 const LATER_FOR_EACH_MACHINE: Duration = Duration::from_millis(50);
+const SURVEY_HOLDS_FOR_EACH_MACHINE: Duration = Duration::from_micros(100);
 
 /// What the master passes on from one machine's `reshuffle run` to the others.
 #[derive(Default)]
@@ -34,6 +38,16 @@ pub struct LaunchNotes {
     is_replaced: bool,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
+    survey: Survey,
+}
+
+/// It takes a pass over all machines, and all of them ask for it.
+#[derive(Default)]
+struct Survey {
+    /// The members, present or first, whose `run` no longer asks.
+    silent: Vec<String>,
+    last_at_work: Option<Time>,
+    holds_until: Time,
 }
 
 impl LaunchNotes {
@@ -47,20 +61,41 @@ impl LaunchNotes {
         self.is_replaced = true;
     }
 
-    /// Notes that one machine has asked, and returns the members, present or first, whose machines no longer do.
-    fn silent_runs(
-        &mut self,
-        now: Time,
-        asker: &str,
-        members: &Membership,
-        first: &Membership,
-    ) -> Vec<String> {
+    /// Notes that the `run` of this worker's machine has asked.
+    fn note_question(&mut self, now: Time, worker: String, has_ended: bool) {
+        self.asked_at.entry(worker.clone()).and_modify(|at| *at = now);
+        let was_silent = self.survey.silent.binary_search(&worker).is_ok();
+        let has_changed = if has_ended { self.ended.insert(worker) } else { self.ended.remove(&worker) };
+        if was_silent || has_changed {
+            self.survey.holds_until = now;
+        }
+    }
+
+    fn survey_if_due(&mut self, now: Time, director: &Director, first: &Membership) {
+        if now < self.survey.holds_until {
+            return;
+        }
+        let members = &director.roster().members;
         let names: BTreeSet<_> = members.names().iter().chain(first.names()).collect();
-        self.asked_at.retain(|name, _| name != asker && names.contains(name));
-        let patience = RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count();
-        let is_silent =
-            |name: &&String| now >= *self.asked_at.entry(name.to_string()).or_insert(now) + patience;
-        names.into_iter().filter(is_silent).cloned().collect()
+        let asked_at = |name: &String| (name.clone(), self.asked_at.get(name).copied().unwrap_or(now));
+        self.asked_at = names.into_iter().map(asked_at).collect();
+        let is_long_ago =
+            |at: &Time| now >= *at + RUN_SILENT_AFTER + LATER_FOR_EACH_MACHINE * members.count();
+        // A `run` that is silent cannot say that its command has ended, however well its worker is.
+        let at_work_until = |(name, heard_at): (_, Time)| {
+            self.asked_at.get(name).copied().filter(is_long_ago).unwrap_or(now).min(heard_at)
+        };
+        let running = director.connected_workers().filter(|(name, _)| !self.ended.contains(*name));
+        self.survey = Survey {
+            silent: self
+                .asked_at
+                .iter()
+                .filter(|(_, at)| is_long_ago(at))
+                .map(|(name, _)| name.clone())
+                .collect(),
+            last_at_work: running.map(at_work_until).max(),
+            holds_until: now + SURVEY_HOLDS_FOR_EACH_MACHINE * members.count(),
+        };
     }
 }
 
@@ -103,26 +138,18 @@ impl Master {
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
             && joining.is_none_or(|id| roster.joinings.get(&worker) == Some(&id));
-        let (job, notes, mut silent) = (self.spec().map(|spec| spec.id()), &mut self.launch, Vec::new());
+        let (job, notes) = (self.spec().map(|spec| spec.id()), &mut self.launch);
         if self.config.launch == Some(theirs) {
-            silent = notes.silent_runs(now, &worker, &roster.members, &self.config.members);
-            notes.ended.remove(&worker);
-            notes.ended.extend((has_ended && (is_member || link.is_some())).then_some(worker));
+            notes.note_question(now, worker, has_ended && (is_member || link.is_some()));
+            notes.survey_if_due(now, director, &self.config.members);
         }
-        // A `run` that is silent cannot say that its command has ended, however well its worker is.
-        let asked_at =
-            |name| notes.asked_at.get(name).filter(|_| silent.binary_search(name).is_ok()).copied();
-        let last_at_work = (director.connected_workers().filter(|(name, _)| !notes.ended.contains(*name)))
-            .map(|(name, heard_at)| now.saturating_sub(asked_at(name).unwrap_or(now).min(heard_at)))
-            .min();
         LaunchReport {
             job,
             launch: self.config.launch.unwrap_or_default(),
             awaited,
-
             is_worker_silent: !is_heard,
-            silent,
-            last_at_work,
+            silent: notes.survey.silent.clone(),
+            last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),
             ended: notes.ended.iter().cloned().collect(),
             was_removed,
             is_replaced: notes.is_replaced,

@@ -239,7 +239,7 @@ impl Master {
         if self.has_named_record() {
             self.director.set_has_init(false);
         }
-        if self.director.hears_most_members(now) && !self.awaits_init() || self.has_quorum(now) {
+        if self.has_quorum(now) || self.director.hears_most_members(now) && !self.awaits_init() {
             self.heard_most_members_at = now;
         }
         if !self.council.is_proposing() {
@@ -309,7 +309,14 @@ impl Machine for Master {
         } else {
             let is_admitted = self.director.note_heard(now, link);
             match message::decode(&body) {
-                Ok(message) if !is_admitted => self.on_first_message(now, link, message, out),
+                Ok(message) if !is_admitted => {
+                    let is_a_question = matches!(
+                        message,
+                        ToMaster::AskStatus | ToMaster::AskStanding | ToMaster::AskLaunch { .. }
+                    );
+                    self.has_news = had_news || !is_a_question;
+                    self.on_first_message(now, link, message, out)
+                }
                 Ok(ToMaster::Vote(vote)) => self.council.take_vote(now, link, vote, out),
                 Ok(ToMaster::CheckRecord { number }) => self.council.take_record_check(now, link, number),
                 Ok(ToMaster::Leaving { term }) => _ = self.council.hear_claimed_term(None, term),
@@ -328,8 +335,9 @@ impl Machine for Master {
     }
 
     fn closed(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
-        self.has_news = true;
-        self.requests.remove(&link);
+        self.has_news |= self.requests.remove(&link).is_some()
+            || self.council.is_peer(link)
+            || self.director.has_admitted(link);
         self.council.closed(link);
         self.director.forget(now, link);
         self.exchange_news(now, out);

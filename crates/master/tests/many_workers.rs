@@ -15,7 +15,8 @@ use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{
-        BallotNumber, FromMaster, GoalProgress, MasterId, Order, RoleInfo, ToMaster, WorkerInfo, WorkerReport,
+        BallotNumber, FromMaster, GoalProgress, LaunchId, MasterId, Order, RoleInfo, ToMaster, WorkerInfo,
+        WorkerReport,
     },
     frame::Incarnation,
     message::{self, LENGTH_BYTES},
@@ -206,4 +207,26 @@ fn the_first_record_is_encoded_once_for_all_workers() {
     crowd.greet_new_master(Incarnation(1));
     let cost = crowd.settle();
     assert!(cost.allocated_bytes < cost.bytes / 2, "{cost:?}");
+}
+
+#[test]
+fn a_question_of_run_costs_the_master_of_4000_machines_about_as_much_as_that_of_100() {
+    let [few, many] = [100, 4000].map(|workers| {
+        let (mut crowd, launch) = (Crowd::new(workers), LaunchId(1));
+        let config = MasterConfig { launch: Some(launch), ..config(workers as usize) };
+        crowd.master = start_master(config, &crowd.ledger, crowd.now);
+        (0..workers).for_each(|worker| crowd.greet(worker, Incarnation(1), &HolderSummary::default()));
+        crowd.settle();
+        for number in 0..workers {
+            crowd.now += Duration::from_millis(4);
+            let worker = format!("w{number}");
+            crowd.say(
+                LinkId(workers),
+                &ToMaster::AskLaunch { launch, worker, joining: None, has_ended: false },
+            );
+            crowd.say(LinkId(number), &ToMaster::Worker(crowd.report.clone()));
+        }
+        crowd.cost.allocations / workers
+    });
+    assert!(many <= 2 * few, "{few} against {many}");
 }

@@ -263,8 +263,24 @@ pub struct WorkerReport {
 impl WorkerReport {
     /// Whether it has no news, but for figures that drift all the time.
     pub fn repeats(&self, last: &Self) -> bool {
-        let &Self { asked_ago, disk_capacity_bytes, disk_tasks, .. } = last;
-        *last == Self { asked_ago, disk_capacity_bytes, disk_tasks, ..self.clone() }
+        let &Self { asked_ago, disk_capacity_bytes, disk_tasks, disk_used_bytes, peer_bytes, .. } = last;
+        // The master counts a worker's samples only to tell whether it is stuck for want of room.
+        let progress = self.progress.map(|it| match last.progress {
+            Some(GoalProgress { held_samples, .. }) if !it.awaits_room && !it.is_cramped => {
+                GoalProgress { held_samples, ..it }
+            }
+            _ => it,
+        });
+        *last
+            == Self {
+                asked_ago,
+                disk_capacity_bytes,
+                disk_tasks,
+                disk_used_bytes,
+                peer_bytes,
+                progress,
+                ..self.clone()
+            }
     }
 }
 

@@ -23,7 +23,7 @@ impl Eviction {
     }
 
     fn is_due(&self, now: Time, slot: &WorkerSlot) -> bool {
-        !slot.is_live(now) && slot.silence >= self.after
+        slot.silence >= self.after && !slot.is_live(now)
     }
 }
 
@@ -96,7 +96,7 @@ impl Director {
         let is_known = |slot: &WorkerSlot| slot.incarnation.is_some() || self.eviction.is_due(now, slot);
         match self.lack_of_disk(&overdue) {
             Some(line) => Err(line),
-            None if self.members().all(|(_, slot)| is_known(slot)) => Ok(overdue),
+            None if overdue.is_empty() || self.members().all(|(_, slot)| is_known(slot)) => Ok(overdue),
             None => Ok(Vec::new()),
         }
     }

@@ -51,8 +51,8 @@ impl Director {
         let waiting = self.members().filter(|(_, slot)| slot.awaits_repeat_decision(goal.id)).count();
         let is_open =
             |slot: &WorkerSlot| !slot.is_ready(goal.id) && slot.told.fetch_the_rest != Some(goal.id);
-        let open = self.members().filter(|(_, slot)| is_open(slot)).count();
         let many = self.many();
+        let open = self.members().filter(|(_, slot)| is_open(slot)).take(many).count();
 
         let Some(delivery) = &mut self.delivery else { return };
         delivery.undecided.run_while(now, waiting > 0);

@@ -36,6 +36,10 @@ impl Director {
         self.requested(slot).is_some_and(|asked| Some(asked.id()) == coming.map(|coming| coming.id()))
     }
 
+    pub fn has_admitted(&self, link: LinkId) -> bool {
+        self.callers.contains_key(&link)
+    }
+
     /// Notes a sign of life. Returns whether a node has been admitted on that link.
     pub fn note_heard(&mut self, now: Time, link: LinkId) -> bool {
         match self.callers.get(&link) {
