@@ -9,7 +9,7 @@ use super::{entry::Place, plan::DiskPlan};
 use crate::{RecordId, SampleId, Stream};
 
 /// What is kept for later exchanges leaves this part of the coming slice free, so that samples can move.
-const SLACK_DIVISOR: u64 = 4;
+pub const SLACK_DIVISOR: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Exchange {
@@ -19,6 +19,8 @@ pub(super) struct Exchange {
     earlier_receipts: FxHashMap<RecordId, usize>,
     /// Of what is kept for later exchanges, as much as will fit beside the coming slice.
     lasting_kept_bytes: u64,
+    /// The rest of that.
+    surplus_kept_bytes: u64,
     /// See [`DiskPlan::keep_room_for_trainers`].
     kept_room_bytes: u64,
 }
@@ -51,13 +53,18 @@ impl DiskPlan {
         let needed_bytes = self.totals().incoming_bytes()
             + self.totals().incoming_bytes() / SLACK_DIVISOR
             + self.totals().validation_bytes();
-        self.exchange.lasting_kept_bytes =
-            self.budget_bytes().saturating_sub(needed_bytes).min(kept.map(|entry| entry.size).sum());
+        let kept_bytes = kept.map(|entry| entry.size).sum();
+        self.exchange.lasting_kept_bytes = self.budget_bytes().saturating_sub(needed_bytes).min(kept_bytes);
+        self.exchange.surplus_kept_bytes = kept_bytes - self.exchange.lasting_kept_bytes;
     }
 
     /// Whether so many bytes more would leave all that can be kept beside the coming slice. If not, it pays to wait
-    /// for receipts.
+    /// for receipts, and for trainers. Not for those of a job with rounds, who need the next before they end the last.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
+        // These will make way, but not while trainers read them.
+        let lingering_bytes = self.totals().pinned_handed_over_bytes()
+            + self.totals().pinned_kept_bytes().min(self.exchange.surplus_kept_bytes);
+        let bytes = bytes.saturating_add(if self.has_rounds() { 0 } else { lingering_bytes });
         self.exchange.lasting_kept_bytes == 0
             || (self.totals().exchanging_bytes() + self.exchange.lasting_kept_bytes).saturating_add(bytes)
                 <= self.budget_bytes()
@@ -84,12 +91,12 @@ impl DiskPlan {
         self.exchange.most_bytes.saturating_add(self.exchange.lasting_kept_bytes) > self.limit()
     }
 
-    /// The sample's next owner will not ask for it again.
+    /// The sample's next owner will not ask for it again, or another worker keeps it.
     pub fn hand_over(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
         if let Some(to_come @ 1..) = self.exchange.earlier_receipts.get_mut(&record) {
             *to_come -= 1;
-        } else if self.accounts.is(record, |entry| entry.place == Place::Owed) {
+        } else if self.accounts.is(record, |entry| matches!(entry.place, Place::Owed | Place::Kept)) {
             self.accounts.update(record, |entry| entry.place = Place::HandedOver);
         }
     }
