@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 
 use crate::{Attendance, Attendee, BallotNumber, Grounds, Quorum, Record, Seat, Word};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Party {
+    #[default]
     Ledger,
-    Worker { name: String, seat: Seat },
+    Worker {
+        name: String,
+        seat: Seat,
+    },
 }
 
 /// What the master knows beside the answers.
@@ -20,15 +24,6 @@ pub struct Circumstances<'a> {
     /// As [`Grounds::is_late`].
     pub is_late: bool,
     pub word: Option<&'a Word>,
-}
-
-/// What follows from a holder's save.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Step<H> {
-    Wait,
-    /// The master's own ledger has the proposal. Now these are sent it.
-    Publish(Vec<H>),
-    Commit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,20 +159,20 @@ impl<H: Copy + Ord> Ballot<H> {
         ))
     }
 
-    /// The holder has saved the proposal.
-    pub fn saved(&mut self, holder: H) -> Step<H> {
+    /// The holder has saved the proposal. Returns who is now sent it: all others, once the master's own ledger has it.
+    pub fn saved(&mut self, holder: H) -> Vec<H> {
         let (Some(unsaved), Some((_, stage @ Stage::Promised { .. }))) =
             (&mut self.unsaved, self.holders.get_mut(&holder))
         else {
-            return Step::Wait;
+            return Vec::new();
         };
         (*stage, *unsaved) = (Stage::Saved, *unsaved - 1);
-        if *unsaved == 0 {
-            Step::Commit
-        } else if holder == self.own_ledger {
-            Step::Publish(self.holders.keys().copied().filter(|&other| other != holder).collect())
-        } else {
-            Step::Wait
-        }
+        let others = self.holders.keys().copied().filter(|&other| other != holder);
+        if holder == self.own_ledger { others.collect() } else { Vec::new() }
+    }
+
+    /// Whether all have saved the proposal, so that it may be committed.
+    pub fn has_passed(&self) -> bool {
+        self.unsaved == Some(0)
     }
 }

@@ -71,11 +71,7 @@ impl<P> Holder<P> {
     ///
     /// A ledger may learn only of a record that it has accepted. Otherwise an old one would end its being blank.
     pub fn learn(&mut self, committed: Record<P>) -> bool {
-        let is_news = committed.is_committed
-            && self
-                .record
-                .as_ref()
-                .is_none_or(|held| (held.number, held.is_committed) < (committed.number, true));
+        let is_news = committed.is_committed && self.record().map(Record::rank) < Some(committed.rank());
         if is_news {
             *self = Self::new(self.promised, committed);
         }

@@ -18,7 +18,7 @@ mod number;
 mod quorum;
 mod record;
 
-pub use ballot::{Ballot, Circumstances, Party, Step};
+pub use ballot::{Ballot, Circumstances, Party};
 pub use holder::{Holder, Refused};
 pub use number::{BallotNumber, Generation, LaunchId, MasterId, Numbering, Term};
 pub use quorum::{Attendance, Attendee, Grounds, Quorum, Word};

@@ -95,6 +95,11 @@ impl<P> Record<P> {
         Self { run, number, voters, earlier_voters, is_committed: true, payload, seal: None }
     }
 
+    /// Of two copies, the one with the greater rank says more.
+    pub fn rank(&self) -> (BallotNumber, bool) {
+        (self.number, self.is_committed)
+    }
+
     /// A successor needs a quorum of each of these.
     pub fn open_lists(&self) -> impl Iterator<Item = &Voters> {
         [&self.voters].into_iter().chain(&self.earlier_voters)

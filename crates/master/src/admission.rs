@@ -54,7 +54,9 @@ impl Master {
             ToMaster::AskLedger { job, record } => {
                 self.council.report_on_ledger(link, job, record.as_deref(), out)
             }
-            ToMaster::Ballot(request) => self.council.serve_peer(link, request, out),
+            ToMaster::Ballot(request) => {
+                self.council.serve_peer(link, request, out).unwrap_or_else(|_| out.close(link))
+            }
             ToMaster::AskLaunch { launch, worker, joining, has_ended } => {
                 let report = self.report_on_launch(now, launch, worker, joining, has_ended);
                 self.director.answer_and_close(now, link, Order::Launch(Box::new(report)), out)

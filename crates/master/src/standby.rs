@@ -6,7 +6,6 @@ use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
     control::{FromMaster, MasterId, Order, Term, ToMaster},
     message,
-    patch::Patch,
     record::{HolderSummary, JobHolder},
 };
 
@@ -27,9 +26,7 @@ impl<F: Fn() -> JobHolder> Standby<F> {
                 is_foreign: false,
                 has_warm_quorum: false,
             })),
-            ToMaster::Ballot(ToHolder::Fetch) => {
-                Order::Vote(FromHolder::Record(Patch::between(None, (self.copy)().record()?).into()))
-            }
+            ToMaster::Ballot(ToHolder::Fetch) => Order::Vote(FromHolder::whole((self.copy)().record()?)),
             _ => return None,
         };
         Some(FromMaster { term: Term::default(), order })

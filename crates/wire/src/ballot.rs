@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cadence::Cadence,
     patch::Patch,
-    record::{HolderSummary, JobName},
+    record::{HolderSummary, JobName, JobRecord},
 };
 
 /// From a master to a worker, or to another master's ledger. A holder that refuses hangs up, and says what it has
@@ -37,6 +37,12 @@ pub enum FromHolder {
         record: Option<BallotNumber>,
     },
     Saved(BallotNumber),
+}
+
+impl FromHolder {
+    pub fn whole(record: &JobRecord) -> Self {
+        Self::Record(Patch::between(None, record).into())
+    }
 }
 
 /// What a master tells another of its ledger.

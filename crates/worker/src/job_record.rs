@@ -1,6 +1,6 @@
 //! This worker as a holder of the job record, which it keeps in the store's header.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_store::{Disk, Header, OpenError, Store};
@@ -110,8 +110,7 @@ impl RecordKeeper {
     pub fn take_request(&mut self, now: Time, request: ToHolder) -> Option<()> {
         let vote = match request {
             ToHolder::Fetch => {
-                let whole = Patch::between(None, self.holder.record()?);
-                self.vote = Some((FromHolder::Record(Arc::new(whole)), Awaits::Nothing));
+                self.vote = Some((FromHolder::whole(self.holder.record()?), Awaits::Nothing));
                 return Some(());
             }
             ToHolder::Ask(run, ballot) => {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, rc::Rc};
 
 use reshuffle_agreement::{
     Ballot, BallotNumber, Circumstances, FolderMark, Holder, MasterId, Numbering, Party, ProcessMark, Seat,
-    Step, Term, Word,
+    Term, Word,
 };
 
 use crate::{
@@ -199,12 +199,12 @@ impl Case {
         }
         let attempt = next.attempt_mut(master);
         attempt.answers[place] = Some((seat, Phase::Saved));
-        let step = attempt.ballot.saved(seat.process);
-        if step == Step::Commit || self.is_weak(Weakness::OwnLedgerCommits) {
+        let links = attempt.ballot.saved(seat.process);
+        if attempt.ballot.has_passed() || self.is_weak(Weakness::OwnLedgerCommits) {
             next.attempts[master] = None;
             Rc::make_mut(&mut next.records)[proposed.record.payload] =
                 Proposed::new(proposed.record.clone().committed(), proposed.line);
-        } else if let Step::Publish(links) = step {
+        } else {
             let offered =
                 attempt.answers.iter_mut().flatten().filter(|(seat, _)| links.contains(&seat.process));
             offered.for_each(|(_, phase)| *phase = Phase::Offered);

@@ -54,8 +54,7 @@ impl RunsSeen {
     const MOST: usize = 8;
 
     fn latest(&mut self, shown: JobRecord) -> JobRecord {
-        let rank = |record: &JobRecord| (record.number, record.is_committed);
-        let latest = self.0.remove(&shown.run).filter(|known| rank(known) > rank(&shown)).unwrap_or(shown);
+        let latest = self.0.remove(&shown.run).filter(|known| known.rank() > shown.rank()).unwrap_or(shown);
         if self.0.len() == Self::MOST {
             self.0.pop_first();
         }

@@ -51,16 +51,8 @@ struct Save {
 
 impl OwnLedger {
     pub fn new(ledger: Box<dyn Ledger>, holder: JobHolder) -> Self {
-        let (answers_due, saving, last_save_took) = Default::default();
-        Self {
-            ledger,
-            durable: holder.clone(),
-            holder,
-            is_save_due: true,
-            answers_due,
-            saving,
-            last_save_took,
-        }
+        let (durable, (answers_due, saving, last_save_took)) = (holder.clone(), Default::default());
+        Self { ledger, holder, durable, is_save_due: true, answers_due, saving, last_save_took }
     }
 
     pub fn is_etcd(&self) -> bool {

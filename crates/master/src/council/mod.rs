@@ -83,30 +83,26 @@ pub struct Council {
 
 impl Council {
     pub fn new(config: MasterConfig, holder: JobHolder, ledger: Box<dyn Ledger>) -> Self {
-        let (mut numbering, found) = (Numbering::new(config.id, config.launch), holder.record().cloned());
-        numbering.hear(holder.promised());
-        let (remotes, peers, records, intake, attendance, round, last_commit, news, control_bytes) =
-            Default::default();
-        let ledger = OwnLedger::new(ledger, holder);
         let mut council = Self {
-            in_reach: Attendance::default(),
-            run_with_the_name: None,
-            courier: Courier::default(),
-            runs_seen: RunsSeen::default(),
+            numbering: Numbering::new(config.id, config.launch),
             config,
-            ledger,
-            remotes,
-            peers,
-            records,
-            intake,
-            numbering,
-            attendance,
-            round,
-            last_commit,
-            news,
-            control_bytes,
+            ledger: OwnLedger::new(ledger, holder),
+            remotes: BTreeMap::new(),
+            peers: Peers::default(),
+            records: Records::default(),
+            intake: Intake::default(),
+            runs_seen: RunsSeen::default(),
+            run_with_the_name: None,
+            attendance: Attendance::default(),
+            in_reach: Attendance::default(),
+            round: None,
+            last_commit: None,
+            news: Vec::new(),
+            courier: Courier::default(),
+            control_bytes: 0,
         };
-        if let Some(record) = found {
+        council.numbering.hear(council.ledger.durable().promised());
+        if let Some(record) = council.ledger.record().cloned() {
             council.adopt(record, false);
         }
         council
@@ -119,6 +115,11 @@ impl Council {
 
     pub fn latest(&self) -> Option<&JobRecord> {
         self.records.latest()
+    }
+
+    /// That of the latest record, or else the one that it would found.
+    fn run(&self) -> RunId {
+        self.latest().map_or(self.config.fresh_run, |record| record.run)
     }
 
     pub fn decisions_to_build_on(&self) -> Option<Decisions> {
@@ -225,9 +226,9 @@ impl Council {
     /// Takes in what holders know, and works out who is present.
     pub fn review(&mut self, now: Time, silent_after: Duration, out: &mut Outbox) {
         self.examine_holders(now, out);
-        let run = self.latest().map(|record| record.run);
+        let run = self.run();
         for remote in self.remotes.values_mut() {
-            let has_record = run.is_some_and(|run| remote.has_record_of(run));
+            let has_record = remote.has_record_of(run);
             let measures = [
                 (&mut self.attendance, &mut remote.is_present, silent_after),
                 (&mut self.in_reach, &mut remote.is_in_reach, GONE_AFTER),

@@ -29,15 +29,9 @@ impl Council {
 
     /// For each ledger that answers, whether it has a record of this run.
     fn ledgers_with_record(&self) -> impl Iterator<Item = bool> {
-        let run = self.latest().map(|record| record.run).unwrap_or_default();
-        let peers = self
-            .other_ledgers()
-            .into_iter()
-            .flat_map(Peers::answers)
-            .filter_map(|(_, answer)| answer)
-            .filter(|(_, kind)| *kind != PeerKind::Alias);
-        let peers =
-            peers.map(move |(link, _)| self.remotes.get(&link).is_some_and(|it| it.has_record_of(run)));
+        let run = self.run();
+        let links = self.other_ledgers().into_iter().flat_map(Peers::links);
+        let peers = links.map(move |link| self.remotes.get(&link).is_some_and(|it| it.has_record_of(run)));
         peers.chain([self.ledger.record().is_some_and(|record| record.run == run)])
     }
 
@@ -109,8 +103,7 @@ impl Council {
     }
 
     pub fn workers_with_the_run(&self) -> impl Iterator<Item = &String> {
-        let run = self.latest().map(|record| record.run).unwrap_or_default();
-        let brings_it = move |it: &&Remote| it.has_record_of(run) || it.place.has_listed_folder;
+        let brings_it = |it: &&Remote| it.has_record_of(self.run()) || it.place.has_listed_folder;
         self.remotes.values().filter(brings_it).filter_map(Remote::name)
     }
 
@@ -174,9 +167,9 @@ impl Council {
 
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.
     pub fn may_tell(&self, link: LinkId) -> bool {
-        self.remotes
-            .get(&link)
-            .is_some_and(|it| it.is_examined && (self.lists(link) || self.is_confirmed_since(it.came_at)))
+        let is_listed = |remote: &Remote| self.current().is_some_and(|record| remote.is_listed_in(record));
+        let remote = self.remotes.get(&link).filter(|it| it.is_examined);
+        remote.is_some_and(|it| is_listed(it) || self.is_confirmed_since(it.came_at))
             && !self.is_about_to_change_the_settings()
     }
 
@@ -192,14 +185,6 @@ impl Council {
         self.led_in().is_none()
             && (recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
                 || lacks_changes())
-    }
-
-    /// Whether the current record lists the process on this link.
-    fn lists(&self, link: LinkId) -> bool {
-        self.remotes
-            .get(&link)
-            .zip(self.current())
-            .is_some_and(|(remote, record)| remote.is_listed_in(record))
     }
 
     /// Tells the current record to a process whose name another has. If it was replaced, it then knows that it has no vote,

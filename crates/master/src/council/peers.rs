@@ -144,6 +144,11 @@ impl Peers {
             .map(|(address, peer)| (address, peer.link.zip(peer.answer.as_ref().map(|it| it.kind))))
     }
 
+    /// One to each master that answers.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.answers().filter_map(|(_, answer)| Some(answer.filter(|it| it.1 != PeerKind::Alias)?.0))
+    }
+
     /// All have answered a question that was sent at this time or later.
     pub fn all_answered_since(&self) -> Option<Time> {
         let asked = self.by_address.values().map(|peer| Some(peer.answer.as_ref()?.asked_at));

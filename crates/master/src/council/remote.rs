@@ -15,6 +15,7 @@ pub const GONE_AFTER: Duration = ms(10_000);
 /// Bounds the links that a worker can make a master open.
 pub const MOST_MASTERS: usize = 16;
 
+#[derive(Default)]
 pub struct Remote {
     pub party: Party,
     /// As it has said, and as it will be once it has read all that it was sent.
@@ -58,22 +59,7 @@ pub struct Place {
 
 impl Remote {
     pub fn ledger(now: Time, summary: HolderSummary) -> Self {
-        Self {
-            party: Party::Ledger,
-            summary,
-            other_masters: Vec::new(),
-            rejoins: false,
-            came_at: now,
-            heard_at: now,
-            fetching_since: None,
-            was_fetched: false,
-            is_examined: false,
-            is_present: false,
-            is_in_reach: false,
-            asked_at: now,
-            place: Place::default(),
-            record_check: None,
-        }
+        Self { summary, came_at: now, heard_at: now, asked_at: now, ..Self::default() }
     }
 
     pub fn worker(now: Time, name: String, incarnation: Incarnation, info: WorkerInfo) -> Self {

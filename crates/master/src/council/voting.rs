@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Step, Word};
+use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Word};
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
@@ -44,7 +44,6 @@ pub struct Round {
     begins_generation: bool,
     began_at: Time,
     proposed_at: Option<Time>,
-    has_passed: bool,
 }
 
 impl Council {
@@ -54,7 +53,7 @@ impl Council {
 
     /// Whether every holder has saved the proposal, so that it can be committed.
     pub fn has_passed(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.has_passed)
+        self.round.as_ref().is_some_and(|round| round.ballot.has_passed())
     }
 
     /// Whether the ballot under way waits for the worker on this link.
@@ -141,23 +140,15 @@ impl Council {
     }
 
     fn begin_round(&mut self, now: Time, begins_generation: bool) {
-        let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
         if let Some(number) = self.numbering.take_next(begins_generation)
-            && self.ledger.promise(HolderId::Own, run, number).is_ok()
+            && self.ledger.promise(HolderId::Own, self.run(), number).is_ok()
         {
             let ballot = Ballot::new(number, HolderId::Own);
-            self.round = Some(Round {
-                ballot,
-                begins_generation,
-                began_at: now,
-                proposed_at: None,
-                has_passed: false,
-            });
+            self.round = Some(Round { ballot, begins_generation, began_at: now, proposed_at: None });
         }
     }
 
     fn ask_holders(&mut self, now: Time, motion: Option<&Motion>, out: &mut Outbox) {
-        let run = self.latest().map_or(self.config.fresh_run, |record| record.run);
         let Some(mut round) = self.round.take_if(|round| !round.ballot.is_proposed()) else { return };
         let is_new = |&(&link, remote): &(&LinkId, &Remote)| {
             !round.ballot.includes(HolderId::Link(link)) && self.is_to_be_asked(link, remote, motion)
@@ -166,7 +157,7 @@ impl Council {
         for (link, party) in new.collect::<Vec<_>>() {
             round.ballot.ask(HolderId::Link(link), party);
             self.remotes.entry(link).and_modify(|remote| remote.asked_at = now);
-            self.send(link, ToHolder::Ask(run, round.ballot.number()), out);
+            self.send(link, ToHolder::Ask(self.run(), round.ballot.number()), out);
         }
         self.round = Some(round);
     }
@@ -237,14 +228,8 @@ impl Council {
                 round.ballot.promised(holder, record)
             }
             FromHolder::Saved(ballot) if ballot == round.ballot.number() && may_have_it => {
-                match round.ballot.saved(holder) {
-                    Step::Wait => {}
-                    Step::Commit => round.has_passed = true,
-                    Step::Publish(holders) => {
-                        for holder in holders {
-                            self.send_latest(holder, ToHolder::Propose, out);
-                        }
-                    }
+                for holder in round.ballot.saved(holder) {
+                    self.send_latest(holder, ToHolder::Propose, out);
                 }
             }
             _ => {}
@@ -262,8 +247,8 @@ impl Council {
 
     /// Makes the proposal that has passed the current record.
     pub fn commit(&mut self, out: &mut Outbox) {
-        let Some(Round { ballot, proposed_at: Some(proposed_at), has_passed: true, .. }) = self.round.take()
-        else {
+        let passed = self.round.take().filter(|round| round.ballot.has_passed());
+        let Some(Round { ballot, proposed_at: Some(proposed_at), .. }) = passed else {
             unreachable!("only a proposal that has passed is committed");
         };
         let proposal = self.latest().filter(|it| it.number == ballot.number());
@@ -273,7 +258,7 @@ impl Council {
         self.records.add(record);
         self.last_commit = Some((ballot.number().term, proposed_at));
         self.recount();
-        let peers = self.peers.answers().filter_map(|(_, answer)| Some(HolderId::Link(answer?.0)));
+        let peers = self.peers.links().map(HolderId::Link);
         for peer in peers.filter(|&peer| ballot.includes(peer)).collect::<Vec<_>>() {
             self.send_latest(peer, ToHolder::Commit, out);
         }
@@ -327,23 +312,12 @@ impl Council {
         self.answer_peer(link, Order::Ledger(Box::new(report)), out);
     }
 
-    /// Lets this master's ledger take part in another's ballot, or hangs up.
-    pub fn serve_peer(&mut self, link: LinkId, request: ToHolder, out: &mut Outbox) {
-        if self.try_to_serve_peer(link, request, out).is_err() {
-            out.close(link);
-        }
-    }
-
-    fn try_to_serve_peer(
-        &mut self,
-        link: LinkId,
-        request: ToHolder,
-        out: &mut Outbox,
-    ) -> Result<(), Refused> {
+    /// Lets this master's ledger take part in another's ballot.
+    pub fn serve_peer(&mut self, link: LinkId, request: ToHolder, out: &mut Outbox) -> Result<(), Refused> {
         match request {
             ToHolder::Fetch => {
-                let whole = Patch::between(None, self.ledger.durable().record().ok_or(Refused)?);
-                self.answer_peer(link, Order::Vote(FromHolder::Record(Arc::new(whole))), out);
+                let whole = FromHolder::whole(self.ledger.durable().record().ok_or(Refused)?);
+                self.answer_peer(link, Order::Vote(whole), out);
                 return Ok(());
             }
             ToHolder::Ask(run, number) => {
@@ -363,11 +337,7 @@ impl Council {
             ToHolder::Commit(patch) => self.ledger.commit(patch.apply(self.ledger.record()).ok_or(Refused)?),
         }
         let held = self.ledger.record().ok_or(Refused)?;
-        if self
-            .records
-            .latest_label()
-            .is_none_or(|it| it.run != held.run || it.rank() < (held.number, held.is_committed))
-        {
+        if self.latest().is_none_or(|it| it.run != held.run || it.rank() < held.rank()) {
             self.adopt(held.clone(), false);
         }
         Ok(())
