@@ -193,7 +193,9 @@ BUGS = {
     "a ballot that counts only the latest voters": [
         ("agreement/src/record.rs", ".chain(&self.earlier_voters)", ".chain(&self.earlier_voters[..0])"),
     ],
-    "a ballot that commits before all have saved": [(BALLOT, "if *unsaved == 0 {", "if *unsaved <= 1 {")],
+    "a ballot that commits before all have saved": [
+        (BALLOT, "self.unsaved == Some(0)", "matches!(self.unsaved, Some(0 | 1))")
+    ],
     "a ballot by an operator's word that begins no generation": [
         ("agreement/src/number.rs", "begins_generation.into()", "0"),
         (BALLOT, "if quorum == Quorum::ByWord &&", "if false &&"),
