@@ -63,6 +63,8 @@ impl SampleCache {
         let contents = &mut self.contents;
         let outcome = match done {
             CacheDone::Decode(decoded) => {
+                let pieces = decoded.blocks.iter().flat_map(|block| &block.pieces);
+                contents.plan.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
                 for block in &decoded.blocks {
                     for &suspect in &block.suspects {
                         self.checks.check_urgently(suspect);
@@ -77,6 +79,7 @@ impl SampleCache {
             CacheDone::Write(written) => {
                 self.backlog.note_all_written();
                 let outcome = contents.store.finish_write(written);
+                self.arrived.append(&mut self.arriving);
                 self.erasure.finish_write(outcome.is_err());
                 outcome.map_err(|error| {
                     contents.lose(&error.lost);
@@ -129,7 +132,7 @@ impl SampleCache {
         if !room_check_is_due(self) {
             self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
-                self.checks.note_write(&task, &self.contents);
+                self.arriving = self.checks.note_write(&task, &self.contents);
                 return Some(Task::Write(task));
             }
         }
