@@ -1,8 +1,8 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
-    fs::{self, File},
-    io::{IsTerminal, Write, stderr},
+    fs,
+    io::{IsTerminal, stderr},
     path::Path,
     sync::Mutex,
     thread,
@@ -11,6 +11,7 @@ use std::{
 
 use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
+use reshuffle_folder::{create_parents, overwrite};
 
 use crate::{corpus::CorpusSpec, units::show_bytes};
 
@@ -74,12 +75,20 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
-/// Notes that a node has made the manifest at this path, of the corpus as it found it. So nobody has chosen it.
-pub fn note_as_found(path: &Path, manifest: &Manifest) {
-    let note = path.with_added_extension("as-found");
-    _ = fs::remove_file(&note);
+/// Indexes, and notes that a node has made this manifest, of the corpus as it found it. So nobody has chosen it.
+///
+/// An empty note comes first and stands for any manifest, since the node may be killed as soon as one is there.
+pub fn index_as_found(
+    location: &Location,
+    path: &Path,
+    options: &IndexOptions,
+) -> Result<Manifest, CorpusError> {
     // Without the note a master refuses that manifest, which harms no data.
-    _ = File::create_new(note).and_then(|mut file| file.write_all(&manifest.digest()));
+    let note = |digest: &[u8]| overwrite(&path.with_added_extension("as-found"), digest);
+    _ = create_parents(path).and_then(|()| note(&[]));
+    index(location, path, options)
+        .inspect(|made| _ = note(&made.digest()))
+        .inspect_err(|_| note_as_chosen(path))
 }
 
 /// Somebody has now asked for the manifest at this path, whoever made it.
@@ -89,8 +98,8 @@ pub fn note_as_chosen(path: &Path) {
 
 /// Whether there is a sound manifest at this path that somebody may have chosen.
 pub fn is_chosen(path: &Path) -> bool {
-    let found = fs::read(path.with_added_extension("as-found")).unwrap_or_default();
-    Manifest::open(path).is_ok_and(|manifest| found != manifest.digest())
+    let found = fs::read(path.with_added_extension("as-found"));
+    Manifest::open(path).is_ok_and(|manifest| !found.is_ok_and(|it| it.is_empty() || it == manifest.digest()))
 }
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.

@@ -76,11 +76,8 @@ impl ManifestSearch {
         rejected: Option<Digest>,
     ) -> Result<Option<Manifest>, CorpusError> {
         let Some(digest) = wanted else {
-            let made = indexing::index(&self.corpus.location, &self.path, &self.corpus.index_options())?;
-            if self.is_named {
-                indexing::note_as_found(&self.path, &made);
-            }
-            return Ok(Some(made));
+            let index = if self.is_named { indexing::index_as_found } else { indexing::index };
+            return index(&self.corpus.location, &self.path, &self.corpus.index_options()).map(Some);
         };
         let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
         // A node that shares the path, or an operator, may have put it in place.

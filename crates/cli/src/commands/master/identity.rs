@@ -118,11 +118,9 @@ impl GivenCorpus {
             return Ok(manifest.clone());
         }
         let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
-        let made = indexing::index(&self.corpus.location, &self.manifest_path, &options)?;
-        if self.is_manifest_named && at_hand.is_none() {
-            indexing::note_as_found(&self.manifest_path, &made);
-        }
-        Ok(made)
+        let is_found = self.is_manifest_named && at_hand.is_none();
+        let index = if is_found { indexing::index_as_found } else { indexing::index };
+        index(&self.corpus.location, &self.manifest_path, &options)
     }
 
     /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
