@@ -166,6 +166,16 @@ A weight of 2.5 triples the cap, so the limit on bytes is then 5 s of the link.
 | no readers, before | 178 | 0.33 to 0.43 | 3 | 0.65 |
 | with 4 to 9 | 367 | 0.27 to 0.32 | 1 | 0.51 |
 
-Of the worst that are left, most had a connection reset that only one end saw. The other finds out after 4.5 s.
+Of 754 more such mixtures, 3 then failed. These were the causes among the worst five.
+
+| cause | fix |
+|---|---|
+| A sender that had been fast stopped for 4 s to plan. What it had sent before kept its chunks from counting as late. | A chunk is also late once the others have got through all they had in hand since its sender's last bytes. |
+| A reset ended all of a worker's fetches, so it went down to one at a time. That was an ordinary one, behind other workers' urgent ones. | A read that waits its turn hurries the fetch under way. |
+| Only one end saw a reset, and the other found out after 4.5 s. | While a read waits in an early start, a worker finds out after 3 s. A sender still takes 4.5 s. |
+
+One is left: a chunk gets only one more try, so a read waits on if its second sender pauses too (seed 200020014263).
+
+Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. Now another round must have begun meanwhile.
 
 A repeat could await the segment of its first draw too. That was not built: after a late start in a second pass, each read would turn the whole stream to another segment, where now it fetches one sample.

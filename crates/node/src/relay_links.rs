@@ -13,6 +13,8 @@ const PING_AFTER: Duration = ms(500);
 const GREETING_TAKES: Duration = ms(500);
 /// A link is closed when a hello or a ping has had no answer for this long.
 const GIVE_UP_AFTER: Duration = ms(4000);
+/// The same for a ping, where time matters more than what a hang-up may lose.
+const GIVE_UP_IN_A_HURRY_AFTER: Duration = ms(2500);
 /// Within a block that has begun to arrive. Many links on one narrow way starve each other for so long, and to hang up
 /// would waste the block and all behind it. The master takes a dead relay off its list sooner.
 const GIVE_UP_A_BLOCK_AFTER: Duration = ms(19_000);
@@ -39,6 +41,7 @@ pub struct RelayLinks<S> {
     lost: Vec<S>,
     /// The role that those listed must prove.
     peer: Role,
+    is_in_a_hurry: bool,
 }
 
 struct Relay<S> {
@@ -120,7 +123,13 @@ impl<S> Relay<S> {
 
 impl<S> Default for RelayLinks<S> {
     fn default() -> Self {
-        Self { relays: Vec::new(), overheard: Vec::new(), lost: Vec::new(), peer: Role::Relay }
+        Self {
+            relays: Vec::new(),
+            overheard: Vec::new(),
+            lost: Vec::new(),
+            peer: Role::Relay,
+            is_in_a_hurry: false,
+        }
     }
 }
 
@@ -130,6 +139,11 @@ impl<S: Default> RelayLinks<S> {
         self.relays.extend(self.overheard.drain(..).map(|(_, relay)| relay));
         self.list(Vec::new(), out);
         self.peer = peer;
+    }
+
+    /// While set, a link whose ping has no answer is given up sooner.
+    pub fn set_is_in_a_hurry(&mut self, is_in_a_hurry: bool) {
+        self.is_in_a_hurry = is_in_a_hurry;
     }
 
     /// Takes the master's list of relays, and hangs up on those that it leaves out.
@@ -204,6 +218,9 @@ impl<S: Default> RelayLinks<S> {
                     Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
                         out.send(link.id, &ToRelay::Ping);
                         link.phase = Phase::Pinged { at: now };
+                        if self.is_in_a_hurry && link.patience == GIVE_UP_AFTER {
+                            link.patience = GIVE_UP_IN_A_HURRY_AFTER;
+                        }
                     }
                     _ => {}
                 },
@@ -336,6 +353,21 @@ mod tests {
         }
         links.poll(now, out, || ToRelay::Ping, |_| true);
         out.actions.contains(&Action::TrySmallPackets)
+    }
+
+    #[test]
+    fn a_link_that_answers_no_ping_is_given_up_sooner_in_a_hurry() {
+        for is_in_a_hurry in [false, true] {
+            let (mut links, out) = (RelayLinks::<()>::default(), &mut Outbox::default());
+            links.list(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }], out);
+            links.set_is_in_a_hurry(is_in_a_hurry);
+            links.poll(Time::ZERO, out, || ToRelay::Ping, |_| true);
+            links.heard(Time::ZERO, LinkId(1)).unwrap();
+            for now in [PING_AFTER, PING_AFTER + GIVE_UP_IN_A_HURRY_AFTER] {
+                links.poll(now, out, || ToRelay::Ping, |_| true);
+            }
+            assert_eq!(links.has(LinkId(1)), !is_in_a_hurry);
+        }
     }
 
     #[test]

@@ -407,3 +407,8 @@ fn a_sender_that_is_slow_to_plan_does_not_have_a_round_fetched_plain() {
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }
+
+#[test]
+fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
+    assert_eq!(run(300_020_010_245).err(), None);
+}

@@ -41,6 +41,16 @@ struct Chunk {
     /// What its own sender has sent since then, and the others together.
     own_bytes: u64,
     others_bytes: u64,
+    silence: Silence,
+}
+
+/// What has happened since a chunk's sender last reported more bytes.
+#[derive(Default)]
+struct Silence {
+    /// How many those were. They may still be crossing the link.
+    last_own_bytes: u64,
+    others_bytes: u64,
+    overtaken: usize,
 }
 
 impl SegmentScheduler {
@@ -175,6 +185,7 @@ impl SegmentScheduler {
         *self.finished.entry(sender).or_default() += 1;
         for chunk in self.out.iter_mut().filter(|(peer, _)| **peer != sender).flat_map(|(_, chunks)| chunks) {
             chunk.overtaken += 1;
+            chunk.silence.overtaken += 1;
         }
     }
 
@@ -184,6 +195,11 @@ impl SegmentScheduler {
             for chunk in chunks {
                 let count = if holder == sender { &mut chunk.own_bytes } else { &mut chunk.others_bytes };
                 *count = count.saturating_add(bytes);
+                if holder != sender {
+                    chunk.silence.others_bytes = chunk.silence.others_bytes.saturating_add(bytes);
+                } else if bytes > 0 {
+                    chunk.silence = Silence { last_own_bytes: bytes, ..Silence::default() };
+                }
             }
         }
     }
@@ -192,6 +208,12 @@ impl SegmentScheduler {
     /// sender was also at most half as fast as they. Otherwise the chunk is only heavy, and no faster elsewhere.
     fn is_late(&self, chunk: &Chunk) -> bool {
         chunk.overtaken > 2 * self.chunks_a_sender * self.others() && self.is_slower(chunk, 2)
+    }
+
+    /// Whether its sender has sent nothing while the others got through all that they had in hand, however fast it was before.
+    fn has_stopped(&self, Chunk { silence, .. }: &Chunk) -> bool {
+        silence.overtaken > self.chunks_a_sender * self.others()
+            && silence.last_own_bytes < silence.others_bytes / self.others() as u64
     }
 
     fn others(&self) -> usize {
@@ -221,7 +243,9 @@ impl SegmentScheduler {
         let holds_up = |chunks: &[Chunk]| {
             let mut awaited =
                 chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
-            awaited.clone().any(|chunk| self.is_late(chunk) && !self.is_far_along(chunk))
+            awaited
+                .clone()
+                .any(|chunk| self.has_stopped(chunk) || self.is_late(chunk) && !self.is_far_along(chunk))
                 && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
         };
         self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
@@ -229,8 +253,11 @@ impl SegmentScheduler {
 
     pub fn take_back(&mut self, sender: LinkId) {
         let chunks = self.out.get(&sender).into_iter().flatten();
-        let late =
-            Vec::from_iter(chunks.filter(|chunk| self.is_late(chunk)).map(|chunk| chunk.segments.start));
+        let late = Vec::from_iter(
+            chunks
+                .filter(|chunk| self.is_late(chunk) || self.has_stopped(chunk))
+                .map(|chunk| chunk.segments.start),
+        );
         if let Some(slow) = self.slow.as_mut().filter(|_| !late.is_empty()) {
             slow.insert(sender);
             self.retried.extend(late);
@@ -409,5 +436,19 @@ mod tests {
         scheduler.hand_out(&senders, SEGMENTS);
         assert_eq!(scheduler.hand_out_awaited(&senders, &[0, 700, 500], SEGMENTS), [(senders[1], 500..501)]);
         assert_eq!(scheduler.hand_out_awaited(&senders, &[0, 700, 500], SEGMENTS), []);
+    }
+
+    #[test]
+    fn a_chunk_is_taken_from_a_fast_sender_that_has_stopped() {
+        let (senders, mut scheduler) =
+            ([LinkId(1), LinkId(2)], SegmentScheduler::in_reading_order(1 << 40, 5000, 0));
+        scheduler.hand_out(&senders, SEGMENTS);
+        (0..100).for_each(|_| scheduler.count_bytes(senders[0], 1000));
+        for finished in 1..=3 {
+            scheduler.count_bytes(senders[1], 1000);
+            scheduler.sent(senders[1], scheduler.out[&senders[1]][0].segments.clone());
+            scheduler.hand_out(&senders, SEGMENTS);
+            assert_eq!(scheduler.late_with(&[0]).is_empty(), finished < 3);
+        }
     }
 }

@@ -175,7 +175,7 @@ impl Receiver {
         out: &mut Outbox,
     ) -> Option<Time> {
         self.transport.set_early_start(reading.early_start);
-        self.transport.is_read_waiting = !reading.awaited.is_empty();
+        self.transport.set_is_read_waiting(!reading.awaited.is_empty(), cache.plan().has_rounds());
         while let Some(next) = self.next_phase(now, cache, out) {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;

@@ -51,7 +51,7 @@ pub struct Upstream {
     last_request: RequestId,
     early_start: Option<EarlyStart>,
     /// A read waits for the stream, so quiet links are pinged: one may have been reset without our hearing of it.
-    pub is_read_waiting: bool,
+    is_read_waiting: bool,
     ended_on_purpose_up_to: RequestId,
     /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
     first_turn: usize,
@@ -179,6 +179,12 @@ impl Upstream {
     /// Of the blocks that have come over a connection with frames missing.
     pub fn unrepaired_bytes(&mut self) -> u64 {
         self.links.states().map(|connection| connection.assembler.partial_bytes() as u64).sum()
+    }
+
+    /// With rounds, reads wait in the normal course. Otherwise trainers have asked for an early start.
+    pub fn set_is_read_waiting(&mut self, is_read_waiting: bool, has_rounds: bool) {
+        self.is_read_waiting = is_read_waiting;
+        self.links.set_is_in_a_hurry(is_read_waiting && !has_rounds);
     }
 
     /// When a request for lost datagrams may be due.

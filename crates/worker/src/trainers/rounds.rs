@@ -3,7 +3,7 @@
 //!
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
-//! It also is once a round's worth of other records has come, and its own round has yet to begin.
+//! It also is once a round's worth of other records has come, and another round than its own has begun.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -38,6 +38,8 @@ pub struct Rounds {
     /// The first position that a read waits for, and how many records have come since it was the first.
     first_read: Option<usize>,
     passing_records: u32,
+    /// The positions that had begun to arrive when it was first made to wait.
+    begun_at_first: Option<usize>,
     /// Whether a read has stopped waiting for the stream since that last moved.
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
@@ -108,7 +110,7 @@ impl Rounds {
 
     pub fn set_first_read(&mut self, position: Option<usize>) {
         if std::mem::replace(&mut self.first_read, position) != position {
-            self.passing_records = 0;
+            (self.passing_records, self.begun_at_first) = (0, None);
         }
     }
 
@@ -137,6 +139,7 @@ impl Rounds {
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = position >= slice.begun
                 && self.first_read == Some(position)
+                && *self.begun_at_first.get_or_insert(slice.begun) < slice.begun
                 && self.passing_records > cache.plan().slice_progress().1.max(LEAST_PASSING_RECORDS);
             if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
@@ -221,6 +224,15 @@ mod tests {
             let waits = matches!(rounds.admit(70, slice, &discards, &mut rig.cache), Admission::Wait);
             assert_eq!(waits, arrival < 20);
         }
+    }
+
+    #[test]
+    fn a_read_of_the_next_round_waits_however_much_passes_it() {
+        let (mut rig, samples) = (Rig::new(MemoryDisk::new(), 2, 100), [0, 1].map(SampleId));
+        let mut rounds = Rounds { first_read: Some(1), passing_records: 1000, ..Rounds::default() };
+        let slice = ArrivingSlice { samples: &samples, begun: 1, early: &[] };
+        let admission = rounds.admit(1, slice, &Discards::restored(Default::default()), &mut rig.cache);
+        assert!(matches!(admission, Admission::Wait));
     }
 
     #[test]
