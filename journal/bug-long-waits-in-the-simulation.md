@@ -176,6 +176,6 @@ Of 754 more such mixtures, 3 then failed. These were the causes among the worst 
 
 One is left: a chunk gets only one more try, so a read waits on if its second sender pauses too (seed 200020014263).
 
-Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. Now another round must have begun meanwhile.
+Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. To demand that another round has begun meanwhile left one. The read must also have waited 6 s.
 
 A repeat could await the segment of its first draw too. That was not built: after a late start in a second pass, each read would turn the whole stream to another segment, where now it fetches one sample.

@@ -22,6 +22,8 @@ const AHEAD_BYTES: u64 = 4 << 20;
 const AHEAD_ROUND_DIVISOR: usize = 8;
 /// Ranks that take turns in a very short round are passed by this many records in the normal course.
 const LEAST_PASSING_RECORDS: u32 = 12;
+/// Where rounds are quick, a read that is some ahead has its sample from the stream soon enough.
+const LEAST_WAIT_FAR_AHEAD: Duration = ms(6000);
 /// Trainers that do discard may read about so many before they first say so.
 const FIRST_BATCH_SAMPLES: usize = 16;
 
@@ -38,8 +40,8 @@ pub struct Rounds {
     /// The first position that a read waits for, and how many records have come since it was the first.
     first_read: Option<usize>,
     passing_records: u32,
-    /// The positions that had begun to arrive when it was first made to wait.
-    begun_at_first: Option<usize>,
+    /// When it was first made to wait, and the positions that had begun to arrive by then.
+    first_wait: Option<(Time, usize)>,
     /// Whether a read has stopped waiting for the stream since that last moved.
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
@@ -110,13 +112,23 @@ impl Rounds {
 
     pub fn set_first_read(&mut self, position: Option<usize>) {
         if std::mem::replace(&mut self.first_read, position) != position {
-            (self.passing_records, self.begun_at_first) = (0, None);
+            (self.passing_records, self.first_wait) = (0, None);
         }
     }
 
     /// Gives the stream more time.
     pub fn expect_progress(&mut self, now: Time) {
         (self.progressed_at, self.waiting_since, self.fetches_ahead) = (now, None, false);
+    }
+
+    fn is_far_ahead(&mut self, position: usize, begun: usize, round_samples: u32) -> bool {
+        if position < begun || self.first_read != Some(position) {
+            return false;
+        }
+        let (since, begun_then) = *self.first_wait.get_or_insert((self.now, begun));
+        begun > begun_then
+            && self.now >= since + LEAST_WAIT_FAR_AHEAD
+            && self.passing_records > round_samples.max(LEAST_PASSING_RECORDS)
     }
 
     /// What to do about a read.
@@ -137,10 +149,7 @@ impl Rounds {
         if is_to_come {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
-            let is_far_ahead = position >= slice.begun
-                && self.first_read == Some(position)
-                && *self.begun_at_first.get_or_insert(slice.begun) < slice.begun
-                && self.passing_records > cache.plan().slice_progress().1.max(LEAST_PASSING_RECORDS);
+            let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
             if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
             }
@@ -217,10 +226,10 @@ mod tests {
                 let round = layout((arrival..arrival + 20).map(|sample| (sample, 0)));
                 rig.follow(Share { has_rounds: true, ..round }, 8000, &[]);
                 rig.settle();
-                rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+                rounds.follow(ms(1000 * arrival), slice, false, &discards, &mut rig.cache);
             }
             rig.deliver(arrival, 0);
-            rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+            rounds.follow(ms(1000 * arrival), slice, false, &discards, &mut rig.cache);
             let waits = matches!(rounds.admit(70, slice, &discards, &mut rig.cache), Admission::Wait);
             assert_eq!(waits, arrival < 20);
         }
