@@ -135,6 +135,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Testing
 
 - [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
+- [What a seed costs](what-a-seed-costs.md)
 - [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
 - [Runs of the check of promises](runs-of-the-promise-check.md): what it found, by commit
 - [Searching new ground](searching-new-ground.md): mixed versions, an etcd of three, files that change, bad web servers, newer Pythons

@@ -412,3 +412,8 @@ fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
 fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
     assert_eq!(run(300_020_010_245).err(), None);
 }
+
+#[test]
+fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
+    assert_eq!(run(200_020_014_263).err(), None);
+}
