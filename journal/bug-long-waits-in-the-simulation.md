@@ -173,9 +173,9 @@ Of 754 more such mixtures, 3 then failed. These were the causes among the worst 
 | A sender that had been fast stopped for 4 s to plan. What it had sent before kept its chunks from counting as late. | A chunk is also late once the others have got through all they had in hand since its sender's last bytes. |
 | A reset ended all of a worker's fetches, so it went down to one at a time. That was an ordinary one, behind other workers' urgent ones. | A read that waits its turn hurries the fetch under way. |
 | Only one end saw a reset, and the other found out after 4.5 s. | While a read waits in an early start, a worker finds out after 3 s. A sender still takes 4.5 s. |
-| A chunk got only one more try, and its second sender paused too (seed 200020014263). | It may go to a third. |
 
-The tail is thinner, and not gone: of 556 of those jobs, four still came to between 0.77 and 0.86 of the limit.
+The tail is thinner, and not gone. Of 556 of those jobs, four still came to between 0.77 and 0.86 of the limit, and one fails. In seed 200020014263 a chunk's second sender pauses too, and a chunk gets only one more try.
+At `5b535dbd` it could go to a third sender, and the seed passed. But a chunk that is slow to read everywhere was then begun three times, so that was dropped. It is a known issue.
 
 Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. To demand that another round has begun meanwhile left one. The read must also have waited 6 s.
 

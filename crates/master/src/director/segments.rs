@@ -29,8 +29,8 @@ pub struct SegmentScheduler {
     /// In reading order: the senders whose last chunk went at under half of the others' speed. Each would keep
     /// all trainers waiting, so they are given the segments that will be read last.
     slow: Option<BTreeSet<LinkId>>,
-    /// The first segments of the chunks that were late when they were taken back, and how often.
-    retried: BTreeMap<u32, u32>,
+    /// The first segments of the chunks that were late when they were taken back.
+    retried: BTreeSet<u32>,
 }
 
 #[derive(Default)]
@@ -237,17 +237,16 @@ impl SegmentScheduler {
         self.senders().filter(|sender| self.out[sender].iter().any(has_one)).collect()
     }
 
-    /// The senders that are late with one of these segments. A chunk gets one more try, or two if a second sender
-    /// stops and there is a third. It is then left to finish: one that is slow to read would be late everywhere, and begin again each time.
+    /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
+    /// to finish: one that is slow to read would be late everywhere, and begin again each time.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
         let holds_up = |chunks: &[Chunk]| {
             let mut awaited =
                 chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
-            match awaited.clone().filter_map(|chunk| self.retried.get(&chunk.segments.start)).max() {
-                None => awaited.any(|it| self.has_stopped(it) || self.is_late(it) && !self.is_far_along(it)),
-                Some(1) => self.others() > 1 && awaited.any(|it| self.has_stopped(it)),
-                Some(_) => false,
-            }
+            awaited
+                .clone()
+                .any(|chunk| self.has_stopped(chunk) || self.is_late(chunk) && !self.is_far_along(chunk))
+                && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
         };
         self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
     }
@@ -261,7 +260,7 @@ impl SegmentScheduler {
         );
         if let Some(slow) = self.slow.as_mut().filter(|_| !late.is_empty()) {
             slow.insert(sender);
-            late.into_iter().for_each(|first| *self.retried.entry(first).or_default() += 1);
+            self.retried.extend(late);
         }
         let chunks = self.out.remove(&sender).unwrap_or_default();
         self.returned.extend(chunks.into_iter().rev().map(|chunk| chunk.segments));
