@@ -28,7 +28,7 @@ use std::{
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::{
-    READ_ERRORS_MAY_LAST, Round, Store, Verdict,
+    PREFETCHED, READ_ERRORS_MAY_LAST, Round, Store, Verdict,
     tasks::{CheckTask, Checked, Source, WriteTask},
 };
 
@@ -133,10 +133,21 @@ impl Checks {
     }
 
     /// A sample of it that has no hash yet must be [checked on arrival](Self::check_arrival).
-    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) {
-        for (sample, offset) in write.samples().filter(|&(sample, _)| contents.plan.is_in_slice(sample)) {
-            self.slice.file(sample, offset, contents.store.verified_in(sample).unwrap_or(self.trust.round()));
+    /// Returns those that are of the coming slice.
+    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) -> Vec<RecordId> {
+        let mut of_slice = Vec::new();
+        for some in Vec::from_iter(write.samples()).chunks(PREFETCHED) {
+            contents.prefetch(&Vec::from_iter(some.iter().map(|&(sample, _)| sample)));
+            for &(sample, offset) in some.iter().filter(|(sample, _)| contents.plan.is_in_slice(*sample)) {
+                self.slice.file(
+                    sample,
+                    offset,
+                    contents.store.verified_in(sample).unwrap_or(self.trust.round()),
+                );
+                of_slice.push(sample);
+            }
         }
+        of_slice
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
