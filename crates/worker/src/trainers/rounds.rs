@@ -3,7 +3,7 @@
 //!
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
-//! It also is once a round's worth of other records has come, and its own round has yet to begin.
+//! It also is once a round's worth of other records has come, and another round than its own has begun.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,6 +22,8 @@ const AHEAD_BYTES: u64 = 4 << 20;
 const AHEAD_ROUND_DIVISOR: usize = 8;
 /// Ranks that take turns in a very short round are passed by this many records in the normal course.
 const LEAST_PASSING_RECORDS: u32 = 12;
+/// Where rounds are quick, a read that is some ahead has its sample from the stream soon enough.
+const LEAST_WAIT_FAR_AHEAD: Duration = ms(6000);
 /// Trainers that do discard may read about so many before they first say so.
 const FIRST_BATCH_SAMPLES: usize = 16;
 
@@ -38,6 +40,8 @@ pub struct Rounds {
     /// The first position that a read waits for, and how many records have come since it was the first.
     first_read: Option<usize>,
     passing_records: u32,
+    /// When it was first made to wait, and the positions that had begun to arrive by then.
+    first_wait: Option<(Time, usize)>,
     /// Whether a read has stopped waiting for the stream since that last moved.
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
@@ -108,13 +112,23 @@ impl Rounds {
 
     pub fn set_first_read(&mut self, position: Option<usize>) {
         if std::mem::replace(&mut self.first_read, position) != position {
-            self.passing_records = 0;
+            (self.passing_records, self.first_wait) = (0, None);
         }
     }
 
     /// Gives the stream more time.
     pub fn expect_progress(&mut self, now: Time) {
         (self.progressed_at, self.waiting_since, self.fetches_ahead) = (now, None, false);
+    }
+
+    fn is_far_ahead(&mut self, position: usize, begun: usize, round_samples: u32) -> bool {
+        if position < begun || self.first_read != Some(position) {
+            return false;
+        }
+        let (since, begun_then) = *self.first_wait.get_or_insert((self.now, begun));
+        begun > begun_then
+            && self.now >= since + LEAST_WAIT_FAR_AHEAD
+            && self.passing_records > round_samples.max(LEAST_PASSING_RECORDS)
     }
 
     /// What to do about a read.
@@ -135,9 +149,7 @@ impl Rounds {
         if is_to_come {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
-            let is_far_ahead = position >= slice.begun
-                && self.first_read == Some(position)
-                && self.passing_records > cache.plan().slice_progress().1.max(LEAST_PASSING_RECORDS);
+            let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
             if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
             }
@@ -214,13 +226,22 @@ mod tests {
                 let round = layout((arrival..arrival + 20).map(|sample| (sample, 0)));
                 rig.follow(Share { has_rounds: true, ..round }, 8000, &[]);
                 rig.settle();
-                rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+                rounds.follow(ms(1000 * arrival), slice, false, &discards, &mut rig.cache);
             }
             rig.deliver(arrival, 0);
-            rounds.follow(Time::ZERO, slice, false, &discards, &mut rig.cache);
+            rounds.follow(ms(1000 * arrival), slice, false, &discards, &mut rig.cache);
             let waits = matches!(rounds.admit(70, slice, &discards, &mut rig.cache), Admission::Wait);
             assert_eq!(waits, arrival < 20);
         }
+    }
+
+    #[test]
+    fn a_read_of_the_next_round_waits_however_much_passes_it() {
+        let (mut rig, samples) = (Rig::new(MemoryDisk::new(), 2, 100), [0, 1].map(SampleId));
+        let mut rounds = Rounds { first_read: Some(1), passing_records: 1000, ..Rounds::default() };
+        let slice = ArrivingSlice { samples: &samples, begun: 1, early: &[] };
+        let admission = rounds.admit(1, slice, &Discards::restored(Default::default()), &mut rig.cache);
+        assert!(matches!(admission, Admission::Wait));
     }
 
     #[test]
