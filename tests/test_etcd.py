@@ -658,3 +658,13 @@ def test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_e
     wait_until(lambda: etcd.value("/leader") == "m1" and cluster.status()["leads"], "m1 has acted")
     assert '"epoch":0' in etcd.value("/release")
     assert history(cluster) == [0]
+
+
+def test_a_start_outlasts_an_etcd_that_is_slow_to_answer(up, corpus, etcd):
+    etcd.process.send_signal(signal.SIGSTOP)
+    waking = threading.Timer(3.5, etcd.process.send_signal, [signal.SIGCONT])
+    waking.start()
+    try:
+        check_epoch(up(2, "--etcd", etcd.url), corpus, 0)
+    finally:
+        waking.join()

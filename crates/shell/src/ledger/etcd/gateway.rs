@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use super::resolver::MemberResolver;
 
-const CONNECT_WITHIN: Duration = Duration::from_millis(700);
+pub const CONNECT_WITHIN: Duration = Duration::from_millis(700);
 const MOST_QUOTED_CHARACTERS: usize = 200;
 
 pub struct Gateway {

@@ -18,7 +18,11 @@ mod parts;
 mod resolver;
 mod runs;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
@@ -36,6 +40,7 @@ pub use self::{
 
 const ROOT: &str = "/reshuffle/";
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const OUTLAST_TIMEOUTS_FOR: Duration = Duration::from_secs(8);
 /// In the value of the leader's key, between its name and its launch.
 const OF_LAUNCH: &str = " of launch ";
 
@@ -78,8 +83,17 @@ impl Etcd {
     }
 
     /// Gives each member a turn at what may be repeated. A call that fails only moves on to the next.
+    ///
+    /// A refusal comes at once. A failure that took long is a timeout, as on a busy machine, and earns another round.
     pub fn at_any_member<T>(&self, attempt: impl Fn(&Self) -> Result<T, String>) -> Result<T, String> {
-        (1..self.gateway.member_count()).fold(attempt(self), |outcome, _| outcome.or_else(|_| attempt(self)))
+        let give_up_at = Instant::now() + OUTLAST_TIMEOUTS_FOR;
+        loop {
+            let (began, others) = (Instant::now(), 1..self.gateway.member_count());
+            let outcome = others.fold(attempt(self), |outcome, _| outcome.or_else(|_| attempt(self)));
+            if outcome.is_ok() || began.elapsed() < gateway::CONNECT_WITHIN || Instant::now() >= give_up_at {
+                return outcome;
+            }
+        }
     }
 
     /// Succeeds if etcd answers, and lets us read the job's keys.
