@@ -2,11 +2,12 @@
 
 import json
 import shutil
+import sys
 
 import pytest
 
 from cluster import Cluster, wait_until, write_corpus
-from recipes import command, launch, read, refusal
+from recipes import TRAINER, command, launch, read, refusal
 from test_corpus_changes import change, under
 from web_store import serving
 
@@ -148,3 +149,26 @@ def test_a_new_head_names_a_job_whose_dropped_file_is_deleted(tmp_path, folder, 
         (tmp_path / old).rename(tmp_path / new)
     second = launch(tmp_path, [2], *flags, "--job", "ours", "--launch-timeout", "10s", machines=2)[0]
     assert second == [it[2:] for it in reversed(first)]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_first_name_keeps_an_unnamed_jobs_drop_or_is_refused(tmp_path, folder, sources, is_deleted):
+    flags = ["--source", f"a={folder}/a", "--manifest", tmp_path / "manifest"]
+    assert command("index", *flags).returncode == 0
+    flags += ["--readers", 4]
+    gone, named = "a/class0/0.bin", [*flags, "--job", "ours"]
+    (tmp_path / "keys").write_text(gone)
+
+    def keys(machines):
+        slices = launch(tmp_path / machines, [2], *named, machines=3)[0]
+        return sorted(key for (part,) in slices for key in part)
+
+    drop = f"corpus {tmp_path}/old/m0 drop --keys {tmp_path}/keys"
+    launch(tmp_path / "old", [0, drop, 1, 2], *flags, machines=3)
+    if is_deleted:
+        (folder / gone).unlink()
+    refused = command("run", *named, "--dir", tmp_path / "refused", "--", sys.executable, "-c", TRAINER, 0)
+    assert (refused.returncode, refused.stdout) == (2, "")
+    assert "without --job" in refused.stderr
+    shutil.rmtree(tmp_path / "old/m0")
+    assert keys("old") == keys("new") == sorted(sources["a"].keys() - {gone})

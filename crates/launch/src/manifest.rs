@@ -67,7 +67,7 @@ impl Launch {
         let manifest = if let Some(place) = &self.args.manifest {
             let manifest = place.open(&corpus, || self.own_manifest(&corpus, earlier_jobs, true))?;
             let has_readers = self.args.job.grid.key().is_some();
-            let read = || KeptChanges::read(place, self.args.job_name.name());
+            let read = || KeptChanges::read(place, self.args.job_name.name()).map(|it| it.all());
             let kept = if has_readers { indexing::outlasting_outages(|| false, read)? } else { Vec::new() };
             kept_changes::allow_for(&manifest, &self.args.job, kept.iter().chain(self.folder.changed_job()))?;
             let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));

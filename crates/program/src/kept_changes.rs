@@ -25,17 +25,34 @@ struct Entry {
     settings: JobSpec,
 }
 
+/// The settings, with their changes, of the jobs that a launch may turn out to continue.
+#[derive(Default)]
+pub struct ChangedJobs {
+    /// Those that have the launch's name, or like it have none.
+    pub own: Vec<JobSpec>,
+    /// Unnamed ones that no name has adopted yet. A named launch adopts one only if a machine has its record.
+    pub unadopted: Vec<JobSpec>,
+}
+
+impl ChangedJobs {
+    pub fn all(&self) -> Vec<JobSpec> {
+        [&self.own[..], &self.unadopted].concat()
+    }
+}
+
 impl KeptChanges {
     /// Reads nothing yet.
     pub fn beside(manifest: ManifestPlace) -> Self {
         Self { manifest, files: 0, jobs: Vec::new() }
     }
 
-    /// The settings of each job of this name that has changed its corpus.
-    pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<Vec<JobSpec>, CorpusError> {
+    pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
         let mut kept = Self::beside(manifest.clone());
         kept.catch_up()?;
-        Ok(kept.jobs.into_iter().filter(|it| it.job.as_ref() == job).map(|it| it.settings).collect())
+        let of =
+            |name| kept.jobs.iter().filter(move |it| it.job.as_ref() == name).map(|it| it.settings.clone());
+        let is_unadopted = |spec: &JobSpec| kept.find(job, spec).is_none() && !kept.is_adopted(spec);
+        Ok(ChangedJobs { own: of(job).collect(), unadopted: of(None).filter(is_unadopted).collect() })
     }
 
     /// Returns once the files durably have all of these changes.
@@ -71,6 +88,12 @@ impl KeptChanges {
 
     fn find(&self, job: Option<&JobName>, spec: &JobSpec) -> Option<usize> {
         self.jobs.iter().position(|it| it.job.as_ref() == job && it.settings.is_same_job(spec))
+    }
+
+    /// Whether some named job has all of these changes.
+    fn is_adopted(&self, spec: &JobSpec) -> bool {
+        let mut named = self.jobs.iter().filter(|it| it.job.is_some() && it.settings.is_same_job(spec));
+        named.any(|it| spec.changes_beyond(Some(&it.settings)).is_none())
     }
 
     fn next_file(&self) -> ManifestPlace {

@@ -101,7 +101,7 @@ impl Cluster {
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         if let Some(place) = given_manifest.filter(|_| job.grid.key().is_some()) {
-            changed.extend(KeptChanges::read(place, name.as_ref())?);
+            changed.extend(KeptChanges::read(place, name.as_ref())?.all());
         }
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
         let manifest =

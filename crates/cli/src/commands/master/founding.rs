@@ -16,9 +16,15 @@ use super::identity::GivenCorpus;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const REST_FOR_EACH_SECOND_SPENT: u32 = 10;
 
+const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and these settings has added or dropped \
+    samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
+    For a job without those changes, give a copy of the manifest";
+
 pub struct Indexer {
     corpus: Option<GivenCorpus>,
     job: JobFlags,
+    /// Unnamed jobs with changes beside the manifest. To found one of them anew could bring dropped samples back.
+    unadopted: Vec<JobSpec>,
     state: State,
     /// Of the last attempt that has ended, if that has failed.
     error: Option<CorpusError>,
@@ -35,8 +41,8 @@ enum State {
 }
 
 impl Indexer {
-    pub fn new(corpus: Option<GivenCorpus>, job: JobFlags) -> Self {
-        Self { corpus, job, state: State::Idle, error: None }
+    pub fn new(corpus: Option<GivenCorpus>, job: JobFlags, unadopted: Vec<JobSpec>) -> Self {
+        Self { corpus, job, unadopted, state: State::Idle, error: None }
     }
 
     /// The settings of a new job, once they are known. Each call keeps the work going, and none blocks.
@@ -47,7 +53,13 @@ impl Indexer {
             return needed_since.map_or(Ok(None), |_| Err("a master needs --corpus to found a job".into()));
         };
         match &self.state {
-            State::Done(settings) => return (**settings).clone().map(Some),
+            State::Done(settings) => {
+                let spec = (**settings).clone()?;
+                if self.unadopted.iter().any(|it| it.is_same_job(&spec)) {
+                    return needed_since.map_or(Ok(None), |_| Err(MAY_BE_THE_UNNAMED_JOB.into()));
+                }
+                return Ok(Some(spec));
+            }
             State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
                 if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
                     return Err(error.to_string());

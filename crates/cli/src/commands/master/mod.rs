@@ -22,7 +22,7 @@ use reshuffle_program::{
     flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
     host::{self, retry_while_disk_is_full},
     indexing,
-    kept_changes::KeptChanges,
+    kept_changes::{ChangedJobs, KeptChanges},
     pinning::ManifestPlace,
     security::SecurityFlags,
 };
@@ -131,15 +131,17 @@ pub fn run(args: Args) -> Result<()> {
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
     let paths = saved.as_ref().filter(|_| corpus.is_none()).map_or(&config.corpus, |it| &it.logbook.corpus);
+    let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
         let read =
             || indexing::outlasting_outages(|| false, || KeptChanges::read(&manifest, config.job.as_ref()));
-        config.expected.changed = network.reject_callers_during(read)??;
-        corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &config.expected.changed));
+        changed = network.reject_callers_during(read)??;
+        corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
+    config.expected.changed = changed.own;
     let mut node = MasterNode {
         advice: Advice::start(&args.job, corpus.as_ref().map(|it| it.manifest_path().to_owned()))?,
-        indexer: Indexer::new(corpus.clone(), args.job.clone()),
+        indexer: Indexer::new(corpus.clone(), args.job.clone(), changed.unadopted),
         config,
         corpus,
         knows_its_job: false,
