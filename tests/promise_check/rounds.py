@@ -394,6 +394,16 @@ def degraded(job):
     expect(job, "outlives", job.settings["bound"] * 2)
 
 
+def one_master_down(job):
+    """Trainers restart within their epoch while one master stays down."""
+    job.order(held=WORKERS)
+    time.sleep(1)
+    bounce(job, job.rng.choice(job.masters), stays_down=True)
+    restart_trainers(job, "all restart")
+    job.order(held=[])
+    expect(job, "outlives", job.settings["bound"])
+
+
 def alone(job):
     """With no sender, the power is cut. Then, with no master or peer either, trainers restart. All must read
     their slices. With readers a new trainer needs a master, so there those that run ask again.
@@ -875,6 +885,7 @@ ROUNDS = {
     change_then_die: 1.5,
     lose_etcd: 1.5,
     degraded: 3,
+    one_master_down: 1,
     alone: 1,
     stays_down: 0.5,
     rollback: 1,
