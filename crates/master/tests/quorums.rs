@@ -3,6 +3,7 @@
 mod common;
 
 use common::{EVICT_AFTER_S, Job, change};
+use reshuffle_wire::control::{Order, ToMaster};
 
 #[test]
 fn a_standby_takes_over_with_a_majority_that_has_run_throughout() {
@@ -183,4 +184,19 @@ fn a_master_that_stalls_in_every_round_still_counts_the_votes() {
         });
         assert!(takes_over, "{masters} masters, {stall_ms} ms");
     }
+}
+
+#[test]
+fn a_record_is_confirmed_without_a_stopped_master_though_the_question_is_renewed_again_and_again() {
+    let mut job = Job::running(2, 2);
+    job.stop_master(1);
+    job.run_for(1);
+    let mut number = 0;
+    assert!(job.run_until(2, |job| {
+        if job.now.as_millis().is_multiple_of(400) {
+            number += 1;
+            job.say(0, &ToMaster::CheckRecord { number });
+        }
+        job.workers[0].inbox.contains(&Order::RecordIsLatest { number })
+    }));
 }

@@ -79,17 +79,17 @@ impl Council {
         let Some(latest) = self.records.latest_label() else { return false };
         let is_unconfirmed =
             |since| now >= since + CONFIRM_BY_BALLOT_AFTER && !self.is_confirmed_since(since);
+        // A worker's next question replaces its last, so one that is asked often never gets old.
+        let is_unanswered = |since| {
+            (now >= since + CONFIRM_BY_BALLOT_AFTER || self.missing_master().is_some())
+                && !self.has_had_no_successor_by(since)
+        };
         let is_due = |(&link, remote): (&LinkId, &Remote)| match remote.place {
             _ if remote.is_ledger() => {
                 remote.summary.record.as_ref().is_none_or(|it| it.number < latest.number)
                     && self.has_promised(link)
             }
-            _ if remote.record_check.is_some_and(|it| {
-                now >= it.came_at + CONFIRM_BY_BALLOT_AFTER && !self.has_had_no_successor_by(it.came_at)
-            }) =>
-            {
-                true
-            }
+            _ if remote.record_check.is_some_and(|it| is_unanswered(it.came_at)) => true,
             place if place.is_listed_process => false,
             place => {
                 place.is_member && self.has_promised(link)

@@ -34,7 +34,7 @@ pub struct Worker {
     /// The last `Refused` or `WrongJob`.
     pub turned_away: Option<Order>,
     pub(super) link: Option<(usize, LinkId)>,
-    pub(super) inbox: VecDeque<Order>,
+    pub inbox: VecDeque<Order>,
     pub(super) progress: Option<GoalProgress>,
 }
 
