@@ -2,6 +2,8 @@
 
 Both read the same number of samples from the page cache through a DataLoader with no processes of its own, in
 turns. Ours hashes each, and LitData does not. Then several of our processes read side by side.
+
+LitData runs as it comes, and with `batch_decode=0`, since by default it decodes large samples many times over.
 """
 
 import argparse
@@ -65,15 +67,15 @@ def measure(folder: Path, sample_bytes: int, samples: int, rounds: int) -> list[
 
     sample = os.urandom(sample_bytes)
     write_chunks(folder / "chunks", [sample] * samples, chunk_bytes="64MB")
-    dataset = StreamingDataset(str(folder / "chunks"), shuffle=True)
-    theirs = StreamingDataLoader(dataset, batch_size=BATCH, collate_fn=list)
+    datasets = [StreamingDataset(str(folder / "chunks"), shuffle=True, batch_decode=it) for it in ("auto", 0)]
+    theirs = [StreamingDataLoader(it, batch_size=BATCH, collate_fn=list) for it in datasets]
     with Cluster(f"synthetic:samples={samples},size={sample_bytes}", folder / "run", 1) as cluster:
         socket, seconds = cluster.socket("w0"), []
         ours = our_loader(socket)
         for _ in range(1 + rounds):
             ours.dataset.set_epoch(0)
             hashes = ([blake3(sample).digest()] for _ in range(samples))
-            seconds.append([cpu_s_to_read(each, samples) for each in (ours, theirs, hashes)])
+            seconds.append([cpu_s_to_read(each, samples) for each in (ours, *theirs, hashes)])
         gains = [rate_of(PROCESSES, socket, samples) / rate_of(1, socket, samples) for _ in range(3)]
     columns = [[it / samples * 1e6 for it in column] for column in zip(*seconds[1:], strict=True)]
     return [f"{median(it):.1f} ({min(it):.1f} to {max(it):.1f})" for it in [*columns, gains]]
@@ -87,8 +89,9 @@ def main() -> None:
     args = parser.parse_args()
     leave_the_network()
     multiprocessing.set_start_method("fork")
-    print(f"| bytes | ours, µs | LitData, µs | the hash alone, µs | {PROCESSES} processes over one |")
-    print("|---|---|---|---|---|")
+    rivals = "LitData, µs | with batch_decode=0, µs | the hash alone, µs"
+    print(f"| bytes | ours, µs | {rivals} | {PROCESSES} processes over one |")
+    print("|---|---|---|---|---|---|")
     for size in args.sizes:
         with tempfile.TemporaryDirectory(prefix="loader-cpu-") as folder:
             forget_clouds(Path(folder))
