@@ -3,10 +3,6 @@
 use std::{fs::File, io, mem::MaybeUninit};
 
 use reshuffle_list::ListEntry;
-use rustix::mm::{Advice, madvise};
-
-/// Below this, [`prefault`]'s system call would cost a noticeable part of a read that needs no new memory.
-const PREFAULT_FROM_BYTES: usize = 64 << 10;
 
 /// A sample of which the worker has listed a durable copy.
 #[derive(Debug)]
@@ -63,7 +59,6 @@ pub(crate) fn read_extents<'b>(
     if total_bytes(extents) != Some(buffer.len()) {
         return Err(io::Error::other("the sample has another size than the buffer"));
     }
-    prefault(buffer);
     let mut filled = 0;
     for &(offset, length) in extents {
         let (start, end) = (filled, filled + length as usize);
@@ -80,16 +75,4 @@ pub(crate) fn read_extents<'b>(
     }
     // SAFETY: the extents add up to the buffer's length, and the kernel has written each of them whole.
     Ok(unsafe { buffer.assume_init_ref() })
-}
-
-/// A large buffer is often new memory. One call maps all its pages, where the read would take a page fault for each.
-fn prefault(buffer: &mut [MaybeUninit<u8>]) {
-    if buffer.len() < PREFAULT_FROM_BYTES {
-        return;
-    }
-    let skipped = buffer.as_ptr().align_offset(rustix::param::page_size());
-    if let Some(pages) = buffer.get_mut(skipped..) {
-        // SAFETY: this advice changes no contents. Linux before 5.14 refuses it, which costs only the faults.
-        _ = unsafe { madvise(pages.as_mut_ptr().cast(), pages.len(), Advice::LinuxPopulateWrite) };
-    }
 }
