@@ -225,7 +225,7 @@ BUGS = {
         ("master/src/director/eviction.rs", "has_quorum) && has_quorum {", "has_quorum) || true {"),
     ],
     "hand a release over before it is saved": [
-        ("worker/src/trainers/answers.rs", "if state.withholds_the_slice =>", "if false =>"),
+        ("worker/src/trainers/answers.rs", "if state.withholds_the_slice ||", "if false ||"),
     ],
     "confirm a change before its ballot has passed": [
         ("master/src/requests.rs", "_ => request.is_committed,", "_ => request.was_proposed,"),

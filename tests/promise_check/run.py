@@ -104,8 +104,9 @@ def inside(args):
             (launches.run_job if args.launches else run_job)(root, settings, choices, deadline)
             judge = checker.checker_for(checker.load(root / "record.jsonl"))
             checker.report(breaches := judge.breaches())
-        except Exception:
+        except Exception as error:
             traceback.print_exc()
+            print(getattr(error, "stderr", ""), file=sys.stderr)
             judge, breaches = None, []
         if args.keep and (breaches or not judge):
             kept = Path(args.keep) / f"{args.transport}{'-etcd' * args.etcd}-{args.seed}-{totals['jobs']}"
