@@ -135,6 +135,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Testing
 
 - [Simulating whole jobs](simulating-whole-jobs.md): the real state machines on a simulated clock
+- [What a seed costs](what-a-seed-costs.md)
 - [Checking the promises from outside](checking-the-promises-from-outside.md): the fault run and its checker
 - [Runs of the check of promises](runs-of-the-promise-check.md): what it found, by commit
 - [Searching new ground](searching-new-ground.md): mixed versions, an etcd of three, files that change, bad web servers, newer Pythons
@@ -371,6 +372,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Healthy owners were given up](bug-healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
 - [Reads pushed out each other's samples, and a late plan took too much room](bug-reads-pushed-out-each-other.md)
+- [Rounds were sent plain](bug-rounds-were-sent-plain.md)
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 

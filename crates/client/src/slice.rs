@@ -205,6 +205,8 @@ impl Slice {
     /// `most_bytes`.
     pub fn ready(&self, positions: &[usize], most_bytes: usize) -> Vec<ReadySample<'_>> {
         let (mut ready, mut bytes) = (Vec::with_capacity(positions.len()), 0_usize);
+        let known = positions.iter().filter(|&&position| position < self.len());
+        self.lists.prefetch(known.map(|&position| self.edition.in_release(position)));
         for sample in positions.iter().map_while(|&it| ReadySample::new(self.listed(it).ok()??)) {
             bytes = bytes.saturating_add(sample.bytes_in_memory());
             if bytes > most_bytes && !ready.is_empty() {
