@@ -66,3 +66,28 @@ in a debug build. Each is ours over LitData's at 4,000 B, in three alternating r
 So it is about level, and not below. The native read and hash take about 5.5 µs of that. With no discards it is 0.8 to 1.05 times LitData's.
 
 The first try gathered all discards. With no spare, the last few then stayed unsent, and the next epoch never fitted. Now only runs of indices gather, and not in the epoch's last eighth, nor with rounds.
+
+### No zeroing and no copy
+
+In a profile at 4,000 B, Python had 40% of the time, the kernel 32%, the hash 6%, and zeroing a buffer and copying out of it 6%. At 16,000 B the last two had 11%.
+Samples are now read straight into their `bytes`, which start uninitialised. Each cell is µs a sample in three runs, with the three variants side by side on a shared EPYC at a load of 30 to 50. So compare each run with the one below it.
+
+| | 100 B | 4,000 B | 16,000 B |
+|---|---|---|---|
+| before | 4.4 / 4.2 / 4.1 | 9.1 / 8.5 / 6.6 | 23.2 / 25.2 / 16.2 |
+| straight into `bytes` | 4.0 / 4.3 / 3.1 | 8.3 / 7.5 / 5.8 | 16.5 / 23.0 / 15.8 |
+| and less work in the read checks for each batch | 4.2 / 3.7 / 3.1 | 7.8 / 6.5 / 5.7 | 20.4 / 22.0 / 15.3 |
+
+At 4,000 B the first gives 11% by itself, and the second 5%. The first also mends a slow case: a long sample in a batch that began with a short one was hashed in a single lane.
+
+### Large samples, and a rival that we had set up badly
+
+At 110 KB LitData took 1,800 µs a sample, fifteen times ours, which was too good to be true. By default it decodes a window of samples at a time, and under its own shuffle it decoded each 64 times.
+With `batch_decode=0` it takes 51 µs. The benchmark now runs both settings, and we hold ourselves to the better one.
+
+Against that, in one run on the shared machine, we took 82 µs where it and the hash take 75, and at 1 MB 761 against 657.
+
+- Most of that is page faults, for both. With no transform the whole batch is kept, and its memory goes back to the kernel when it is freed. Where runs reuse their memory, as behind a transform, we take about 0.4 of the time.
+- `MADV_POPULATE_WRITE` before each read of 64 KiB or more (`69f3c5d6`) took 1 MB samples from 1,475 / 1,614 / 1,441 µs to 1,403 / 1,560 / 1,289, and did nothing that shows at 110 KB.
+  With reused memory it went from 531 / 544 / 691 to 688 / 560 / 649. That is the usual case, so it was taken out.
+- What is left is probably that `pread` looks up each page of the file, which had 5% of the profile, where LitData keeps its chunks mapped. We still cannot map a file that may shrink.
