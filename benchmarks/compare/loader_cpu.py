@@ -3,7 +3,7 @@
 Both read the same number of samples from the page cache through a DataLoader with no processes of its own, in
 turns. Ours hashes each, and LitData does not. Then several of our processes read side by side.
 
-LitData runs as it comes, and with `batch_decode=0`, since by default it decodes large samples many times over.
+LitData also runs with `batch_decode=0`, since by default it decodes large samples many times over.
 """
 
 import argparse
