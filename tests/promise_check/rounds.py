@@ -1020,7 +1020,10 @@ def audit(job):
     ):
         return False
     job.curator.search([job.folder(name) for name in WORKERS])
-    reference(job, max(job.last_got.copy().values(), key=lambda got: got["t"]), job.addresses(), *job.keys)
+    where = [job.addresses(), *job.keys]
+    if any("--manifest" not in job.nodes[master].args for master in job.masters):  # As `slice` then asks.
+        where += ["--manifest", job.root / "manifest"]
+    reference(job, max(job.last_got.copy().values(), key=lambda got: got["t"]), *where)
     return True
 
 
