@@ -106,17 +106,29 @@ def unless_log(entry):
     return None if entry.name.endswith(".log") else entry
 
 
+def store(folder, saved, stem, *names):
+    (folder / "saved.json").write_text(json.dumps(saved))
+    with tarfile.open(STORED / f"{stem}.tar.gz", "w:gz") as archive:
+        for name in (*names, "saved.json"):
+            archive.add(folder / name, name, filter=unless_log)
+
+
+def unpack(stem, folder):
+    """Returns what the archive has in saved.json."""
+    with tarfile.open(STORED / f"{stem}.tar.gz") as archive:
+        # Python takes no `filter=` before 3.10.12 and 3.11.4, and Debian 12 has 3.11.2.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(folder)
+    return json.loads((folder / "saved.json").read_text())
+
+
 def main():
     with tempfile.TemporaryDirectory() as temporary:
         folder = Path(temporary)
         # A multiple of the workers, so that no dataset pads its slice.
         corpus = write_corpus(folder / "corpus", samples=17 * WORKERS, sample_bytes=40)
         saved = {"up": leave_up_folder(folder), "run": leave_run_folders(folder, corpus)}
-        (folder / "saved.json").write_text(json.dumps(saved))
-        STORED.mkdir(exist_ok=True)
-        with tarfile.open(STORED / f"{reshuffle.__version__}.tar.gz", "w:gz") as archive:
-            for name in ("corpus", "up", *MACHINES, "saved.json"):
-                archive.add(folder / name, name, filter=unless_log)
+        store(folder, saved, reshuffle.__version__, "corpus", "up", *MACHINES)
 
 
 if __name__ == "__main__":

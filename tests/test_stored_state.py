@@ -3,28 +3,22 @@
 stored_state.py made the archives, and says what is in them.
 """
 
-import json
 import re
 import shutil
 import subprocess
-import tarfile
 
 import pytest
 
 from cluster import Cluster, assert_whole
 from launches import assert_refused_by_all, finish, train
-from stored_state import BATCH, EPOCH, MACHINES, STORED, WORKERS, dataset_of, keys_of, keys_on, loader_of
+from stored_state import BATCH, EPOCH, MACHINES, WORKERS, dataset_of, keys_of, keys_on, loader_of, unpack
 
 VERSIONS = ["0.1.0", "0.2.0"]
 
 
 @pytest.fixture(params=VERSIONS)
 def saved(request, tmp_path):
-    with tarfile.open(STORED / f"{request.param}.tar.gz") as archive:
-        # Python takes no `filter=` before 3.10.12 and 3.11.4, and Debian 12 has 3.11.2.
-        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
-        archive.extractall(tmp_path)
-    return json.loads((tmp_path / "saved.json").read_text())
+    return unpack(request.param, tmp_path)
 
 
 @pytest.fixture
