@@ -114,3 +114,12 @@ One run for each transport: 16 workers, 64 readers, 16,000 samples of 8 kB. Link
 | peers | 0.000 | 0.101 | 0.000 | 0.0004 in all | 0.001, 0.001 |
 
 The second order's first epoch had been partly fetched by the first job.
+
+## A first name brought dropped samples back
+
+Changes beside a manifest are filed under the job's name. The check of promises dropped samples from an unnamed job, and then launched it with its first `--job`.
+On the old machines the name adopted the record, and with it the drop. On new ones the same line founded a fresh job, and trained on the dropped samples with no word.
+With only a new head, it was refused because a dropped file had been deleted.
+
+- Letting every name inherit an unnamed job's changes would be a guess: a named job may share the manifest with an unnamed trial that added a source.
+- So a master now refuses to *found* a named job whose unnamed twin has changes that no name has adopted. The line gives both ways on. Until then, checks of the corpus allow for those changes, which lets a new head find the workers' record.
