@@ -13,7 +13,7 @@ from cluster import Cluster, assert_whole
 from launches import assert_refused_by_all, finish, train
 from stored_state import BATCH, EPOCH, MACHINES, WORKERS, dataset_of, keys_of, keys_on, loader_of, unpack
 
-VERSIONS = ["0.1.0", "0.2.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
 
 
 @pytest.fixture(params=VERSIONS)
@@ -85,12 +85,26 @@ def test_the_first_launch_with_a_name_adopts_a_stored_job(site, saved):
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 1))
 
 
+@pytest.mark.parametrize("saved", ["0.1.0", "0.2.0"], indirect=True)
 def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site, saved):
     shutil.copy(site.folder / "up/manifest", site.folder)
     (site.folder / "corpus").rename(site.folder / "on the far side")
     flags = ("--senders", 0, "--manifest", "manifest")
     assert_refused_by_all(site.launch(MACHINES, *flags, "--seed", 99, command=["true"]), "does not exist")
     assert keys_on(site.launch(MACHINES, *flags), EPOCH) == saved["run"]
+
+
+@pytest.mark.parametrize("saved", ["0.3.0"], indirect=True)
+def test_with_no_corpus_in_sight_a_job_goes_on_and_a_new_seed_keeps_its_samples(site, saved):
+    shutil.copy(site.folder / "up/manifest", site.folder)
+    (site.folder / "corpus").rename(site.folder / "on the far side")
+    flags = ("--senders", 0, "--manifest", "manifest")
+    machines = site.launch(MACHINES, *flags)
+    assert keys_on(machines, EPOCH) == saved["run"]
+    finish(machines)
+    for machine in site.launch(MACHINES, *flags, "--seed", 99, command=["true"]):
+        assert machine.exit_code() == 0
+        assert "but for its samples" in machine.log.read_text()
 
 
 @pytest.mark.parametrize("saved", ["0.1.0"], indirect=True)
