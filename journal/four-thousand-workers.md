@@ -50,9 +50,28 @@ The run was cut off after 140 s, so a fifth of a core is shown only with the sta
 and the stand-in hid the likely cause of the 57%. An idle worker's `disk_tasks` rises every three seconds, as a trace of one shows. Any changed report costs a decision, so among 4,000 the master decides 25 times a second.
 That count is no longer news. What this gains is not measured.
 
+With those two changes, one run at 6b75eaec on a busy machine gave 17% when idle, and 1.51 CPU s for reconnecting. Over half of that was outside the kernel, much of it in passes over all workers. Three more changes followed, and were not timed one by one:
+
+- **A question is no news.** `up` asks for the status every 2 s, and both the question and the end of its link cost a decision.
+- **Nor is a counter.** A report that differs only in the samples or bytes held waits for the next repeat.
+- **A launch's machines are surveyed once for many answers.** Each question of a `reshuffle run` took a pass over all machines, and a master gets up to 250 a second. A test counts the allocations; no launch of that size has run.
+
 Three runs on a quiet machine were lost to the script. It gave each worker a thread of one Python process, which then spent 16 cores on passing the GIL round, and had not asked for the first epoch after 240 s.
 
 ## A thousand workers
 
 120,000 samples of 32 KB at 427 Mbit/s had a period of 12.33 s at bb8da79c, in one run on 32 quiet cores. Their bytes need 11.40 s, and the aim was 11.7.
-Trainers waited 11.55 s at the barrier, so about 0.8 s lies between a release and the last request. Nothing was tried against that.
+Trainers waited 11.55 s at the barrier, so about 0.8 s lies between a release and the last request.
+
+The nodes' debug logs show where it went. This is one epoch with samples of 4 KB, whose bytes need 1.46 s, on a busy machine:
+
+| after the release | |
+|---|---|
+| 0.17 s | the last worker has planned, and sent its needs |
+| 1.04 s, and 1.38 s | half of the trainers, and all, have read their 120 samples and ask again |
+| 1.23 s | the first sync of new samples |
+| 2.93 s | the stream is over |
+| 3.05 s | the ballot has passed |
+
+So the link waited for the trainers, and not for the master. `bench` runs them as 1,000 threads of one process. Each call of the client compared its socket's path with up to 1,000 others, under one lock,
+to find what that worker had handed over. That is now a hash map. The profile also showed workers comparing and copying all 1,000 names: `Arc<[String]>` takes no shortcut for a clone. `Membership` now does.

@@ -32,4 +32,10 @@ Only the first was built. The others are estimates from reading the code.
 | one master only | 600 | standbys are promised, and under etcd they are [needed](one-kind-of-ballot.md#the-model) |
 
 All but the first together would come to about 2,900. So no design that we found gets below 2,827 and keeps the promises. The differences, the saves that do not block and the links between masters
-are work that 0.2.0 did not do. We kept the code as it is.
+are work that 0.2.0 did not do.
+
+## A second attempt
+
+Later fixes took the count to 4,124. We then read every file for what it says twice, and found 60 lines: a ballot's outcome was kept both in the ballot and beside it, and a record's rank, a master's run
+and the answer to a fetch were each spelled out in several places. The model and the master's tests pass without them. We found no whole rule that could go.
+The least pleasing ones, in `intake`, each answer [a seed that failed](bugs-of-runs-and-launches.md).
