@@ -92,7 +92,7 @@ These are seconds for a later epoch at `cae68850`, on an EPYC VM of 32 cores, in
 
 In the first job all 13 contenders ran side by side, and from 45 s on the machine also ran a job of 240 workers. The three that copy between workers had ended by about then. In the second job they ran in turn.
 
-- We suspected that Ray would catch up on more data, since part of its time is fixed. With 2 GB, in one run on a shared machine, it took 2.11 s and we 0.80.
+- We suspected that Ray would catch up on more data, since part of its time is fixed. With 2 GB on a shared machine, its last four epochs took 2.11 / 2.16 / 2.10 s, and ours on tmpfs 0.80 / 0.76 / 0.81.
 - `lookahead` takes 0.52 of the warm foresight cache's time, and so misses the aim against that rival of our own making. Its bytes decide that: 0.207 passes against 0.399.
 - LitData either keeps its chunks and never reshuffles, or reshuffles and keeps next to none. With an LRU cache it could at best match the DistributedSampler's row.
 - Ray keeps everything in memory, and checks no hash. We write, sync and hash, and the disk costs us under a tenth here.
