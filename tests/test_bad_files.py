@@ -308,6 +308,20 @@ def test_only_the_last_entry_may_be_padded_or_end_in_silence(folder, field):
     assert indexed(folder)[0] == 20
 
 
+@pytest.mark.parametrize(
+    "last",
+    [
+        {"19.txt": bytes(range(250, 0, -1)) + bytes(600)},
+        {"19.jpg": bytes(range(250, -1, -1)), "19.txt": None},
+    ],
+)
+def test_the_last_entry_alone_may_be_binary_and_end_in_zeros(folder, last):
+    (folder / "0.tar").write_bytes(
+        tar_of({key: data for key, data in (captioned(20) | last).items() if data})
+    )
+    assert indexed(folder)[0] == 20
+
+
 @pytest.mark.parametrize(("fields", "kept"), [(["npy"], 0), (["npy", "cls"], 1000)])
 def test_a_cut_array_shows_by_its_lost_start_or_a_lost_label(folder, fields, kept):
     files = {f"{number}.{field}": encoded(field, number) for number in range(10) for field in fields}

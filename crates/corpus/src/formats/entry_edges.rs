@@ -4,6 +4,15 @@ const HEAD_BYTES: usize = 8;
 /// Enough for the last record of a `.zip`.
 const TAIL_BYTES: usize = 24;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ending {
+    /// The entry is in a known format, and ends in a way that the format allows.
+    WellFormed,
+    /// It has zeros where its format allows none, or is next to all zeros.
+    Broken,
+    Unknown,
+}
+
 #[derive(Default)]
 pub struct EntryEdges {
     head: [u8; HEAD_BYTES],
@@ -42,12 +51,11 @@ impl EntryEdges {
         self.zeros
     }
 
-    /// Whether the entry is in a known format, and ends in a way that the format allows.
-    pub fn is_well_formed(&self) -> bool {
-        let tail = &self.tail[TAIL_BYTES.saturating_sub((self.bytes - self.zeros) as usize)..];
+    pub fn ending(&self) -> Ending {
+        let kept = (self.bytes - self.zeros) as usize;
+        let tail = &self.tail[TAIL_BYTES.saturating_sub(kept)..];
         let ends_in = |last: &[u8]| self.zeros == 0 || tail.ends_with(last);
-        let is_text = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
-        match &self.head[..4] {
+        let is_well_formed = match &self.head[..4] {
             [0xff, 0xd8, 0xff, _] => ends_in(b"\xff\xd9"),
             b"\x89PNG" => ends_in(b"IEND\xae\x42\x60\x82"),
             b"GIF8" => ends_in(b"\0;"),
@@ -62,7 +70,18 @@ impl EntryEdges {
             // Arrays, sounds and videos may end in any number of zeros.
             b"\x93NUM" | b"RIFF" | b"OggS" | [b'I', b'D', b'3', _] => true,
             _ if self.head.ends_with(b"ftyp") => true,
-            _ => self.zeros == 0 && tail.iter().all(is_text),
-        }
+            _ if is_text(tail, kept > TAIL_BYTES) => self.zeros == 0,
+            _ if self.zeros > 0 && kept < HEAD_BYTES => false,
+            _ => return Ending::Unknown,
+        };
+        if is_well_formed { Ending::WellFormed } else { Ending::Broken }
     }
+}
+
+/// Whether these bytes are printable UTF-8. They may end inside a character, and so may they start if some `precede` them.
+fn is_text(bytes: &[u8], precede: bool) -> bool {
+    let continuing = bytes.iter().take(3).take_while(|&&byte| precede && byte & 0xc0 == 0x80).count();
+    str::from_utf8(&bytes[continuing..])
+        .map_or_else(|it| it.valid_up_to() > 0 && it.error_len().is_none(), |_| true)
+        && bytes.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
 }

@@ -99,7 +99,10 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => found.schema = jsonl::divide(input.decompressed()?, columns, sink)?,
             FileKind::Tar => found = tar::divide(input.reader(), context, sink)?,
-            FileKind::CompressedTar => found = tar::divide(input.decompressed()?, context, sink)?,
+            // A cut would have broken the compression, so how the tar file ends is no sign of one.
+            FileKind::CompressedTar => {
+                found = Found { end: TarEnd::default(), ..tar::divide(input.decompressed()?, context, sink)? }
+            }
             FileKind::Tokens => {
                 let window = window.expect("it was checked");
                 let width = window.token_bytes.or(context.token_bytes);

@@ -5,10 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::entry_edges::EntryEdges;
+use super::entry_edges::{Ending, EntryEdges};
 
 /// Fewer samples do not show what is usual in a corpus.
 const LEAST_SAMPLES: u64 = 8;
+/// Any bytes end in a few zeros by chance.
+const LEAST_ZEROS: u64 = 8;
 /// Entries of a field are expected to be well formed if so many are for each that is not.
 const WELL_FORMED_FOR_EACH_OTHER: i64 = 7;
 
@@ -21,7 +23,7 @@ pub struct TarEnd {
     padding: Padding,
     /// The field of the last entry, if that ends in zeros.
     zeroed: Fields,
-    /// The same, if the last entry is not well formed either.
+    /// The same, if those are in place of its end.
     broken: Fields,
     /// Whether the last sample lacks a field that all before it have.
     lacks_a_field: bool,
@@ -34,6 +36,7 @@ struct Habits {
     zeroed: Fields,
     broken: Fields,
     mostly_well_formed: Fields,
+    seldom_well_formed: Fields,
 }
 
 /// The zeros after a shard's end marker.
@@ -79,17 +82,24 @@ impl EndWatch {
         self.end.earlier.broken |= self.end.broken;
 
         let bit = (twox_hash::XxHash3_64::oneshot(field) % u64::from(Fields::BITS)) as usize;
-        let is_well_formed = edges.is_well_formed();
-        let score = if is_well_formed { i64::from(!edges.is_empty()) } else { -WELL_FORMED_FOR_EACH_OTHER };
+        let ending = edges.ending();
+        let score = if ending == Ending::WellFormed {
+            i64::from(!edges.is_empty())
+        } else {
+            -WELL_FORMED_FOR_EACH_OTHER
+        };
         self.last_score = (bit, score);
         self.in_last_sample |= 1 << bit;
-        self.end.zeroed = Fields::from(edges.zeros() > 0) << bit;
-        self.end.broken = if is_well_formed { 0 } else { self.end.zeroed };
+        self.end.zeroed = Fields::from(edges.zeros() >= LEAST_ZEROS) << bit;
+        self.end.broken = Fields::from(ending == Ending::Broken) << bit;
     }
 
     pub fn finish(mut self, padding: Padding) -> TarEnd {
-        let bits = self.scores.iter().enumerate().map(|(bit, score)| Fields::from(*score > 0) << bit);
-        self.end.earlier.mostly_well_formed = bits.sum();
+        let with_sign = |sign| {
+            (0..).zip(self.scores).map(|(bit, score)| Fields::from(score.signum() == sign) << bit).sum()
+        };
+        self.end.earlier.mostly_well_formed = with_sign(1);
+        self.end.earlier.seldom_well_formed = with_sign(-1);
         let lacks_a_field = self.in_each_earlier_sample.is_some_and(|each| each & !self.in_last_sample != 0);
         TarEnd { padding, lacks_a_field, ..self.end }
     }
@@ -110,19 +120,22 @@ impl UsualEnds {
         self.habits.zeroed |= end.earlier.zeroed;
         self.habits.broken |= end.earlier.broken;
         self.habits.mostly_well_formed |= end.earlier.mostly_well_formed;
+        self.habits.seldom_well_formed |= end.earlier.seldom_well_formed;
         self.unpadded_shards += u64::from(end.padding == Padding::Absent);
         self.shards_with_other_records += u64::from(end.padding == Padding::OtherRecord);
     }
 
     /// Why a shard seems cut short, if it does.
     pub fn sign_of_a_cut(&self, end: TarEnd) -> Option<&'static str> {
+        let expected_whole =
+            self.habits.mostly_well_formed & !self.habits.seldom_well_formed & !self.habits.broken;
         match end.padding {
             Padding::Unexplained => Some("it ends in more zeros than fill a record of tar's"),
             Padding::OtherRecord if self.unpadded_shards > self.shards_with_other_records => {
                 Some("it ends in more zeros than the other shards' writer leaves")
             }
             _ if self.samples < LEAST_SAMPLES => None,
-            _ if end.broken & !self.habits.broken & self.habits.mostly_well_formed != 0 => {
+            _ if end.broken & expected_whole != 0 => {
                 Some("its last entry has zeros in place of its end, unlike the others")
             }
             _ if end.lacks_a_field && end.zeroed & !self.habits.zeroed != 0 => {
