@@ -18,12 +18,3 @@ pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outb
 pub use memory::Memory;
 pub use reshuffle_wire::cadence::HEARTBEAT;
 pub use vitals::{Follower, Vitals};
-
-/// For experiments: a number from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

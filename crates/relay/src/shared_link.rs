@@ -105,8 +105,7 @@ impl SharedLink {
                 ((rate as f64 / 8.0 * WINDOW_SECONDS) as u64).max(MIN_WINDOW_BYTES / relays)
             }
         };
-        (all_bytes / senders.max(1))
-            .clamp(1, (reshuffle_node::knob!("K_WINDOW", MAX_WINDOW_BYTES as usize >> 20) as u64) << 20)
+        (all_bytes / senders.max(1)).clamp(1, MAX_WINDOW_BYTES)
     }
 
     /// Queues a message, or hands it back if there is no room.

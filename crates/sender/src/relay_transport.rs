@@ -96,8 +96,6 @@ fn send_burst(link: LinkId, burst: &Burst, purpose: Purpose, out: &mut Outbox) {
 impl Transport for RelayTransport {
     fn obey(&mut self, order: Order, out: &mut Outbox) {
         if let Order::Relays(listed) = order {
-            let links = reshuffle_node::knob!("K_LINKS", 1);
-            let listed = listed.iter().flat_map(|it| (0..links).map(move |n| { let mut it = it.clone(); it.incarnation.0 = it.incarnation.0.wrapping_add(n as _); it })).collect();
             self.relays.list(listed, out);
             self.return_lost_bursts();
         }

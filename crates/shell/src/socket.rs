@@ -92,10 +92,6 @@ pub fn connect(
 
 fn with_options(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
-    let unsent = reshuffle_node::knob!("K_NOTSENT", 0) as u32;
-    if unsent > 0 {
-        SockRef::from(&stream).set_tcp_notsent_lowat(unsent << 10)?;
-    }
     // Keepalive frees an idle link whose other machine has vanished.
     let keepalive =
         TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));

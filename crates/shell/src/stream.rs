@@ -62,7 +62,7 @@ impl Stream for TcpStream {
 
     /// Sets the socket's low-water mark. The kernel still wakes the poll if its buffer or window runs out.
     fn wake_after(&self, bytes: usize) -> io::Result<()> {
-        let mark = bytes.clamp(1, reshuffle_node::knob!("K_LOWAT", MAX_AWAITED_BYTES)) as libc::c_int;
+        let mark = bytes.clamp(1, MAX_AWAITED_BYTES) as libc::c_int;
         let (value, size) = ((&raw const mark).cast(), size_of_val(&mark) as libc::socklen_t);
         // SAFETY: the descriptor is open, and `value` points to `size` bytes that outlive the call.
         match unsafe { libc::setsockopt(self.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size) }
@@ -71,10 +71,4 @@ impl Stream for TcpStream {
             _ => Err(io::Error::last_os_error()),
         }
     }
-}
-
-pub fn linger(stream: &dyn Stream, events: libc::c_short, ms: usize) -> bool {
-    let mut fd = libc::pollfd { fd: stream.as_fd().as_raw_fd(), events, revents: 0 };
-    // SAFETY: one valid entry.
-    unsafe { libc::poll(&mut fd, 1, ms as _) > 0 }
 }

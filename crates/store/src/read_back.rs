@@ -98,7 +98,7 @@ impl Window {
     /// Reads the blocks that the range touches, as far as one read goes.
     fn load(&mut self, disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
         let start = range.start / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
-        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min({ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var("K_BACK").map_or(READ_BYTES, |it| it.parse::<u64>().unwrap() << 10)) }) as usize;
+        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(READ_BYTES) as usize;
         self.range = start..start;
         self.memory.resize(self.memory.len().max(len + DEVICE_BLOCK_BYTES as usize), 0);
         let padding = self.padding();

@@ -39,7 +39,6 @@ pub struct PeerServer {
     /// The exchange that the cache is planned for.
     exchange: Option<ExchangeId>,
     reads: usize,
-    last_read: u64,
     /// A step of a move has run since the last reads began.
     has_turn: bool,
     pacer: Pacer,
@@ -51,19 +50,12 @@ pub struct PeerServer {
 struct Caller {
     exchange: ExchangeId,
     is_welcomed: bool,
-    /// Samples, and their stripe.
+    /// Samples, and their stripe. One is read at a time, so that the answers are in order.
     requests: VecDeque<(Vec<SampleId>, u32)>,
-    /// The requests that have been begun. They are answered in this order.
-    reads: VecDeque<Read>,
+    /// What the pacer was charged for the read under way, if there is one.
+    reading_bytes: Option<u64>,
     /// When it last began a request, or was answered. Whoever has waited longest is served first.
     active_at: Time,
-}
-
-struct Read {
-    number: u64,
-    /// What the pacer was charged for it.
-    charged_bytes: u64,
-    answer: Option<Served>,
 }
 
 impl PeerServer {
@@ -74,7 +66,6 @@ impl PeerServer {
             callers,
             exchange: None,
             reads: 0,
-            last_read: 0,
             has_turn: false,
             pacer,
             pacer_busy_since: Time::ZERO,
@@ -132,7 +123,7 @@ impl PeerServer {
         let requests = VecDeque::new();
         self.callers.insert(
             link,
-            Caller { exchange, is_welcomed: false, requests, reads: VecDeque::new(), active_at: now },
+            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
         );
     }
 
@@ -146,9 +137,7 @@ impl PeerServer {
         let caller =
             self.callers.get_mut(&link).filter(|caller| caller.is_welcomed).ok_or(Malformed("hello"))?;
         match request {
-            ToPeer::Send { samples, stripe }
-                if caller.requests.len() < reshuffle_node::knob!("K_DEPTH", MAX_OPEN_REQUESTS) =>
-            {
+            ToPeer::Send { samples, stripe } if caller.requests.len() < MAX_OPEN_REQUESTS => {
                 if caller.requests.is_empty() {
                     caller.active_at = now;
                 }
@@ -175,14 +164,9 @@ impl PeerServer {
 
     pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
         self.reads -= 1;
-        let Some(caller) = self.callers.get_mut(&served.caller) else { return };
-        let Some(read) = caller.reads.iter_mut().find(|read| read.number == served.number) else { return };
-        read.answer = Some(served);
-        while let Some(Read { charged_bytes, answer: Some(served), .. }) =
-            caller.reads.pop_front_if(|read| read.answer.is_some())
-        {
+        if let Some(caller) = self.callers.get_mut(&served.caller) {
             let bytes = (served.head.len() + served.blocks.len()) as u64;
-            self.pacer.correct(now, charged_bytes, bytes);
+            self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), bytes);
             caller.active_at = now;
             out.send_parts(served.caller, served.head, [served.blocks]);
             if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
@@ -209,7 +193,7 @@ impl PeerServer {
                 let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
                 out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
             }
-            let stays = !caller.reads.is_empty()
+            let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()
                 || now < caller.active_at + IDLE_CALLER_STAYS;
             if !stays {
@@ -240,25 +224,24 @@ impl PeerServer {
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
         while self.reads < MOST_SERVES {
-            let waiting = self.callers.iter_mut().filter(|(_, it)| {
-                it.reads.len() < reshuffle_node::knob!("K_READS", 3) && !it.requests.is_empty()
-            });
-            let (&link, caller) = waiting.min_by_key(|(_, caller)| (caller.reads.len(), caller.active_at))?;
+            let waiting = self
+                .callers
+                .iter_mut()
+                .filter(|(_, it)| it.reading_bytes.is_none() && !it.requests.is_empty());
+            let (&link, caller) = waiting.min_by_key(|(_, caller)| caller.active_at)?;
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
             let (mut samples, stripe) = caller.requests.pop_front()?;
             let bytes = keep_within_a_request(&mut samples, cache);
-            let number = self.last_read + 1;
-            (self.last_read, self.reads) = (number, self.reads + 1);
-            caller.reads.push_back(Read { number, charged_bytes: bytes, answer: None });
+            (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             if now >= self.pacer.free_at() + LONGEST_GAP {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
             let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
             let vouchers = samples.into_iter().filter_map(|it| Some((it, vouchers.of(it)?))).collect();
-            pool.submit(Task::Serve(ServeTask { caller: link, number, labels, vouchers, stripe, buffers }));
+            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None
     }

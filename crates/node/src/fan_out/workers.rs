@@ -52,7 +52,6 @@ pub struct Workers {
     batch_bytes: u64,
     /// As of the last check.
     is_congested: bool,
-    behind_from_bytes: u64,
     check_at: Time,
     unchecked_bytes: u64,
 }
@@ -96,10 +95,9 @@ impl Workers {
             loss: Loss::default(),
             loss_seed,
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
-            max_long_queue_bytes: (crate::knob!("K_LONG", 8) as u64) << 20,
+            max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
             batch_bytes: 0,
             is_congested: false,
-            behind_from_bytes: 0,
             check_at: Time::ZERO,
             unchecked_bytes: 0,
         }
@@ -191,17 +189,8 @@ impl Workers {
     /// Takes a worker's word that it has dealt with `bytes` in all, as far as that can be true.
     pub fn consumed(&mut self, now: Time, link: LinkId, bytes: u64) {
         if let Some(worker) = self.queues.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
-            let was_behind = worker.queued_bytes() > self.behind_from_bytes;
             worker.consumed_bytes = bytes.min(worker.sent_bytes);
             worker.moved_at = now;
-            // A fast worker would empty its queue before the next regular check.
-            if crate::knob!("K_RECHECK", 1) == 1
-                && self.is_congested
-                && was_behind
-                && worker.queued_bytes() <= self.behind_from_bytes
-            {
-                self.check_at = now;
-            }
         }
     }
 
@@ -274,10 +263,7 @@ impl Workers {
     pub fn is_congested(&mut self, now: Time, relays: u64) -> bool {
         if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {
             (self.check_at, self.unchecked_bytes) = (now + CHECK_EVERY, 0);
-            // The relays divide the length, since what waits at one can no longer go through a faster one.
-            self.behind_from_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES)
-                + BATCHES_UNDER_WAY * self.batch_bytes;
-            let (active, behind) = self.count_active_and_behind(now);
+            let (active, behind) = self.count_active_and_behind(now, relays);
             let is_congested =
                 behind > (active / 4).max(1) || (behind == active && active > 0) || self.waits_for_disks(now);
             if is_congested != self.is_congested {
@@ -299,10 +285,13 @@ impl Workers {
     }
 
     /// How many workers are taking part in the stream, and how many of those have a long queue.
-    fn count_active_and_behind(&self, now: Time) -> (usize, usize) {
+    fn count_active_and_behind(&self, now: Time, relays: u64) -> (usize, usize) {
+        // The relays divide the length, since what waits at one can no longer go through a faster one.
+        let long_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES)
+            + BATCHES_UNDER_WAY * self.batch_bytes;
         let (mut active, mut behind) = (0, 0);
         for worker in self.queues.values() {
-            if worker.queued_bytes() <= self.behind_from_bytes {
+            if worker.queued_bytes() <= long_bytes {
                 active += usize::from(now < worker.sent_at + INACTIVE_AFTER);
             } else if now < worker.moved_at + INACTIVE_AFTER {
                 active += 1;

@@ -58,8 +58,7 @@ impl Backlog {
             bytes: 0,
             writing_bytes: 0,
             unrepaired_bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY)
-                .clamp(1, (reshuffle_node::knob!("K_BACKLOG", MOST_BYTES as usize >> 20) as u64) << 20),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
             taken: 0,

@@ -10,7 +10,6 @@ use smallvec::smallvec;
 
 pub struct ServeTask {
     pub caller: LinkId,
-    pub number: u64,
     pub labels: LabelTask,
     pub vouchers: Vec<(SampleId, Voucher)>,
     pub stripe: u32,
@@ -20,7 +19,6 @@ pub struct ServeTask {
 /// A whole [`FromPeer::Blocks`].
 pub struct Served {
     pub caller: LinkId,
-    pub number: u64,
     pub head: Bytes,
     pub blocks: Bytes,
 }
@@ -59,7 +57,6 @@ impl ServeTask {
         }
         Served {
             caller: self.caller,
-            number: self.number,
             head: message::encode_head(&FromPeer::Blocks(listed), end).into(),
             blocks: self.buffers.share(buffer).slice(..end),
         }

@@ -318,11 +318,8 @@ impl Exchange {
                 speed.visited += waited;
             }
             let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
-            visit.depth = if is_fast && pacer.bits_per_second.is_none() {
-                reshuffle_node::knob!("K_DEPTH", MAX_OPEN_REQUESTS)
-            } else {
-                USUAL_DEPTH
-            };
+            visit.depth =
+                if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
             visit.send_receipts(&self.quarantine, cache, out);
         }
         if !cache.backlog_is_full() {
