@@ -442,7 +442,11 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
-            held: if self.spec.grid.is_some() { cache.plan().held_for_the_layout() } else { Vec::new() },
+            held: if self.spec.grid.is_some() || heritage.is_some() {
+                cache.plan().held_for_the_layout()
+            } else {
+                Vec::new()
+            },
             target: target.clone(),
             released: self.released().cloned(),
             planner: mem::take(&mut self.planner),
@@ -553,7 +557,14 @@ impl EpochState {
                 }
                 share.also_keeping(cache.plan().held())
             }
-            Ok(share) if self.coming().is_some() => share,
+            Ok(share) if self.coming().is_some() => {
+                // What an earlier job has left is owed as an outgoing slice would be, and keeps its room.
+                let is_inherited = self.exchange.as_ref().is_some_and(|it| it.second_holders.is_some());
+                if is_inherited && self.job.open_serial() == 1 && self.disk.fixed_bytes().is_none() {
+                    budget = budget.at_least(cache.store().capacity_bytes());
+                }
+                share
+            }
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {
                 if self.disk.fixed_bytes().is_none() {

@@ -160,6 +160,7 @@ impl Worker {
             Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
                 self.receiver.segments_have_crossed(segments)
             }
+            Order::SendersAreBusy => self.trainers.rounds.expect_progress(now),
             Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
             Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
                 if let Some(cache) = self.storage.cache_mut() {
@@ -245,7 +246,7 @@ impl Worker {
                 self.record.note_change();
             }
         }
-        self.heritage.take_if(|_| state.job.open_serial() > 1);
+        self.heritage.take_if(|_| state.job.open_serial() > state.spec.epochs_a_pass());
         if state.job.open_serial() != open_serial {
             self.receiver.peers.received_bytes = 0;
         }
@@ -397,7 +398,7 @@ impl Worker {
             out,
         );
 
-        let vouchers = &self.receiver.transport.vouchers;
+        let vouchers = &mut self.receiver.transport.vouchers;
         let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
 
         // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.

@@ -1,17 +1,12 @@
 //! What the disks of a job with readers hold, all together and on average.
 
-use std::cmp::Reverse;
-
 use reshuffle_plan::grid::{Band, Grid};
 
 use crate::{figures::DiskTooSmall, job::Job, network::Transport};
 
-/// Between peers, so much of a round is on its way, and on two disks.
-const IN_TRANSIT: f64 = 0.125;
-
 pub(super) struct Room {
-    /// For each source, the share that fits of what should stay on the disks between two uses.
-    kept: Vec<f64>,
+    /// The share that fits of what the layout keeps between two uses.
+    kept: f64,
     /// Of the readers, on one worker.
     greatest_share: f64,
     budget_bytes: f64,
@@ -30,34 +25,24 @@ impl Room {
         }
         let by_default = (settings.unread_slices() + job.spec.spare) * epoch_bytes;
         let budget_bytes = job.disk.map_or(by_default, |disk| disk as f64 / greatest_share);
-        let sources = settings.sources_of(&job.spec.sizes);
-        let mut room =
-            Self { kept: vec![1.0; sources.len()], greatest_share, budget_bytes, layout_bytes: None };
-        if let Transport::Peers = job.transport {
-            let mut left = budget_bytes - (1.0 + IN_TRANSIT) / rounds * epoch_bytes;
-            let mut by_weight = Vec::from_iter(sources.into_iter().zip(&mut room.kept));
-            by_weight.sort_by_key(|((source, _), _)| Reverse(source.weight));
-            for ((source, ids), kept) in by_weight {
-                let resting = 1.0 - source.weight.as_f64() / rounds;
-                let resting_bytes = resting * job.spec.sizes.estimate_range(ids) as f64;
-                if resting_bytes > 0.0 {
-                    *kept = (left / resting_bytes).clamp(0.0, 1.0);
-                    left -= resting_bytes;
-                }
-            }
-        } else {
+        let mut room = Self { kept: 1.0, greatest_share, budget_bytes, layout_bytes: None };
+        if !matches!(job.transport, Transport::Peers) {
             let of_band = |band: Band| grid.bytes_of(band) as f64 * copies(band, rounds);
             let (layout_bytes, round_bytes) = (grid.bands().map(of_band).sum::<f64>(), epoch_bytes / rounds);
             if job.disk.is_some() && layout_bytes > budget_bytes {
-                room.kept.fill(((budget_bytes - round_bytes) / (layout_bytes - round_bytes)).clamp(0.0, 1.0));
+                room.kept = ((budget_bytes - round_bytes) / (layout_bytes - round_bytes)).clamp(0.0, 1.0);
             }
             room.layout_bytes = Some(layout_bytes);
         }
         Ok(room)
     }
 
-    pub fn kept_of(&self, band: Band) -> f64 {
-        self.kept[band.lot().content().source]
+    pub fn kept_share(&self) -> f64 {
+        self.kept
+    }
+
+    pub fn budget_bytes(&self) -> f64 {
+        self.budget_bytes
     }
 
     pub fn greatest_share(&self) -> f64 {
