@@ -200,7 +200,10 @@ impl Relay {
     ) -> Result<(), Malformed> {
         match message {
             ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
-            ToRelay::Consumed { bytes } => self.workers.consumed(now, link, bytes),
+            ToRelay::Consumed { bytes } => {
+                self.workers.consumed(now, link, bytes);
+                self.workers.recheck_if_cheap();
+            }
             ToRelay::Ping => self.tell_worker(link, &FromRelay::Probed { number: 0 }, out),
             ToRelay::Probe { number, awaits_stream: true } => _ = self.probes.insert(link, number),
             ToRelay::Probe { number, .. } => self.tell_worker(link, &FromRelay::Probed { number }, out),

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -22,10 +22,11 @@ const STEP_BYTES: usize = 64 << 10;
 const STEP_MAY_TAKE: Duration = Duration::from_secs(5);
 /// A link whose last read brought this much, or began so long a message, is worth a thread.
 const MUCH_BYTES: usize = 64 << 10;
-/// A thread passes messages on after each such step, and ends its loan after so many. That bounds how far it reads
-/// ahead of a machine that has stopped reading from the link.
+/// A thread passes messages on after each such step, and ends its loan after so many, so that other links get a turn.
 const LOAN_STEP_BYTES: usize = 256 << 10;
-const LOAN_BYTES: usize = 2 << 20;
+const LOAN_BYTES: usize = 32 << 20;
+/// It also ends its loan once it is so far ahead of the machine, which may have stopped reading from the link.
+const READ_AHEAD_BYTES: usize = 3 << 20;
 
 pub struct Reader {
     /// Absent while it is on loan.
@@ -35,6 +36,8 @@ pub struct Reader {
     /// What the machine has yet to get, and the error that came after it.
     messages: Vec<Buffer>,
     error: Option<io::Error>,
+    /// Of those, and of the messages that a thread has yet to report.
+    ahead_bytes: Arc<AtomicUsize>,
     /// Of the messages since the last read, or loan, began.
     fresh_bytes: Option<usize>,
     brings_much: bool,
@@ -55,6 +58,7 @@ struct Unfinished {
 pub struct Loan {
     incoming: Incoming,
     is_readable: Arc<AtomicBool>,
+    ahead_bytes: Arc<AtomicUsize>,
     stream: Arc<dyn Stream>,
 }
 
@@ -67,10 +71,20 @@ pub struct Ended {
 
 impl Default for Reader {
     fn default() -> Self {
-        let (is_readable, messages, error, fresh_bytes, brings_much, has_spoken, unfinished) =
+        let (is_readable, messages, error, ahead_bytes, fresh_bytes, brings_much, has_spoken, unfinished) =
             Default::default();
         let incoming = Some(Incoming::default());
-        Self { incoming, is_readable, messages, error, fresh_bytes, brings_much, has_spoken, unfinished }
+        Self {
+            incoming,
+            is_readable,
+            messages,
+            error,
+            ahead_bytes,
+            fresh_bytes,
+            brings_much,
+            has_spoken,
+            unfinished,
+        }
     }
 }
 
@@ -113,19 +127,25 @@ impl Reader {
         let (mut incoming, mut messages) = (self.incoming.take().expect("it is not on loan"), Vec::new());
         self.is_readable.store(false, SeqCst);
         let outcome = incoming.read(stream, budget, buffers, &mut messages);
+        self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst);
         self.take_in(now, messages, Some(Ended { incoming, outcome }))
     }
 
     pub fn lend(&mut self, stream: Arc<dyn Stream>) -> Loan {
         let incoming = self.incoming.take().expect("it is not on loan");
-        Loan { incoming, is_readable: self.is_readable.clone(), stream }
+        Loan {
+            incoming,
+            is_readable: self.is_readable.clone(),
+            ahead_bytes: self.ahead_bytes.clone(),
+            stream,
+        }
     }
 
     /// Takes what a read has brought. Returns the memory that it has set aside for a message that it left unfinished.
     pub fn take_in(&mut self, now: Time, messages: Vec<Buffer>, ended: Option<Ended>) -> usize {
         if !messages.is_empty() {
             self.has_spoken = true;
-            *self.fresh_bytes.get_or_insert(0) += messages.iter().map(|message| message.len()).sum::<usize>();
+            *self.fresh_bytes.get_or_insert(0) += bytes_of(&messages);
             self.messages.extend(messages);
         }
         let Some(Ended { incoming, outcome }) = ended else { return 0 };
@@ -150,6 +170,7 @@ impl Reader {
 
     /// Adds the whole messages that have come, and returns the error that followed them, if one did.
     pub fn take_messages(&mut self, messages: &mut Vec<Buffer>) -> io::Result<()> {
+        self.ahead_bytes.fetch_sub(bytes_of(&self.messages), SeqCst);
         messages.extend(std::mem::take(&mut self.messages));
         self.error.take().map_or(Ok(()), Err)
     }
@@ -163,9 +184,10 @@ impl Loan {
             let mut messages = Vec::new();
             self.is_readable.store(false, SeqCst);
             let outcome = self.incoming.read(&*self.stream, LOAN_STEP_BYTES, buffers, &mut messages);
-            bytes += LOAN_STEP_BYTES.max(messages.iter().map(|message| message.len()).sum());
+            bytes += LOAN_STEP_BYTES.max(bytes_of(&messages));
+            let ahead_bytes = self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst) + bytes_of(&messages);
             let goes_on = outcome.as_ref().is_ok_and(|&has_more| has_more || self.is_readable.load(SeqCst));
-            if !goes_on || bytes >= LOAN_BYTES {
+            if !goes_on || bytes >= LOAN_BYTES || ahead_bytes >= READ_AHEAD_BYTES {
                 return report(messages, Some(Ended { incoming: self.incoming, outcome }));
             }
             if !messages.is_empty() {
@@ -173,4 +195,8 @@ impl Loan {
             }
         }
     }
+}
+
+fn bytes_of(messages: &[Buffer]) -> usize {
+    messages.iter().map(|message| message.len()).sum()
 }

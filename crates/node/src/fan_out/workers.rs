@@ -30,6 +30,8 @@ const KEEPS_NAME_FOR: Duration = ms(5000);
 /// The time alone would not do: with no cap, all that the senders have waiting could cross in one instant.
 const CHECK_EVERY: Duration = ms(1);
 const CHECK_EVERY_BYTES: u64 = 8 << 20;
+/// A pass over so few workers costs less than reading one message.
+const FEW_WORKERS: usize = 64;
 /// A queue is long from somewhere between these, by the memory and the number of workers.
 const MIN_LONG_QUEUE_BYTES: u64 = 1 << 20;
 const MAX_LONG_QUEUE_BYTES: u64 = 8 << 20;
@@ -191,6 +193,13 @@ impl Workers {
         if let Some(worker) = self.queues.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
             worker.consumed_bytes = bytes.min(worker.sent_bytes);
             worker.moved_at = now;
+        }
+    }
+
+    /// Lets a congestion end before the regular check, by when fast workers would have emptied their queues.
+    pub fn recheck_if_cheap(&mut self) {
+        if self.is_congested && self.queues.len() <= FEW_WORKERS {
+            self.check_at = Time::ZERO;
         }
     }
 
