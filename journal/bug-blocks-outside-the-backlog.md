@@ -9,7 +9,7 @@
 | each of eight decodes took a buffer as long as its block, for side information | 32 | that is read 256 KiB at a time: 2 |
 | the write under way | 20 | counts towards the backlog |
 | blocks that lack a frame. At a loss of 0.1% that is over a third of all 4 MiB blocks, and a repair waits behind the relay's whole queue | 64 | count towards the backlog. Alone they never stop the reading, or their repairs would not come |
-| what a socket's thread read ahead | 20 | 12, by loans of half the length |
+| what a socket's thread read ahead | 20 | 12: it stops once it is 3 MiB ahead |
 | idle buffers of sizes that no longer come, in two pools | 112 | a fresh buffer takes their place |
 
 So a worker of this test cannot pass about 133 MB, for which sixteen blocks must await a repair at once. The relay's bound is about 130: one full queue, and one sender's window.
@@ -26,5 +26,5 @@ Peaks in MB over 20 runs each, as least, median and most, with three to four tim
 | sender, with no loss | 84, 89, 93 | 83, 89, 93 |
 | master | 45, 46, 46 | 44, 46, 46 |
 
-Without the shorter loans, ten runs with loss gave the worker 104 to 117. Pausing the workers at random, for up to 1.3 s, took it to 122 at most, and the relay to 118.
+With the old read-ahead, ten runs with loss gave the worker 104 to 117. Pausing the workers at random, for up to 1.3 s, took it to 122 at most, and the relay to 118.
 To give up unrepaired blocks sooner would lower the bound further, but each then crosses the link twice.
