@@ -28,3 +28,7 @@ Peaks in MB over 20 runs each, as least, median and most, with three to four tim
 
 With the old read-ahead, ten runs with loss gave the worker 104 to 117. Pausing the workers at random, for up to 1.3 s, took it to 122 at most, and the relay to 118.
 To give up unrepaired blocks sooner would lower the bound further, but each then crosses the link twice.
+
+**The sender's margin was an accident of the load.** With only about as much work as cores, its figure with loss reached 128 in 50 runs. Each request for a block that it had let go within 250 ms raised its repair cache by eight blocks,
+so the faster the machine, the more it kept. That cache may now grow by only a sixteenth of the bytes sent, which is 38 MB in this test. In 40 such runs its figure was then 74 at most. The worker's was 126 at most, over all 90.
+What this costs a lossy link in its first gigabytes was not measured.
