@@ -55,6 +55,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Reading back before trainers ask](reading-back-before-trainers-ask.md): a clock that stands still while the slice is read
 - [A worker's pipeline, and long slices](a-workers-pipeline.md): writes, memory for each sample, and the aims that were missed
 - [What bounds one worker](what-bounds-one-worker.md): its links and not its store; smaller tables, and a list that is made as the slice arrives
+- [Tiny samples in long slices](tiny-samples-in-long-slices.md): work in the order of ids and of writing, samples placed by their next owner, and the aims that are still missed
 - [Where a worker's time goes, at 1 MB](where-a-workers-time-goes.md): cores, `fallocate` and a file's lock, and the windows that are no bound
 - [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index
 - [When the index outgrows its allowance](when-the-index-outgrows-its-allowance.md): who pays for samples that lie in many pieces

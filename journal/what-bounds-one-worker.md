@@ -46,3 +46,4 @@ The shell now reads a caller that has hung up even then. To accept nobody meanwh
 Four times the speed would take one table by row for both, and samples that are served and listed in runs as they lie on the disk. That was not built.
 A restart still scans the index, plans, turns and lists, one after another. The scan now reads 64 KiB at a time.
 The one run since had up to twenty times more work than cores: epochs of 1 KB samples took 178 s, a heartbeat came 7.9 s late, and a restart took 63 s. So neither short turns nor a quicker restart has been shown.
+[The next attempt](tiny-samples-in-long-slices.md) measured both.
