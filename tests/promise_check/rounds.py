@@ -395,10 +395,17 @@ def degraded(job):
 
 
 def one_master_down(job):
-    """Trainers restart within their epoch while one master stays down."""
+    """Trainers restart within their epoch while one master stays down, paused or cut off."""
     job.order(held=WORKERS)
     time.sleep(1)
-    bounce(job, job.rng.choice(job.masters), stays_down=True)
+    host, how = job.rng.choice(job.masters), job.rng.choice(["down", "paused", "cut off"])
+    if how == "down":
+        bounce(job, host, stays_down=True)
+    elif how == "paused":
+        fault(job, "pause", [host], [host])
+        job.pause(host)
+    else:
+        split(job, [host])
     restart_trainers(job, "all restart")
     job.order(held=[])
     expect(job, "outlives", job.settings["bound"])
