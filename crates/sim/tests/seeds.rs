@@ -418,3 +418,8 @@ fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
 fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
     assert_eq!(run(200_020_014_263).err(), None);
 }
+
+#[test]
+fn a_worker_whose_retries_have_no_room_tells_the_master() {
+    assert_eq!(run(2_390_030_136).err(), None);
+}

@@ -129,7 +129,8 @@ impl Fetcher {
     }
 
     pub fn lacks_room(&self, cache: &SampleCache) -> bool {
-        self.to_fetch.front().is_some_and(|&sample| !cache.plan().may_fetch(sample, 0))
+        let mut next = self.to_fetch.front().copied().into_iter().chain(self.retries.iter().next());
+        next.any(|sample| !cache.plan().may_fetch(sample, 0))
     }
 
     /// Neither the stream nor a peer will bring more of the drafts that are not awaited.
