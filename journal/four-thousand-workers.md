@@ -58,6 +58,9 @@ With those two changes, one run at 6b75eaec on a busy machine gave 17% when idle
 
 Three runs on a quiet machine were lost to the script. It gave each worker a thread of one Python process, which then spent 16 cores on passing the GIL round, and had not asked for the first epoch after 240 s.
 
+At 3c5fa86d, three runs on 32 quiet cores met all three aims: 7 to 8% when idle, 0.78 to 0.91 CPU s and no more memory for reconnecting, and releases on a fifth of a core, also under a new master.
+[The benchmarks](../docs/benchmarks.md#four-thousand-workers) have the table. The quiet machine and LTO may account for much of that, since 6b75eaec was not run there.
+
 ## A thousand workers
 
 120,000 samples of 32 KB at 427 Mbit/s had a period of 12.33 s at bb8da79c, in one run on 32 quiet cores. Their bytes need 11.40 s, and the aim was 11.7.
@@ -75,3 +78,23 @@ The nodes' debug logs show where it went. This is one epoch with samples of 4 KB
 
 So the link waited for the trainers, and not for the master. `bench` runs them as 1,000 threads of one process. Each call of the client compared its socket's path with up to 1,000 others, under one lock,
 to find what that worker had handed over. That is now a hash map. The profile also showed workers comparing and copying all 1,000 names: `Arc<[String]>` takes no shortcut for a clone. `Membership` now does.
+
+With both, six epochs in three runs at 3c5fa86d took 11.74 to 11.84 s, against 12.11 and 12.15 s in one run of 64043b3a. They were not timed apart. **The aim of 11.7 s is missed by 0.1 s.**
+The remaining 0.4 s was not traced again. By the table it is the ballot, the workers' planning, and trainers that hash 3.8 GB before they free their slices. Here 1,000 machines do all that on 32 cores.
+
+## What the new data path costs elsewhere
+
+The same runs timed `reshuffle bench` at 64043b3a and 3c5fa86d in turn, on tmpfs, three times each but for the old job of 1,000. The small jobs ran beside that job's first epoch, so only the old version's first run had the same company
+as the new one's three. Its figures come first.
+
+| | 64043b3a | 3c5fa86d |
+|---|---|---|
+| 4 workers, 8,000 x 110 KB, all on two cores: period | 0.72 to 1.29 s; alone 0.76 to 0.86 | 0.69 to 0.82 s |
+| 16 workers, 960 x 16 KB at 10 Mbit/s: period | 2.08 s | 2.07 to 2.09 s |
+| 8 workers, 16,000 x 110 KB, `--train-s 4 --discard`, four epochs: workers' CPU | 38.6 s; alone 25.2 and 26.5 | 31.3 to 35.4 s |
+| its relay's CPU | 5.1 s; alone 4.2 and 4.5 | **7.2 to 7.5 s** |
+| 1,000 workers, three epochs: workers' CPU | 466 s | 389 to 394 s |
+| its master's | 42 s | 14 to 15 s |
+| its relay's | 26 s | **46 to 47 s** |
+
+No period is worse. The relay takes 1.4 to 1.8 times the CPU at these low rates, which is not traced. Whether a worker takes more from its trainers is open: the new figures lie between the old ones.
