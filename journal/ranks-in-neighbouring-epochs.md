@@ -52,6 +52,10 @@ Batch n was not enough for either: when gradients accumulate, or behind a prefet
 The rank in trouble makes its batches up to there from the slice before it asks. Under `"skip"` a batch counts as begun only after the meeting before it, or that rank would wait for the one that waits for it.
 Spilling to `$TMPDIR` instead of raising was considered again, and left: it is disk that nobody granted.
 
+That works only if no rank demands an epoch outside a batch that it has begun. A resume under `"skip"` did: each rank waited for its own first epoch before the first meeting. With ranks in two epochs and no room,
+the fast one waited for the release, the release for the slow one's batch, and that batch for the meeting. The start now waits only for the earliest epoch of any rank, which all ask for anyway. `"raise"` has no meetings, and never hung.
+A meeting was also the trainer's one wait that heard neither the alarm nor its own thread's failure, and now hears both. Counting a wait there as idle was not built: it would cost 20 s, and stop ranks at different batches.
+
 Skipping at the moment of the release would depend on prefetchers and timing. So under `"skip"` ranks publish their epoch after every m-th batch and read the greatest before the next; m is 1 to 32, by the size of a share.
 Under DDP the step between has already brought every rank there. Since any number of rests can be set aside, a release never waits for this decision.
 

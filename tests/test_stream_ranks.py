@@ -298,6 +298,48 @@ def test_ranks_with_no_room_for_a_rest_all_raise_at_one_batch_and_can_save(up, t
     assert one == other
 
 
+def resume_out_of_memory(folder, rank, socket):
+    share.MEMORY_FRACTION, stops = 0, []
+    for policy in "raise", "skip":
+        open_ours = partial(open_stream, socket, reshuffle.pack(32 + 16 * rank, 1), laggards=policy)
+        unbroken = train(open_ours(spill_dir=folder), 40)[0]
+        batches = train(stream := open_ours(spill_dir=folder), 34)[0]
+        assert stream.epoch == rank
+        for _ in range(2):
+            stream = open_ours(state=stream.state_dict())
+            with pytest.raises(reshuffle.Unreadable, match=r"rank w0/0 cannot keep"):  # noqa: PT012
+                for count, batch in enumerate(stream, 1):
+                    batches.append(tokens_of(batch))
+                    stream.commit(count)
+                    dist.barrier()
+            stream.gather()
+            stops.append(len(batches))
+        batches += train(open_ours(state=stream.state_dict(), spill_dir=folder), 4)[0]
+        assert batches[:40] == unbroken
+    return stops
+
+
+def test_ranks_that_resume_in_two_epochs_with_no_room_all_raise_at_one_batch(up, tmp_path):
+    one, other = on_ranks(up(2), ["w0", "w1"], partial(resume_out_of_memory, tmp_path))
+    assert one == other
+
+
+def miss_a_meeting(rank, socket):
+    """Rank 0 stays in a collective call while rank 1 makes the batch that begins epoch 1."""
+    share.MEMORY_FRACTION, laggards.IDLE_S = 0, 0.5
+    batches = iter(open_stream(socket, reshuffle.pack(1000 if rank else 32, 1), laggards="skip"))
+    next(batches)
+    for turn in 1, 0:
+        if turn == rank:
+            with pytest.raises(reshuffle.Unreadable, match=r"rank w0/0 cannot keep"):
+                list(islice(batches, 2))
+        dist.barrier()
+
+
+def test_a_rank_does_not_wait_to_compare_epochs_with_one_that_has_given_up(up):
+    on_ranks(up(2), ["w0", "w1"], miss_a_meeting)
+
+
 def test_a_loop_that_waits_for_ranks_with_batches_left_is_told_why(up, monkeypatch, caplog):
     monkeypatch.setattr(_progress, "EXPLAIN_AFTER_S", 0)
     cluster = up(2)

@@ -83,14 +83,10 @@ class Epochs:
 
     def share(self, epoch: int) -> Share:
         """Waits for the epoch's release."""
-        wait = Wait(self._dataset._timeout)
         with self._changed:
             self._wanted = max(self._wanted, epoch)
             self._changed.notify_all()
-            while not self._changed.wait_for(lambda: self._opened >= epoch or self._failure, 0.1):
-                wait.go_on(self._waiting_for)
-            if self._failure and self._opened < epoch:
-                raise self._failure
+            self._await_opened(epoch)
             if epoch not in self._shares:
                 raise _gone(epoch)
             return self._shares[epoch]
@@ -113,9 +109,20 @@ class Epochs:
         return replace(position, steps=steps)
 
     def await_start(self) -> None:
-        """Raises if the ranks cannot begin together."""
-        if self._opened < 0:
-            self.share(self._start.position.first_epoch)
+        """Waits for the earliest epoch of any rank. Raises if the ranks cannot begin together.
+
+        This rank's own may be later. Only a batch that has begun may demand an epoch, since a rank with no
+        room for its rest makes that batch before it asks.
+        """
+        with self._changed:
+            self._await_opened(0)
+
+    def _await_opened(self, epoch: int) -> None:
+        wait = Wait(self._dataset._timeout)
+        while not self._changed.wait_for(lambda: self._opened >= epoch or self._failure, 0.1):
+            wait.go_on(self._waiting_for)
+        if self._opened < epoch:
+            self._check_failure()
 
     def begin_batch(self) -> None:
         """Raises if a rank has fallen behind, or has no room for its rest."""
@@ -123,6 +130,12 @@ class Epochs:
             if self._is_asking:  # Other ranks may have heard of the release already.
                 self._alarm.listen()
             self._alarm.begin_batch(self._check_failure)
+
+    def check_running(self) -> None:
+        """Raises if the ranks cannot all go on, so that a wait for their batches might never end."""
+        if self._alarm:
+            self._alarm.check()
+        self._check_failure()
 
     def _check_failure(self) -> None:
         if self._failure:

@@ -83,8 +83,15 @@ class Alarm:
             if not self._error:
                 self._begun = self._pace.batches + 1
                 return
-        if self._pace.batches >= self._await_last_batch(on_wait):
-            raise self._error
+        self._await_last_batch(on_wait)
+        self.check()
+
+    def check(self) -> None:
+        """Raises if the last batch is known, and has been made. It begins none."""
+        if self._error:
+            self.listen()
+            if self._last_batch is not None and self._pace.batches >= self._last_batch:
+                raise self._error
 
     def _await_last_batch(self, on_wait: Callback) -> int:
         self.listen()
@@ -119,7 +126,7 @@ class Meetings:
             self._board.contribute(f"lead/{batches}", epoch, replaces=f"lead/{self._told}")
             self._told = batches
 
-    def leading_epoch(self, batches: int) -> int:
+    def leading_epoch(self, batches: int, check: Callback) -> int:
         """The furthest rank's after so many batches. It is 0 if they do not meet then."""
         if batches % self._batches_apart:
             return 0
@@ -129,7 +136,12 @@ class Meetings:
                 f'every rank to take {batches} batches. Under laggards="skip" all must take equally many, so '
                 "give any filter to Stream as a stage"
             )
-            _, lead = self._board.await_note(f"lead/{batches}", lambda: wait.go_on(whom))
+
+            def on_wait() -> None:
+                check()
+                wait.go_on(whom)
+
+            _, lead = self._board.await_note(f"lead/{batches}", on_wait)
             self._heard = batches
             if lead > self._leads[-1][1]:
                 self._leads.append((batches, lead))

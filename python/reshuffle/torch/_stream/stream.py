@@ -217,7 +217,7 @@ class Stream:
             pace.idle_since = None
             try:
                 # A batch counts as begun only once no other rank can hold it up.
-                leading_epoch = meetings.leading_epoch(pace.batches) if meetings else 0
+                leading_epoch = meetings.leading_epoch(pace.batches, epochs.check_running) if meetings else 0
                 epochs.begin_batch()
                 source.skip_to(leading_epoch - 1)
                 batch, mark = _checked_pair(next(pairs, None), mark)
