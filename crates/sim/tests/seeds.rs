@@ -423,3 +423,8 @@ fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
 fn a_worker_whose_retries_have_no_room_tells_the_master() {
     assert_eq!(run(2_390_030_136).err(), None);
 }
+
+#[test]
+fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
+    assert_eq!(run(10_390_041_320).err(), None);
+}

@@ -168,9 +168,17 @@ impl Council {
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.
     pub fn may_tell(&self, link: LinkId) -> bool {
         let is_listed = |remote: &Remote| self.current().is_some_and(|record| remote.is_listed_in(record));
-        let remote = self.remotes.get(&link).filter(|it| it.is_examined);
+        let remote = self.remotes.get(&link).filter(|it| it.is_examined && !self.knows_a_later_commit(it));
         remote.is_some_and(|it| is_listed(it) || self.is_confirmed_since(it.came_at))
             && !self.is_about_to_change_the_settings()
+    }
+
+    /// After a forced split, our own proposal may outrank the other side's record, which outranks our current one.
+    fn knows_a_later_commit(&self, remote: &Remote) -> bool {
+        let both = remote.summary.record.as_ref().zip(self.current());
+        both.is_some_and(|(theirs, ours)| {
+            theirs.is_committed && theirs.run == ours.run && theirs.number > ours.number
+        })
     }
 
     /// Whether this master has yet to lead, and hears no worker that has run since the latest record.
