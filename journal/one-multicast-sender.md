@@ -139,3 +139,31 @@ With what was kept, in three runs of 3 s each, by turns, on a quiet 32-core EPYC
 Two of the 16 cores idle in all but the second row. 110 KB was not run again, and against the mended loop probably misses its 0.5.
 
 With samples of 16 bytes, in a first epoch under `peers`, the profile is flat: 60% in the encoders, 23% in the loop and 17% in the planner, of which half is `Seats::worker`. Nothing was tried there.
+
+## What listeners cost a bare loop
+
+The real sender is heard by an auditor, and the bare loop by nobody. Commit `ba5fac40` also times the bare loop while the auditor's sockets take every datagram. It was never run on a quiet machine, so it is not in the tree.
+These are single runs at `609165cf`, with `--seconds 2 --corpus 2GB`, at a high priority on 32 cores under a load of 100 to 280. In Gbit/s:
+
+| | `TRY` | bare | bare, if heard | the sender | its CPU s a GB | its cores |
+|---|---|---|---|---|---|---|
+| 1 MB | | 99.6 | 72.4 | 40.5 | 2.04 | 10.3 |
+| | `dswpl` | 97.8 | 60.6 | 41.0 | 2.20 | 11.3 |
+| | `dswplnWc` | 102.6 | 74.6 | 28.7 | 2.12 | 7.6 |
+| | `d2` | 81.3 | 57.8 | 38.7 | 2.19 | 10.6 |
+| 16 KB | `d` | 64.1 | 52.9 | 12.1 | 3.98 | 6.0 |
+| | `daAbnWc` | 64.2 | 55.4 | 10.4 | 3.65 | 4.7 |
+| MTU 1500, 1% lost | `d` | 81.0 | 66.5 | 30.3 | 2.98 | 11.4 |
+| | `dswnW` | 83.8 | 59.6 | 22.8 | 2.99 | 8.6 |
+
+`2` gives the bare loop our second pass through memory. `d`: trainers discard what they have read. `s`: pieces of a quarter the size. `w`: frames are put together in the cache, headers and all, and then written out in whole lines.
+`p`: the start of each page of the next burst is prefetched. `l`: 16 lanes. `n`: busy threads take the lowest priority. `W`: three times the lead and the window. `c`: four times the chunks in hand. `a`: no advice to the kernel before reads.
+`A`, `b`: batches of announcements, and of work, three times as long.
+
+**At 1 MB, being heard leaves a bare loop 0.62 to 0.73 of its rate.** Of the 123 to 131 Gbit/s of a quiet machine that would be 76 to 96, so behind this veth even a sender with no protocol at all would probably miss 100 on 16 such cores.
+**With the second pass too it made 0.58,** which is under the aim of 0.6. So that aim seems to need lanes that read, hash, XOR, seal and send in one pass. They were not built; in the bare loop one pass is worth up to a quarter more.
+
+The rows at 16 KB and with loss are far from that bound, and what holds them was not removed. Only the second trial at 16 KB lowered the CPU for a GB. The load hides what any trial does to the rate: most of all `n`, which hands the cores to other work.
+
+The interface's counter, read every 20 ms, shows some of the idle cores. In each epoch of about 3 s the link stood still for 40 ms, ran for 120, and stood still for 140 more. We take the second pause to be the wait for trainers that keep their slices, which `d` should end; that is not confirmed.
+Without packet steering, the sender's CPU for a GB went from 2.16 to 2.30 s, at the same rate.

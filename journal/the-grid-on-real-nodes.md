@@ -77,6 +77,24 @@ so that period says nothing of us. In all three runs the sender at times dropped
 At 300 a period is 1.03 to 1.05 times its bytes' time. Scaled to the reference job, where 1,200 MB are 240 s, the bytes take 235 s without a fault and 244 s with the wipe, and the periods 241 to 249 s and 257 s. Samples of 1 MB take about 2% off
 by `plan`. **So four minutes with both loss and a replaced machine are not shown:** the bytes alone would just fit, and the period would not.
 
+**Where the link stands idle.** With the loss drawn by each worker and not by its port, bursts cross the bridge whole, and it carries the job's own rate. One run at `53c2cd8f`, on a busy machine:
+
+    make fabric-job ARGS='--workers 240 --readers 240 --samples 57600 --mtu 1500 --link 800Mbit --loss 0.01 --wipe w7 --fault-at 2.01 --epochs 4'
+
+| epoch | MB, by `tc` | period | its bytes' time |
+|---|---|---|---|
+| before the wipe | 1,167 | 12.01 s | 11.67 s |
+| with the wipe | 1,202 | 12.31 s | 12.02 s |
+| after it | 1,199 | 12.13 s | 11.99 s |
+
+The link's counter, read ten times a second, was at its rate but for 0.1 to 0.2 s at each release, and 0.1 s at about the time of the restart. So most of the 1.7 s that the run above lost was probably the overloaded bridge's.
+Scaled whole, 12.31 s are **246 s**. If the two pauses do not grow with the job it is 241 s, and with samples of 1 MB about 236; both are only computed.
+
+- With credentials, an epoch in which a worker is replaced took 10.05 s in two smaller jobs whose bytes needed 5.5 and 3.6. That fits the 10 s for which a name is kept for its last holder.
+- Frames in datagrams need no checksum, version or sender. Without them a block for 8 to 12 receivers has shards of 1,408 bytes and not 1,344, which saves 1.0% (computed). That is commit `50319074`.
+  It passed the simulation but was not kept: it fails two of the frames' own tests. In one, a flipped bit in another frame's version makes it pass for the form with no checksum.
+- The stream pauses for a worker that restarts, though among 240 that worker would miss only 3% of the bytes sent meanwhile. Not pausing was not tried.
+
 Rings in two rounds were said to reach the same bytes with no XORs. With the braids filtered out of `grid/choice.rs`, 16 workers and 20,000 x 8 KB sent these MB. So they do, but only
 with half a slice more of disk, for the second round in hand.
 
