@@ -4,6 +4,7 @@
 //! version u8 | checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
 //! version u8 | checksum u32 | 0x8000 + block bytes, u16 | the block
 //! version u8 | checksum u32 | 0xffff | block bytes u32 | the block
+//! shard limit u8 | block bytes u24 | shard u16 | block number u32 | the shard's bytes
 //! ```
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
@@ -11,8 +12,8 @@
 //! The third is the same for a long block, on a link that loses nothing. Nobody need copy it, and its checksum covers only its
 //! start, with the block's header: the hashes in that guard the rest.
 //!
-//! A block that travels in datagrams has shorter shards, to fit the MTU. It always takes the first form, and the top
-//! byte of its `block bytes` is the *shard limit*, in units of 64 bytes.
+//! The fourth is for a block that travels in datagrams, whose shards must fit the MTU. Its *shard limit* is in units of 64 bytes,
+//! and is above any version. The seal or the connection that brings it stands in for a checksum, and says who sent it.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -29,6 +30,8 @@ use crate::{
 
 pub const MAX_FRAME_BYTES: usize = 9000;
 pub const HEADER_BYTES: usize = 19;
+/// At MTU 1500, this leaves room for 22 units and 12 receivers.
+pub const DATAGRAM_HEADER_BYTES: usize = 10;
 const SINGLE_HEADER_BYTES: usize = 7;
 const LONG_HEADER_BYTES: usize = 11;
 /// Mark the second form, and the third.
@@ -41,7 +44,7 @@ pub const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
 /// Keeps the numbers of the longest block's shards below [`SINGLE_FRAME`].
 const MIN_SHARD_LIMIT: u8 = 6;
-const SHARD_LIMIT_SHIFT: u32 = 24;
+const _: () = assert!(version::FRAMES.version < MIN_SHARD_LIMIT && MAX_BLOCK_BYTES < 1 << 24);
 
 newtype! {
     /// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
@@ -130,6 +133,7 @@ impl Sharding {
 
     pub fn header_bytes(&self) -> usize {
         match (self.is_anonymous(), self.is_long()) {
+            _ if self.is_for_datagrams() => DATAGRAM_HEADER_BYTES,
             (false, _) => HEADER_BYTES,
             (true, false) => SINGLE_HEADER_BYTES,
             (true, true) => LONG_HEADER_BYTES,
@@ -143,6 +147,7 @@ impl Sharding {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Frame<'a> {
+    /// A frame for datagrams names no sender, until it is [`Self::sent_by`] one.
     pub block: BlockId,
     pub sharding: Sharding,
     pub shard: u16,
@@ -151,6 +156,10 @@ pub struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    pub fn sent_by(self, sender: Incarnation) -> Self {
+        Self { block: BlockId { sender, ..self.block }, ..self }
+    }
+
     /// Appends the frame that carries this shard.
     pub fn write(out: &mut Vec<u8>, block: BlockId, sharding: Sharding, shard: u16, content: &[u8]) {
         assert_eq!(
@@ -165,7 +174,12 @@ impl<'a> Frame<'a> {
     }
 
     /// Writes the header of a frame whose content is in place.
-    pub(crate) fn finish(frame: &mut [u8], block: BlockId, sharding: Sharding, shard: u16) {
+    pub(crate) fn finish(mut frame: &mut [u8], block: BlockId, sharding: Sharding, shard: u16) {
+        if sharding.is_for_datagrams() {
+            frame.put_u32_le((sharding.block_bytes as u32) << u8::BITS | u32::from(sharding.shard_limit));
+            frame.put_u16_le(shard);
+            return frame.put_u32_le(block.number);
+        }
         frame[0] = version::FRAMES.version;
         let mut fields = &mut frame[CHECKSUM.end..];
         if sharding.is_long() {
@@ -177,17 +191,26 @@ impl<'a> Frame<'a> {
             fields.put_u16_le(shard);
             fields.put_u32_le(block.sender.0);
             fields.put_u32_le(block.number);
-            fields.put_u32_le(
-                sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT,
-            );
+            fields.put_u32_le(sharding.block_bytes as u32);
         }
-        let checksum = checksum_of(frame, sharding);
+        let checksum = checksum_of(frame);
         frame[CHECKSUM].copy_from_slice(&checksum);
     }
 
     fn read(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        version::FRAMES.check(*bytes.first().ok_or(Malformed("frame"))?)?;
-        Ok(Self::read_fields(bytes).ok_or(Malformed("frame"))?)
+        let frame = match *bytes.first().ok_or(Malformed("frame"))? {
+            MIN_SHARD_LIMIT.. => Self::read_datagram_fields(bytes),
+            version => version::FRAMES.check(version).map(|()| Self::read_fields(bytes))?,
+        };
+        Ok(frame.ok_or(Malformed("frame"))?)
+    }
+
+    fn read_datagram_fields(bytes: &'a [u8]) -> Option<Self> {
+        let mut fields = bytes;
+        let (lengths, shard) = (fields.try_get_u32_le().ok()?, fields.try_get_u16_le().ok()?);
+        let block = BlockId { number: fields.try_get_u32_le().ok()?, ..BlockId::default() };
+        let sharding = Sharding::for_datagrams((lengths >> u8::BITS) as usize, lengths as u8)?;
+        Self::starting(bytes, block, sharding, shard)
     }
 
     fn read_fields(bytes: &'a [u8]) -> Option<Self> {
@@ -199,25 +222,22 @@ impl<'a> Frame<'a> {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: Incarnation(word()?), number: word()? }, word()? as usize, lead),
         };
-        let block_bytes = length % (1 << SHARD_LIMIT_SHIFT);
-        let sharding = match (length >> SHARD_LIMIT_SHIFT) as u8 {
-            0 if !(1..=MAX_BLOCK_BYTES).contains(&block_bytes) => return None,
-            0 if lead == LONG_FRAME => Sharding::whole(block_bytes),
-            0 => Sharding::of(block_bytes),
-            shard_limit => Sharding::for_datagrams(block_bytes, shard_limit)?,
-        };
-        if sharding.is_anonymous() != (lead >= SINGLE_FRAME)
-            || sharding.is_long() != (lead == LONG_FRAME)
-            || shard >= sharding.originals + sharding.parities()
-        {
+        if !(1..=MAX_BLOCK_BYTES).contains(&length) {
             return None;
         }
-        Some(Self {
-            block,
-            sharding,
-            shard,
-            bytes: bytes.get(..sharding.header_bytes() + sharding.bytes_of(shard))?,
-        })
+        let sharding = if lead == LONG_FRAME { Sharding::whole(length) } else { Sharding::of(length) };
+        if sharding.is_anonymous() != (lead >= SINGLE_FRAME) || sharding.is_long() != (lead == LONG_FRAME) {
+            return None;
+        }
+        Self::starting(bytes, block, sharding, shard)
+    }
+
+    fn starting(bytes: &'a [u8], block: BlockId, sharding: Sharding, shard: u16) -> Option<Self> {
+        if shard >= sharding.originals + sharding.parities() {
+            return None;
+        }
+        let bytes = bytes.get(..sharding.header_bytes() + sharding.bytes_of(shard))?;
+        Some(Self { block, sharding, shard, bytes })
     }
 
     pub fn content(&self) -> &'a [u8] {
@@ -226,15 +246,11 @@ impl<'a> Frame<'a> {
 
     /// Whether the checksum holds.
     pub fn is_intact(&self) -> bool {
-        self.bytes[CHECKSUM] == checksum_of(self.bytes, self.sharding)
+        self.sharding.is_for_datagrams() || self.bytes[CHECKSUM] == checksum_of(self.bytes)
     }
 }
 
-fn checksum_of(frame: &[u8], sharding: Sharding) -> [u8; 4] {
-    // A datagram's seal guards it better.
-    if sharding.is_for_datagrams() {
-        return [0; 4];
-    }
+fn checksum_of(frame: &[u8]) -> [u8; 4] {
     (XxHash3_64::oneshot(&frame[CHECKSUM.end..frame.len().min(MAX_FRAME_BYTES)]) as u32).to_le_bytes()
 }
 
