@@ -318,7 +318,9 @@ impl SampleReader for FileSample<'_> {
     }
 
     fn prefetch(&self, bytes: Range<u64>) {
-        if let Some(file) = self.on_disk() {
+        if !reshuffle_plan::trying(b'a')
+            && let Some(file) = self.on_disk()
+        {
             prefetch(&file, self.range.start + bytes.start..self.range.start + bytes.end);
         }
     }

@@ -174,6 +174,17 @@ pub struct UnsealedBurst {
 }
 
 impl UnsealedBurst {
+    pub fn touch_pages(&self) {
+        let start = self.plaintexts.as_ptr().addr().wrapping_neg() % 4096;
+        #[cfg(target_arch = "x86_64")]
+        for line in
+            self.plaintexts.get(start..).unwrap_or_default().chunks(4096).flat_map(|it| it.chunks(64).take(4))
+        {
+            // SAFETY: a prefetch has no effect but on time.
+            unsafe { std::arch::x86_64::_mm_prefetch(line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_T1) };
+        }
+    }
+
     pub fn datagrams(&self) -> usize {
         self.plaintexts.len().div_ceil(self.plaintext_bytes)
     }

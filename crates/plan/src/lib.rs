@@ -117,3 +117,10 @@ fn in_training_order<T: Ord>(mut slice: Vec<T>, spec: &JobSpec, epoch: Epoch, wo
     RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
     slice
 }
+
+/// Whether the variable `TRY` has this letter.
+pub fn trying(letter: u8) -> bool {
+    static LETTERS: std::sync::LazyLock<Vec<u8>> =
+        std::sync::LazyLock::new(|| std::env::var("TRY").unwrap_or_default().into());
+    LETTERS.contains(&letter)
+}

@@ -74,13 +74,25 @@ pub struct BareSender {
     record_bytes: usize,
     burst: Vec<u8>,
     filled: usize,
+    frames: Vec<u8>,
+    at: usize,
 }
 
 impl BareSender {
     /// A record is a datagram, or one of TLS. So many are sent with each call.
     pub fn new(reader: CorpusReader, sample_bytes: usize, record_bytes: usize, records: usize) -> Self {
         let (pieces, burst) = ([(); 3].map(|()| vec![0; PIECE_BYTES]), vec![0; records * record_bytes]);
-        Self { reader, sample_bytes, pieces, cipher: Cipher::new(), record_bytes, burst, filled: 0 }
+        Self {
+            reader,
+            sample_bytes,
+            pieces,
+            cipher: Cipher::new(),
+            record_bytes,
+            burst,
+            filled: 0,
+            frames: vec![1; if reshuffle_plan::trying(b'2') { 128 * records * record_bytes } else { 0 }],
+            at: 0,
+        }
     }
 
     /// Makes two packets of a ring of three samples, or one of a single sample. Returns their bytes.
@@ -115,6 +127,32 @@ impl BareSender {
         let mut done = 0;
         while done < bytes {
             let part = (self.record_bytes - self.filled % self.record_bytes).min(bytes - done);
+            if !self.frames.is_empty() {
+                let part = (self.burst.len() - self.filled).min(bytes - done);
+                let terms = [&self.pieces[packet][done..], &self.pieces[packet + 1][done..]];
+                reshuffle_wire::xor::UncachedWriter::new(&mut self.frames[self.at + self.filled..])
+                    .write_xor(part, &terms);
+                (self.filled, done) = (self.filled + part, done + part);
+                if self.filled == self.burst.len() {
+                    (self.filled, self.at) = (0, (self.at + self.burst.len()) % self.frames.len());
+                    for (from, to) in self.frames[self.at..]
+                        .chunks(self.record_bytes)
+                        .zip(self.burst.chunks_mut(self.record_bytes))
+                    {
+                        let nonce = Nonce::assume_unique_for_key([0; 12]);
+                        _ = self.cipher.0.seal_out_of_place_scatter(
+                            nonce,
+                            Aad::from([0; 26]),
+                            from,
+                            to,
+                            &[],
+                            &mut [0; 16],
+                        );
+                    }
+                    send(&self.burst)?;
+                }
+                continue;
+            }
             let (into, first) =
                 (&mut self.burst[self.filled..][..part], &self.pieces[packet][done..][..part]);
             xor_of(into, first, if is_coded { &self.pieces[packet + 1][done..] } else { &[] });

@@ -35,6 +35,7 @@ pub fn check(
     wait: &mut impl FnMut(&Progress) -> ControlFlow<()>,
 ) -> Result<()> {
     let (mut read, mut expected, epoch) = (Vec::new(), Vec::new(), slice.epoch());
+    let (mut discarded, mut unsaid_bytes) = (0, 0);
     for position in 0..slice.len() {
         let bytes = slice.size(position, wait)?;
         read.resize(bytes, 0);
@@ -42,6 +43,11 @@ pub fn check(
         slice.read_into(position, &mut read, wait)?;
         corpus.read(slice.key(position, wait)?, bytes as u64, 0, &mut expected)?;
         ensure!(read == expected, "epoch {epoch}: the sample at position {position} is not the corpus's");
+        unsaid_bytes += bytes;
+        if reshuffle_plan::trying(b'd') && unsaid_bytes >= 4 << 20 {
+            slice.discard(discarded..=position)?;
+            (discarded, unsaid_bytes) = (position + 1, 0);
+        }
     }
     Ok(())
 }

@@ -53,8 +53,11 @@ struct OpenBlock<'a> {
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
         let (blocks_made, reads_made) = Default::default();
-        let pieces =
-            PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
+        let pieces = PieceBuffer::of_at_most(if corpus.is_on_disk() {
+            PIECE_BUFFER_BYTES >> (2 * u32::from(reshuffle_plan::trying(b's')))
+        } else {
+            REMOTE_ITEM_BYTES
+        });
         Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), pieces }
     }
 

@@ -73,7 +73,11 @@ impl<T> SendQueue<T> {
 
     /// Whether the pool should be given another batch.
     pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
-        let lead = if pool.lead_bytes() == 0 { LEAD } else { REMOTE_LEAD };
+        let lead = if pool.lead_bytes() == 0 {
+            LEAD * if reshuffle_plan::trying(b'W') { 3 } else { 1 }
+        } else {
+            REMOTE_LEAD
+        };
         let lead_bytes = self.sent.bytes_in(lead).min(MAX_LEAD_BYTES).max(pool.lead_bytes());
         (self.ready_bytes < READY_BYTES && self.encoding < pool.width())
             || self.ready_bytes + self.encoding_bytes < lead_bytes

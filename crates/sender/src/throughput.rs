@@ -33,7 +33,8 @@ impl Throughput {
     }
 
     pub fn batch_bytes(&self) -> u64 {
-        self.bytes_in(BATCH).clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
+        let n = if reshuffle_plan::trying(b'b') { 3 } else { 1 };
+        self.bytes_in(n * BATCH).clamp(MIN_BATCH_BYTES, u64::from(n) * MAX_BATCH_BYTES)
     }
 
     pub fn bytes_in(&self, time: Duration) -> u64 {

@@ -67,7 +67,12 @@ impl FramedBlock {
     ) -> Result<(), E> {
         let (head, bytes) = message.split_at_mut(self.message_head.len());
         head.copy_from_slice(&self.message_head);
-        let mut frames = Frames { bytes, sharding: self.sharding };
+        let mut frames = Frames {
+            bytes,
+            id,
+            sharding: self.sharding,
+            is_staged: self.sharding.is_for_datagrams() && reshuffle_plan::trying(b'w'),
+        };
         let payload_at = self.written_header.len();
         frames.set(0..payload_at, &[&self.written_header]);
 
@@ -105,6 +110,8 @@ impl FramedBlock {
 /// A block's frames, end to end.
 struct Frames<'a> {
     bytes: &'a mut [u8],
+    id: BlockId,
+    is_staged: bool,
     sharding: Sharding,
 }
 
@@ -119,6 +126,30 @@ impl Frames<'_> {
         let mut writer = UncachedWriter::new(self.bytes);
         writer.skip(at + at.div_ceil(shard_bytes) * header_bytes);
         let mut terms = SmallVec::<[&[u8]; 8]>::from_slice(terms);
+        if self.is_staged {
+            thread_local!(static STAGE: std::cell::RefCell<Vec<u8>> = std::cell::RefCell::new(vec![0; 48 << 10]));
+            return STAGE.with_borrow_mut(|stage| {
+                let mut filled = 0;
+                while at < range.end {
+                    let length = (range.end - at).min(shard_bytes - at % shard_bytes);
+                    if at % shard_bytes == 0 {
+                        Frame::finish(
+                            &mut stage[filled..],
+                            self.id,
+                            self.sharding,
+                            (at / shard_bytes) as u16,
+                        );
+                        filled += header_bytes;
+                    }
+                    crate::xor::xor_of_all(&mut stage[filled..][..length], &terms);
+                    terms.iter_mut().for_each(|term| *term = term.get(length..).unwrap_or_default());
+                    (at, filled) = (at + length, filled + length);
+                    if filled >= 24 << 10 || at == range.end {
+                        writer.write_xor(std::mem::take(&mut filled), &[stage]);
+                    }
+                }
+            });
+        }
         while at < range.end {
             let length = (range.end - at).min(shard_bytes - at % shard_bytes);
             writer.skip(if at % shard_bytes == 0 { header_bytes } else { 0 });
@@ -129,6 +160,9 @@ impl Frames<'_> {
     }
 
     fn finish(self, id: BlockId) {
+        if self.is_staged {
+            return;
+        }
         let frame_bytes = self.sharding.header_bytes() + self.sharding.shard_bytes;
         for (shard, frame) in (0..).zip(self.bytes.chunks_mut(frame_bytes)) {
             Frame::finish(frame, id, self.sharding, shard);

@@ -34,7 +34,7 @@ pub fn xor_of(target: &mut [u8], first: &[u8], second: &[u8]) {
 }
 
 /// Sets `target` to the XOR of any strings, each cut to its length or padded with zeros.
-fn xor_of_all(target: &mut [u8], terms: &[&[u8]]) {
+pub(crate) fn xor_of_all(target: &mut [u8], terms: &[&[u8]]) {
     xor_of(target, terms.first().unwrap_or(&&[][..]), terms.get(1).unwrap_or(&&[][..]));
     terms.iter().skip(2).for_each(|term| xor(target, term));
 }

@@ -46,7 +46,10 @@ struct Chunk {
 impl SegmentScheduler {
     /// `stream_bytes` need only be a rough guess.
     pub fn new(stream_bytes: u64) -> Self {
-        Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
+        Self::with(
+            segments_in(CHUNK_BYTES, stream_bytes),
+            CHUNKS_A_SENDER * if reshuffle_plan::trying(b'c') { 4 } else { 1 },
+        )
     }
 
     /// For a stream in reading order, of which a sender should have only about `in_hand_bytes` at once.

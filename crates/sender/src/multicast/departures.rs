@@ -32,7 +32,9 @@ impl<Sequel> Departures<Sequel> {
     }
 
     pub fn has_room(&self, throughput: &Throughput) -> bool {
-        self.bytes < throughput.bytes_in(WINDOW).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        self.bytes
+            < throughput.bytes_in(WINDOW).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+                * if reshuffle_plan::trying(b'W') { 3 } else { 1 }
     }
 
     pub fn add(&mut self, group: Ipv4Addr, burst: UnsealedBurst, throughput: &Throughput, out: &mut Outbox) {

@@ -35,15 +35,27 @@ impl SendingLanes {
     pub fn start(sockets: MulticastSender, waker: &Arc<Waker>) -> Self {
         let ((to_send, batches), (done, sent), sockets) =
             (unbounded::<(u64, Bursts)>(), unbounded(), Arc::new(sockets));
-        for _ in 0..thread::available_parallelism().map_or(1, NonZero::get).min(MAX_LANES) {
+        for _ in 0..thread::available_parallelism()
+            .map_or(1, NonZero::get)
+            .min(if reshuffle_plan::trying(b'l') { 16 } else { MAX_LANES })
+        {
             let (sockets, mut sealed) = (sockets.clone(), Vec::new());
-            spawn("send", batches.clone(), done.clone(), waker.clone(), move |(batch, bursts)| {
-                let outcome = bursts.into_iter().try_for_each(|(group, burst)| {
-                    burst.seal(&mut sealed);
-                    sockets.send_within(group, &sealed, burst.datagram_bytes(), LONGEST_WAIT)
-                });
-                Some((batch, outcome))
-            });
+            spawn(
+                "send",
+                batches.clone(),
+                done.clone(),
+                waker.clone(),
+                move |(batch, bursts): (u64, Bursts)| {
+                    let outcome = bursts.iter().enumerate().try_for_each(|(at, &(group, ref burst))| {
+                        if let Some((_, next)) = bursts.get(at + 1).filter(|_| reshuffle_plan::trying(b'p')) {
+                            next.touch_pages();
+                        }
+                        burst.seal(&mut sealed);
+                        sockets.send_within(group, &sealed, burst.datagram_bytes(), LONGEST_WAIT)
+                    });
+                    Some((batch, outcome))
+                },
+            );
         }
         Self { to_send, sent, warned_at: None }
     }

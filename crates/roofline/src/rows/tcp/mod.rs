@@ -32,7 +32,12 @@ const STREAM_HAS_BEGUN_BYTES: u64 = 4 << 20;
 /// `ring`'s stream, to eight relays.
 pub fn sender(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let start = |corpus: &str| Ok(vec![bench.start(&bench.near, "sender", corpus)?]);
-    let figure = measure(bench, sample_bytes, Job::Ring { null_relays: NULL_RELAYS }, start)?;
+    let figure = measure(
+        bench,
+        sample_bytes,
+        Job::Ring { null_relays: NULL_RELAYS << u32::from(reshuffle_plan::trying(b'R')) },
+        start,
+    )?;
     Ok(Figure { bare_bytes_per_s: bare::sender(bench, sample_bytes, 3)?, ..figure })
 }
 
