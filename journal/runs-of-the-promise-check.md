@@ -98,6 +98,9 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | b6066f3d | seeds 1500023 (from 0.1.0) and 1500024; `bad_files_dropped`, 1500301; `--launches`, 1501012 | 8 | 29 | 422 | G20 in 1 |
 | 9f00a72d | seeds 1500025 to 1500027; `--launches`, 1501013 to 1501015, one from 0.2.0 | 10 | 56 | 649 | none |
 | cd7c3db3 | seeds 1500028 and 1500029 (from 0.2.0); `--launches`, 1501016 | 5 | 22 | 259 | G15 in 1 |
+| up to 146a2a7c | seeds 1600001 to 1600015 and 1600903, seven with `--launches`, mostly on new rounds | 35 | 240 | 2,292 | G18 in 1, P7 in 1, [below](#missed-drops-removed-minorities-and-streams-with-no-memory) |
+| ba93d281, 93255639 | seeds 1600016 to 1600030 | 42 | 251 | 3,004 | D31 in 4. Three were void |
+| 429ac0c8, 700652d0 | seeds 1600031 to 1600035 | 9 | 54 | 624 | none |
 | bab21fd8 | seeds 1500030 to 1500035, one from 0.1.0; `--launches`, 1501017 to 1501019 | 17 | 81 | 875 | G20 in 1 |
 | 18277fe2 | seeds 1500036 to 1500040, one from each earlier version; `--launches`, 1501020 to 1501023 | 15 | 87 | 924 | G18 in 1 |
 | 56883aa7 | `bad_files_dropped` and `corpus_then_restart` on each transport, seeds 1500041 to 1500043; `--launches`, 1501024 | 7 | 43 | 589 | none |
@@ -231,3 +234,18 @@ PyTorch's `DistNetworkError`, for its lost store, came up through `Stream` whene
 
 **By hand,** these held: changes kept beside a manifest, on new, stale and adopted machines and with one of their files lost or cut; drops of thousands of rows from Parquet, gzipped JSON lines and tar in one mixture, with and without rounds;
 a `bucket` whose buffer held several epochs, across two changes of machines; and extreme weights, rounds and offsets.
+
+## Missed drops, removed minorities, and streams with no memory
+
+**The new rounds can fail.** On d60c7be2, which lacks their fixes, `remove_minority`, `cut_off_drop`, `bad_files_dropped` with no restart and `standby_missed_the_launch` each broke its promise in the first job (seeds 1600901 to 1600903).
+
+| found by | what happened | since |
+|---|---|---|
+| seed 1600009, then by hand | A first `--job` on a new head did not see the unnamed job's drops. It was refused if their files were gone, and on machines that were all new it trained on them | fixed by 30b0c988 |
+| seed 1600010 | A `Stream` under `"skip"` resumed with ranks in two epochs, and the slow one had no memory for its rest. It hung instead of raising | |
+| seeds 1600018, 1600025, 1600029 | With readers and one master down, trainers that asked anew every 0.4 s never got their slice. Each question put off the ballot that would answer it | fixed by 4080240a. `one_master_down` aims at it |
+
+**The check's own mistakes.** **partition** held a release to the corpus as of its first lease, but a worker that hands over late must leave out what was dropped meanwhile.
+The void jobs called `slice` with no `--manifest` after `no_corpus`.
+
+**Two rules were tightened.** `SampleDropped` had been accepted for any sample once something was dropped. And with readers, `alone` had checked nothing without a master.
