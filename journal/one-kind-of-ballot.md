@@ -61,3 +61,8 @@ goes without the other's. The master's side of that is restated in the model, si
 At ac9e63f8, 4 of 140,000 new seeds failed (from 7100000000): two early evictions, and two terms claimed with no quorum. b9342d84 mended them. At 225570b7, none of 40,000 failed (from 7200000000).
 **Both sweeps were of the forgery family alone,** which this entry at first did not say. They show nothing of launches, upgrades or lost ledgers. Sweeps of those found [more](bugs-of-runs-and-launches.md).
 Seed 102000000364 was the judge's mistake: under etcd it wanted no answer at all from other masters, who are now asked after a power cut.
+
+## After a split that was forced on both sides
+
+Seed 10390041320 has an operator force each side of a partition, which is the fault model's second limit. When the two met again, one master's fresh proposal outranked the other side's record,
+so it counted that side's worker as examined, and directed it by its own last *committed* record, which was earlier than the worker's. It now tells such a worker nothing until the proposal has passed.
