@@ -428,3 +428,9 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
     assert_eq!(run(10_390_041_320).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_that_learns_of_forgotten_releases_serves_no_earlier_slice() {
+    assert_eq!(run(10_890_041_626).err(), None);
+}
