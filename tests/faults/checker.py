@@ -381,7 +381,9 @@ class Checker:
             if self.corpus and self.corpus.get(read["key"], [0, None])[1] != read["hash"]:
                 yield f"{worker} read wrong bytes early for {read['key']!r}"
         for paced in self.lines["paced"]:
-            later = [read for read in reads if read["t"] > paced["t"]]
+            # The next epoch is whole at its release, so there only the threads' turns decide who reads first.
+            streamed = min(read["epoch"] for read in reads)
+            later = [read for read in reads if read["t"] > paced["t"] and read["epoch"] == streamed]
             for read in later:
                 meanwhile = Counter(it["worker"] for it in later if read["began"] < it["began"] < read["t"])
                 if meanwhile and statistics.median(meanwhile.values()) > read["of"] / 2:
