@@ -101,6 +101,8 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 | up to 146a2a7c | seeds 1600001 to 1600015 and 1600903, seven with `--launches`, mostly on new rounds | 35 | 240 | 2,292 | G18 in 1, P7 in 1, [below](#missed-drops-removed-minorities-and-streams-with-no-memory) |
 | ba93d281, 93255639 | seeds 1600016 to 1600030 | 42 | 251 | 3,004 | D31 in 4. Three were void |
 | 429ac0c8, 700652d0 | seeds 1600031 to 1600035 | 9 | 54 | 624 | none |
+| be0b9f44 | seeds 1610001 to 1610021: each transport, with and without etcd and readers, three from 0.2.0 | 42 | 222 | 2,857 | D15 in 9, while the machine stalled |
+| 4d13cdb5 | seeds 1620001 to 1620015: likewise, and three with `--launches` | 18 | 90 | 1,168 | none |
 | bab21fd8 | seeds 1500030 to 1500035, one from 0.1.0; `--launches`, 1501017 to 1501019 | 17 | 81 | 875 | G20 in 1 |
 | 18277fe2 | seeds 1500036 to 1500040, one from each earlier version; `--launches`, 1501020 to 1501023 | 15 | 87 | 924 | G18 in 1 |
 | 56883aa7 | `bad_files_dropped` and `corpus_then_restart` on each transport, seeds 1500041 to 1500043; `--launches`, 1501024 | 7 | 43 | 589 | none |
@@ -242,10 +244,15 @@ a `bucket` whose buffer held several epochs, across two changes of machines; and
 | found by | what happened | since |
 |---|---|---|
 | seed 1600009, then by hand | A first `--job` on a new head did not see the unnamed job's drops. It was refused if their files were gone, and on machines that were all new it trained on them | fixed by 30b0c988 |
-| seed 1600010 | A `Stream` under `"skip"` resumed with ranks in two epochs, and the slow one had no memory for its rest. It hung instead of raising | |
+| seed 1600010 | A `Stream` under `"skip"` resumed with ranks in two epochs, and the slow one had no memory for its rest. It hung instead of raising | fixed by 707957a0 |
 | seeds 1600018, 1600025, 1600029 | With readers and one master down, trainers that asked anew every 0.4 s never got their slice. Each question put off the ballot that would answer it | fixed by 4080240a. `one_master_down` aims at it |
 
 **The check's own mistakes.** **partition** held a release to the corpus as of its first lease, but a worker that hands over late must leave out what was dropped meanwhile.
 The void jobs called `slice` with no `--manifest` after `no_corpus`.
 
 **Two rules were tightened.** `SampleDropped` had been accepted for any sample once something was dropped. And with readers, `alone` had checked nothing without a master.
+
+**D15 on be0b9f44.** In nine jobs that ran side by side, calls with a timeout of 0.4 s took 5 to 7 s, all at the same time. The machine was short of memory, and the check's own watchers stood still for 9 to 17 s.
+
+**The fault run.** On be0b9f44, at a load of 230 on 32 cores, `faults_in_an_early_start` failed in all four runs (seeds 16101 to 16104). Each wait that it reported took 3 to 34 ms, in the epoch after the streamed one, which is whole at its release.
+The rule now judges only the streamed epoch. The first run's last part was void, since the program was rebuilt under it. On 4d13cdb5, seeds 16201 to 16203 passed all 13 parts, one on each transport.
