@@ -426,7 +426,19 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 
 #[test]
 fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
-    assert_eq!(run(10_390_041_320).err(), None);
+    for seed in [10_390_041_320, 10_140_049_317] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_master_is_not_held_to_a_proposal_that_it_has_refused() {
+    assert_eq!(run(5_890_047_512).err(), None);
+}
+
+#[test]
+fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
+    assert_eq!(run(11_890_047_340).err(), None);
 }
 
 #[test]

@@ -273,6 +273,7 @@ impl Council {
             }
             self.intake.doubt.take_if(|doubt| doubt.worker == name);
         }
+        self.remotes[&link].summary.record.iter().for_each(|label| self.records.pass_over(label));
         self.remotes.entry(link).and_modify(|remote| remote.is_examined = true);
     }
 

@@ -135,7 +135,7 @@ impl Council {
                 && !self.is_in_doubt()
                 && !self.may_be_left_over()
         };
-        is_ours && (self.is_leading() || is_vouched_for())
+        is_ours && !self.records.is_current_outdated() && (self.is_leading() || is_vouched_for())
     }
 
     /// Whether a quorum or every ledger has answered since then. Heartbeats would not do, since those that a master
@@ -168,17 +168,9 @@ impl Council {
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.
     pub fn may_tell(&self, link: LinkId) -> bool {
         let is_listed = |remote: &Remote| self.current().is_some_and(|record| remote.is_listed_in(record));
-        let remote = self.remotes.get(&link).filter(|it| it.is_examined && !self.knows_a_later_commit(it));
+        let remote = self.remotes.get(&link).filter(|it| it.is_examined);
         remote.is_some_and(|it| is_listed(it) || self.is_confirmed_since(it.came_at))
             && !self.is_about_to_change_the_settings()
-    }
-
-    /// After a forced split, our own proposal may outrank the other side's record, which outranks our current one.
-    fn knows_a_later_commit(&self, remote: &Remote) -> bool {
-        let both = remote.summary.record.as_ref().zip(self.current());
-        both.is_some_and(|(theirs, ours)| {
-            theirs.is_committed && theirs.run == ours.run && theirs.number > ours.number
-        })
     }
 
     /// Whether this master has yet to lead, and hears no worker that has run since the latest record.

@@ -23,6 +23,9 @@ pub struct Records {
     recent: VecDeque<(JobRecord, RecordLabel)>,
     /// The latest, unless that is this master's own proposal: then the last before it that was not.
     current: Option<(JobRecord, RecordLabel)>,
+    /// A holder has another master's record that is later than the current one, and yet not the latest. That takes a
+    /// proposal here by an operator's word, which outranks what it never heard of.
+    is_current_outdated: bool,
     /// Nearly all holders need the same patch. By its base, and the rank that it yields.
     patches: BTreeMap<(Option<BallotNumber>, Rank), Arc<Patch>>,
 }
@@ -61,7 +64,20 @@ impl Records {
     /// Takes a record that this master has committed, or another master has made.
     pub fn add(&mut self, record: JobRecord) {
         self.add_own_proposal(record);
-        self.current = self.recent.back().cloned();
+        (self.current, self.is_current_outdated) = (self.recent.back().cloned(), false);
+    }
+
+    /// Notes a holder's record that is not taken, since it does not outrank the latest.
+    pub fn pass_over(&mut self, theirs: &RecordLabel) {
+        if let Some((current, latest)) = self.current().zip(self.latest()) {
+            self.is_current_outdated |= theirs.run == current.run
+                && theirs.number > current.number
+                && theirs.number.master != latest.number.master;
+        }
+    }
+
+    pub fn is_current_outdated(&self) -> bool {
+        self.is_current_outdated
     }
 
     /// The patch to the latest record for a holder, whose label is brought up to date.

@@ -64,8 +64,8 @@ pub struct BallotWatch {
     silence: SilenceWatch,
     /// The true records that it has been shown, or has made.
     known: BTreeSet<BallotNumber>,
-    /// Those of them that another master has only proposed to it. It may have refused them.
-    unaccepted: BTreeSet<BallotNumber>,
+    /// One that another master has just proposed to it here. It refuses that by hanging up at once.
+    offered: Option<(End, BallotNumber)>,
     /// The last of those that a holder has sent it, if that was news.
     last_fetched: Option<BallotNumber>,
     /// The run that each worker's hello remembered.
@@ -90,7 +90,7 @@ impl BallotWatch {
             votes: Votes::new(if has_etcd { 0 } else { scenario.masters - 1 }, HolderSummary::of(found)),
             silence: SilenceWatch::new(scenario),
             known: found.record().map(|record| record.number).into_iter().collect(),
-            unaccepted: BTreeSet::new(),
+            offered: None,
             last_fetched: None,
             runs: BTreeMap::new(),
             changes: BTreeMap::new(),
@@ -139,7 +139,7 @@ impl BallotWatch {
             ToMaster::Init => self.may_found = true,
             ToMaster::Vote(vote) => self.heard_vote(at, vote),
             ToMaster::Ballot(ToHolder::Propose(patch)) => {
-                self.unaccepted.extend(Some(patch.number()).filter(|&number| self.known.insert(number)))
+                self.offered = self.known.insert(patch.number()).then_some((at, patch.number()))
             }
             _ => {}
         }
@@ -148,12 +148,18 @@ impl BallotWatch {
     pub fn heard_vote(&mut self, at: End, vote: &FromHolder) {
         self.votes.heard(at, vote);
         if let FromHolder::Record(patch) = vote {
-            self.unaccepted.remove(&patch.number());
             self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
         }
     }
 
+    pub fn acted(&mut self) {
+        self.offered = None;
+    }
+
     pub fn closed(&mut self, at: End) {
+        if let Some((_, refused)) = self.offered.take_if(|(end, _)| *end == at) {
+            self.known.remove(&refused);
+        }
         self.silence.closed(at);
         self.changes.entry(at).and_modify(|change| change.is_answered = true);
     }
@@ -201,8 +207,7 @@ impl BallotWatch {
         self.votes.requests(from, request)
     }
 
-    pub fn save_has_begun(&mut self, record: Option<&JobRecord>) {
-        self.unaccepted.retain(|&number| record.is_none_or(|saved| saved.number != number));
+    pub fn save_has_begun(&mut self) {
         self.silence.save_has_begun();
         self.changes.retain(|_, change| !change.is_answered);
     }
@@ -224,7 +229,6 @@ impl BallotWatch {
         };
         let bases = self.known(records).filter(|it| it.run == proposal.run && it.number < proposal.number);
         let outcome = bases
-            .filter(|it| !self.unaccepted.contains(&it.number))
             .take(3)
             .map(Some)
             .map(try_base)

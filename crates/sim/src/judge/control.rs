@@ -40,7 +40,7 @@ impl Judge {
         self.forgetting.convert(|saved| {
             Some(convert(&self.records.line(saved).find(|entry| entry.is_committed)?.record)?.number)
         });
-        self.history.renumber(&self.records.convert(convert));
+        self.records.convert(convert);
         self.workers.iter_mut().for_each(|worker| worker.disk_swapped());
     }
 
@@ -67,7 +67,7 @@ impl Judge {
         }
         self.masters.save_has_begun(master);
         let watch = self.watch(master);
-        watch.save_has_begun(holder.record());
+        watch.save_has_begun();
         watch.votes.save_begins(master, HolderSummary::of(holder))
     }
 

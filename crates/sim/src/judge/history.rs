@@ -6,8 +6,6 @@
 //! must have forgotten a ballot of that time. Each launch has a history of its own, which goes on from the release that
 //! it found.
 
-use std::collections::BTreeMap;
-
 use reshuffle_wire::{
     control::{BallotNumber, LaunchId},
     record::JobRecord,
@@ -38,11 +36,6 @@ impl History {
         self.launch
     }
 
-    /// All records have been converted.
-    pub fn renumber(&mut self, numbers: &BTreeMap<BallotNumber, BallotNumber>) {
-        self.heads = self.heads.iter().filter_map(|head| numbers.get(head).copied()).collect();
-    }
-
     /// The history has forked, within one of the limits.
     pub fn is_lost(&self) -> bool {
         self.is_lost
@@ -60,7 +53,13 @@ impl History {
             let [lost, gained] =
                 [(head, new), (new, head)].map(|(one, other)| Vec::from_iter(records.only_in(one, other)));
             if !lost.is_empty() && !gained.is_empty() {
-                let parted_at = gained.last().and_then(|entry| entry.base).unwrap_or_default();
+                // A converted record has a lower number than its original.
+                let firsts = [&lost, &gained].map(|line| line[line.len() - 1]);
+                let parted_at = firsts[0]
+                    .base
+                    .unwrap_or_default()
+                    .min(firsts[0].record.number)
+                    .min(firsts[1].record.number);
                 let ballots = [lost.as_slice(), &gained].concat();
                 ensure!(
                     may_fork(&ballots, parted_at, records),

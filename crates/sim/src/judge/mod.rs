@@ -229,6 +229,7 @@ impl Judge {
     /// After each call of a machine, once its actions are carried out.
     pub fn acted(&mut self, host: Host) -> Verdict {
         self.fence.acted()?;
+        self.ballots.entry(host).and_modify(BallotWatch::acted);
         if let Host::Worker(worker) = host { self.workers[worker].check_folder() } else { Ok(()) }
     }
 

@@ -36,24 +36,12 @@ impl Records {
         self.0.entry(number).and_modify(|entry| (entry.is_committed, entry.basis) = (true, basis));
     }
 
-    /// Keeps only the committed records, each in another form. Returns their old and new numbers.
-    pub fn convert(
-        &mut self,
-        convert: impl Fn(&JobRecord) -> Option<JobRecord>,
-    ) -> BTreeMap<BallotNumber, BallotNumber> {
-        let (old, mut numbers) = (std::mem::take(self), BTreeMap::new());
-        for entry in old.0.values().filter(|entry| entry.is_committed) {
-            let Some(record) = convert(&entry.record) else { continue };
-            let base = old.line(entry.record.number).find_map(|it| numbers.get(&it.record.number)).copied();
-            let merged =
-                old.line(entry.record.number).take_while(|it| !numbers.contains_key(&it.record.number));
-            let merged = Vec::from_iter(merged);
-            let basis = merged.iter().map(|it| it.basis).max().unwrap_or(entry.basis);
-            let losses = merged.iter().flat_map(|it| it.losses.iter().copied()).collect();
-            numbers.insert(entry.record.number, record.number);
-            self.add(record, base, basis, losses);
+    /// Adds each committed record in another form, as a successor of itself that decides nothing.
+    pub fn convert(&mut self, convert: impl Fn(&JobRecord) -> Option<JobRecord>) {
+        let committed = self.0.values().filter(|entry| entry.is_committed).map(|entry| &entry.record);
+        for (old, new) in Vec::from_iter(committed.filter_map(|old| Some((old.number, convert(old)?)))) {
+            self.add(new, Some(old), Basis::Quorum, Vec::new());
         }
-        numbers
     }
 
     /// The record and then its ancestors, the latest first.
