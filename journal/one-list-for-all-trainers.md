@@ -29,6 +29,9 @@ The store names each sample that leaves or moves, and the loop clears one bit of
   With that limit set to 1, 4 of 1,200 simulated jobs had a trainer ask for a sample's place without a fault, and none broke another rule. So short slices still wait.
 - **Listing samples that were not durable yet, and handing a slice over during a move,** both made trainers ask for places. The simulation found them.
 - **`RLIMIT_FSIZE` binds a memfd too.** Trying again each second hung a restarted worker under that limit. It now keeps the list on its heap, and trainers ask for each entry.
+- **A full list was handed over with places missing.** Seed 200140060668 reported an epoch that began without a sample. The worker held it, and a trainer that asked would have got the right bytes.
+  But syncs had failed for 5 s, each lost copy had been listed ahead, and that used up the list's spare records. A slice or validation part is now handed over only with every place, and a full list grows for that, 4,096 records at a time.
+  Beginning a new list would have lost the keys of discarded samples. The judge is unchanged.
 
 ## Sizes
 

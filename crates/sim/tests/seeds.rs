@@ -397,6 +397,11 @@ fn a_read_of_a_mixture_waits_for_the_very_segment_that_has_its_sample() {
 }
 
 #[test]
+fn a_list_that_failed_syncs_have_filled_is_handed_over_with_every_place() {
+    assert_eq!(run(200_140_060_668).err(), None);
+}
+
+#[test]
 fn a_sender_that_is_slow_to_plan_does_not_have_a_round_fetched_plain() {
     for seed in [300_020_000_410, 300_020_000_492] {
         assert_eq!(run(seed).err(), None, "seed {seed}");

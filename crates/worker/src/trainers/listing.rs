@@ -144,6 +144,13 @@ impl Listing {
         self.spare_records == 0
     }
 
+    /// Makes room for one [request](Self::request), since a slice is handed over only with the place of every sample.
+    pub fn extend_if_full(&mut self) {
+        if self.is_full() {
+            self.spare_records = POSITIONS_AHEAD;
+        }
+    }
+
     /// Has every sample listed that is durable.
     pub fn sweep(&mut self) {
         (self.is_sweep_due, self.sweeps_ahead) = (true, false);

@@ -50,12 +50,15 @@ impl Lookup<'_> {
             self.listing.sweep();
         }
         *phase = LookupPhase::ReadableBefore(unfit);
+        if is_servable(self.slice[unfit], self.cache) {
+            self.listing.extend_if_full();
+        }
         self.make_fit(unfit);
         false
     }
 
     fn is_fit(&self, position: usize) -> bool {
-        self.is_readable(position) || self.discards.contains(position)
+        self.listing.states()[position] == EntryState::Readable || self.discards.contains(position)
     }
 
     /// If the list is full, that takes a `Locate`.
