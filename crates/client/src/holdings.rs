@@ -19,9 +19,12 @@ use once_cell::race::OnceBox;
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{Holding, Lease, LocalRank, NO_LEASE, Request, SliceHeader};
 
-use crate::{exchange::Exchange, mark::set_mark, wait::keep_waiting};
+use crate::mark::set_mark;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Connects to the worker at a socket within a time, which tells it the [news](news_for). Returns whether that worked.
+type Greet = fn(&Path, Duration) -> bool;
 
 /// Tells the processes of one worker apart, since each makes its socket anew.
 pub(crate) type SocketStamp = Option<(u64, i64, i64)>;
@@ -96,7 +99,13 @@ pub(crate) fn note_request(
 }
 
 /// The rank has been handed this, by that process of the worker or a later one.
-pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, told: SocketStamp) {
+pub(crate) fn note_slice(
+    socket: &Path,
+    rank: LocalRank,
+    header: &SliceHeader,
+    told: SocketStamp,
+    greet: Greet,
+) {
     let mut all = notes();
     let earlier = all.notes.remove(socket);
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
@@ -106,8 +115,8 @@ pub(crate) fn note_slice(socket: &Path, rank: LocalRank, header: &SliceHeader, t
     let mut note = Note { holdings, told, marks };
     note.mark_ranks(socket);
     all.notes.insert(socket.into(), note);
-    all.is_watched =
-        all.is_watched || thread::Builder::new().name("reshuffle-hold".into()).spawn(watch).is_ok();
+    all.is_watched = all.is_watched
+        || thread::Builder::new().name("reshuffle-hold".into()).spawn(move || watch(greet)).is_ok();
 }
 
 /// What to say first on a connection that has just been made: nothing, unless the worker has restarted.
@@ -118,16 +127,15 @@ pub(crate) fn news_for(socket: &Path) -> Vec<Request> {
     untold.flat_map(|it| it.holdings.iter().cloned().map(Request::Holding)).collect()
 }
 
-fn watch() {
+fn watch(greet: Greet) {
     loop {
         thread::sleep(LOOK_EVERY);
         let sockets = Vec::from_iter(notes().notes.iter().map(|(socket, note)| (socket.clone(), note.told)));
         for (socket, told) in sockets {
             let now = socket_stamp(&socket);
-            let greet = || Exchange::new(&socket, String::new(), Some(LOOK_EVERY), &mut keep_waiting).greet();
             if now.is_some()
                 && now != told
-                && greet()
+                && greet(&socket, LOOK_EVERY)
                 && let Some(note) = notes().notes.get_mut(&socket)
             {
                 note.told = now;

@@ -8,7 +8,13 @@ use std::{
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{JobSummary, LocalRank, Request, Response, ValidationRequest};
 
-use crate::{error::ClientError, exchange::Exchange, holdings, slice::Slice, wait::OnWait};
+use crate::{
+    error::ClientError,
+    exchange::Exchange,
+    holdings,
+    slice::Slice,
+    wait::{OnWait, keep_waiting},
+};
 
 #[derive(Clone, Debug)]
 pub struct Worker {
@@ -104,6 +110,10 @@ impl Worker {
             exchange,
             &Request::Epoch { epoch, checkpoint, members, rank, made_at, early_start, in_hand },
         )
-        .inspect(|slice| holdings::note_slice(&self.socket, rank, &slice.header, asked))
+        .inspect(|slice| holdings::note_slice(&self.socket, rank, &slice.header, asked, greet))
     }
+}
+
+fn greet(socket: &Path, timeout: Duration) -> bool {
+    Exchange::new(socket, String::new(), Some(timeout), &mut keep_waiting).greet()
 }

@@ -16,15 +16,18 @@
 //! | `formats` | one module a format, each dividing a file into samples |
 //! | `manifest` | the record of all samples |
 //! | `staging` | the folder of staged files, and of mirrors of a store's objects |
-//! | `index`, `reader` | making a manifest, and reading by it |
+//! | `hashing` | reading one file for its samples' hashes, and the log of those |
+//! | `reader` | reading samples by a manifest |
+//! | `mixture` | several named sources as one corpus |
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
-//! | `mixture` | several named `sources` as one corpus. It, `sharing` and the modules that they serve call each other |
+//! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
 
 mod doubt;
 mod error;
 mod file_kind;
 mod filter;
 mod formats;
+mod hashing;
 mod index;
 mod key;
 mod location;
@@ -37,9 +40,9 @@ mod progress;
 mod reader;
 mod seal;
 mod selection;
+mod serving;
 mod sharing;
 mod source;
-mod sources;
 mod staging;
 mod synthetic;
 
@@ -49,17 +52,16 @@ pub use index::{
     IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, setting_aside,
     take_back,
 };
-pub use location::{
-    Location, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
+pub use location::{Location, NamedSource, Sources};
+pub use manifest::{
+    Manifest, SharedManifest, default_manifest_path, default_staging_root, earlier_manifest_paths, key_under,
+    locate, staging_path,
 };
-pub use manifest::{Manifest, SharedManifest, key_under, locate};
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
-pub use reader::{open, open_among};
 pub use selection::{Format, Selection, TokenWindow};
+pub use serving::{open, open_among, stage};
 pub use sharing::{Duplex, Guard, ShareServer, Sharing};
 pub use source::{Patience, store_bytes, store_requests};
-pub use sources::{NamedSource, Sources};
-pub use staging::{stage, stage_share};
 pub use synthetic::Synthetic;

@@ -15,59 +15,20 @@ use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
 
 use crate::{
-    Change, CorpusError, Location, Manifest, Sharing, Synthetic,
+    Change, CorpusError, Manifest, Synthetic,
     error::shown,
     formats::Input,
     key::evenly_spaced,
-    manifest::{Entry, Files, Origin, StagedFile},
+    manifest::{Entry, Files, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
-    source::{self, File, Patience, Source, Stamp, Storage},
+    source::{File, Source, Stamp},
     staging::{LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, restore},
 };
 
 /// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
 pub fn local_concurrency() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get).clamp(4, 32)
-}
-
-/// Does not list the corpus: a file that has changed, or a folder that is away, is found out when it is read.
-/// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`](crate::stage) makes
-/// them all beforehand.
-pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
-    open_among(None, location, manifest, staging)
-}
-
-/// As [`open`], for a sender that may share the copies with others.
-pub fn open_among(
-    sharing: Option<&Sharing>,
-    location: &Location,
-    manifest: Manifest,
-    staging: &Path,
-) -> Result<Arc<dyn Corpus>, CorpusError> {
-    let storage = match (source::connect(location, Patience::Reports), location) {
-        (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
-            let Entry { key, place, .. } = manifest.entry(SampleId(0))?;
-            source::missing_folder(path, &key[..place.map_or(0, |place| place.path_bytes)])
-        }
-        (outcome, _) => outcome?,
-    };
-    match (storage, manifest.origin()) {
-        (Storage::Files(source), Origin::Files(files)) => {
-            let (files, staging, open_files) = (files.clone(), StagingFolder::new(staging), OpenFiles::new());
-            let corpus = FileCorpus { source, files, staging, open_files, manifest, has_mirrors: false };
-            let corpus = Arc::new(corpus.with_any_mirrors());
-            Ok(match sharing {
-                Some(sharing) => sharing.read_through(corpus),
-                None => corpus,
-            })
-        }
-        (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
-            Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
-        }
-        (Storage::Mixture(sources), _) => crate::mixture::open(sharing, sources, &manifest, staging),
-        _ => Err(manifest.of_another_corpus()),
-    }
 }
 
 pub struct FileCorpus {
@@ -91,6 +52,11 @@ pub struct FileSample<'a> {
 }
 
 impl FileCorpus {
+    pub fn new(source: Box<dyn Source>, manifest: Manifest, files: Files, staging: &Path) -> Self {
+        let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
+        Self { source, files, staging, open_files, manifest, has_mirrors: false }.with_any_mirrors()
+    }
+
     /// Reads from mirrors if nearly all samples have one. Otherwise it is better to read ahead from the store.
     fn with_any_mirrors(self) -> Self {
         let has_mirror = |sample: &SampleId| self.find(*sample).is_ok_and(|(_, it)| it.mirror().exists());
@@ -399,9 +365,9 @@ impl Corpus for FileCorpus {
     }
 }
 
-struct SyntheticCorpus {
-    synthetic: Synthetic,
-    manifest: Manifest,
+pub struct SyntheticCorpus {
+    pub synthetic: Synthetic,
+    pub manifest: Manifest,
 }
 
 impl Corpus for SyntheticCorpus {

@@ -162,7 +162,7 @@ pub fn stage_all(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusE
 fn stage_with(patience: Patience, corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
     with_progress(|progress| {
         let (sharing, folder) = (corpus.sharing.as_ref(), corpus.staging_path());
-        reshuffle_corpus::stage_share(sharing, &corpus.location, manifest, &folder, patience, progress)
+        reshuffle_corpus::stage(sharing, &corpus.location, manifest, &folder, patience, progress)
     })
 }
 

@@ -4,6 +4,7 @@ mod arrow_columns;
 mod arrow_ipc;
 mod arrow_rows;
 mod containers;
+mod context;
 mod encoding;
 mod entry_edges;
 mod error;
@@ -29,12 +30,10 @@ mod token_index;
 mod tokens;
 mod whole_file;
 
-use std::{
-    num::NonZeroU32,
-    panic::{AssertUnwindSafe, catch_unwind},
-};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use containers::{Columns, Contents};
+pub use context::{Context, Found};
 pub use encoding::Encoding;
 pub use error::FormatError;
 pub use exclusions::{Excluded, Exclusions};
@@ -49,43 +48,7 @@ pub use token_header::TokenHeader;
 pub use token_index::{TokenIndex, TokenType};
 pub use tokens::no_width;
 
-use crate::{CorpusError, Selection, file_kind::FileKind, seal::seal};
-
-/// All that decides a file's samples, besides its bytes.
-#[derive(Clone, Copy)]
-pub struct Context<'a> {
-    pub selection: &'a Selection,
-    pub partitioning: &'a Partitioning,
-    /// What `index.json` says of an MDS shard.
-    pub listed: Option<&'a ListedFile>,
-    pub conversions: &'a Conversions,
-    pub exclusions: &'a Exclusions,
-    /// What the corpus's token files say of their width. It stands in for `--token-bytes`.
-    pub token_bytes: Option<NonZeroU32>,
-    pub encoding: Encoding,
-    /// A manifest has the file's samples, and its hashes will judge them. No check that came later may refuse it.
-    pub is_indexed: bool,
-}
-
-impl Context<'_> {
-    /// Of the part that comes from other files. Zero if there is none.
-    pub fn hash(self, path: &[u8]) -> u64 {
-        match (self.listed, self.partitioning.values(path), self.exclusions.get(path), self.token_bytes) {
-            (None, values, None, None) if values.is_empty() => 0,
-            said => twox_hash::XxHash3_64::oneshot(&seal(&said, 0)),
-        }
-    }
-}
-
-/// What dividing a file finds, besides its samples.
-#[derive(Default)]
-pub struct Found {
-    /// `None` if it has no rows, or they may have any columns.
-    pub schema: Option<RowSchema>,
-    /// How many entries of a shard are no data.
-    pub left_out: u64,
-    pub end: TarEnd,
-}
+use crate::{CorpusError, Selection, file_kind::FileKind};
 
 /// Writes all the samples of a file to `sink`.
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Found, CorpusError> {

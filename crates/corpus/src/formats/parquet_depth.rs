@@ -3,8 +3,6 @@
 //! The library follows any depth by recursion, and a stack that overflows ends the process. So the footer, which is
 //! in Thrift's compact protocol, is walked here first.
 
-use super::parquet_pages::varint;
-
 /// Deeper than pyarrow reads.
 const MAX_DEPTH: usize = 128;
 /// Thrift's own structures in a footer nest far less.
@@ -116,4 +114,9 @@ impl Thrift<'_> {
     fn take(&mut self, bytes: u64) -> Option<&[u8]> {
         self.0.split_off(..usize::try_from(bytes).ok()?)
     }
+}
+
+pub fn varint(rest: &mut &[u8]) -> Option<u64> {
+    let length = rest.iter().take(10).position(|byte| byte & 128 == 0)? + 1;
+    Some(rest.split_off(..length)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 127)))
 }

@@ -15,7 +15,10 @@ use parquet::{
     schema::types::ColumnDescriptor,
 };
 
-use super::{error::FormatError, parquet_depth::unpacked_page_bytes};
+use super::{
+    error::FormatError,
+    parquet_depth::{unpacked_page_bytes, varint},
+};
 
 /// What the library reserves for each entry of a dictionary at most, and for each length in a run of deltas.
 const ENTRY_BYTES: u64 = 16;
@@ -105,9 +108,4 @@ fn skip_deltas(rest: &mut &[u8], most: u64) -> Option<u64> {
         }
     }
     Some(count)
-}
-
-pub fn varint(rest: &mut &[u8]) -> Option<u64> {
-    let length = rest.iter().take(10).position(|byte| byte & 128 == 0)? + 1;
-    Some(rest.split_off(..length)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 127)))
 }

@@ -3,9 +3,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use super::{
-    checkpoint::Checkpoint,
     classes, held_out,
-    indexed_file::{ByPath, IndexedFile},
     listing::{Listing, names},
     options::IndexOptions,
     ranking::Ranking,
@@ -14,21 +12,20 @@ use super::{
     vetting::{Vetted, Vetting, find_cut},
 };
 use crate::{
-    Change, CorpusError, IndexStage, Manifest, Selection,
+    Change, CorpusError, IndexStage, Manifest,
     file_kind::FileKind,
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Input, Partitioning, conversion_hash},
+    hashing::{ByPath, Checkpoint, IndexedFile, passes},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
     sharing::{Deal, Gathering},
     source::{File, Source},
-    staging::{FILES_AT_ONCE, StagingFolder, mirroring, room_for_mirrors},
+    staging::{StagingFolder, mirroring, room_for_mirrors},
 };
 
-/// Hundreds of threads can each hold a file of this size.
-pub const SMALL_FILE_BYTES: u64 = 256 << 10;
 /// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
 const LEAST_SAMPLES_A_TALLY: u64 = 8;
 /// A smaller manifest is written again in no time.
@@ -36,30 +33,28 @@ const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
 /// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
 const MOST_CHECKPOINT_BYTES_A_SAMPLE: u64 = 4;
 
-/// Without `options.refresh`, `old` is replaced only if the samples prove the same, as after a copy or a touch.
-pub fn index(
-    source: &dyn Source,
-    old: Option<Manifest>,
-    path: &Path,
-    options: &IndexOptions,
-    meter: &ProgressMeter,
-) -> Result<Manifest, CorpusError> {
-    match index_after(source, old, path, options, meter) {
-        // Damage to the old one's entries shows only when they are to be copied.
-        Err(CorpusError::BadManifest { .. }) if options.refresh => {
-            index_after(source, None, path, options, meter)
+/// One indexing of `source`, into a manifest at `path`. The caller holds the manifest's lock.
+#[derive(Clone, Copy)]
+pub struct Indexing<'a> {
+    pub source: &'a dyn Source,
+    pub path: &'a Path,
+    pub options: &'a IndexOptions,
+    pub meter: &'a ProgressMeter<'a>,
+}
+
+impl Indexing<'_> {
+    /// Without `options.refresh`, `old` is replaced only if the samples prove the same, as after a copy or a touch.
+    pub fn run(self, old: Option<Manifest>) -> Result<Manifest, CorpusError> {
+        match index_after(self, old) {
+            // Damage to the old one's entries shows only when they are to be copied.
+            Err(CorpusError::BadManifest { .. }) if self.options.refresh => index_after(self, None),
+            outcome => outcome,
         }
-        outcome => outcome,
     }
 }
 
-fn index_after(
-    source: &dyn Source,
-    old: Option<Manifest>,
-    path: &Path,
-    options: &IndexOptions,
-    meter: &ProgressMeter,
-) -> Result<Manifest, CorpusError> {
+fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, CorpusError> {
+    let Indexing { source, path, options, meter } = indexing;
     let selection = &options.selection;
     let Listing {
         mut files,
@@ -325,19 +320,4 @@ pub fn reuse(
         }
     }
     (indexed, unknown)
-}
-
-/// Groups the files by how many may be read at once, which their need for memory decides.
-pub fn passes(source: &dyn Source, mut files: Vec<File>, selection: &Selection) -> Vec<(usize, Vec<File>)> {
-    let staged =
-        files.extract_if(.., |file| FileKind::of(&file.path, selection.format).is_staged()).collect();
-    let mut passes = vec![(FILES_AT_ONCE, staged)];
-    if let Some(source) = source.remote() {
-        passes.push((
-            source.max_reads(),
-            files.extract_if(.., |it| it.stamp.bytes <= SMALL_FILE_BYTES).collect(),
-        ));
-    }
-    passes.push((source.useful_concurrency().max(rayon::current_num_threads()), files));
-    passes
 }

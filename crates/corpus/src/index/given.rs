@@ -7,9 +7,7 @@ use std::{ffi::OsStr, io::BufRead, os::unix::ffi::OsStrExt, sync::atomic::Atomic
 use rustc_hash::FxHashMap;
 
 use super::{
-    checkpoint::Checkpoint,
-    files::{compare_listing, passes},
-    indexed_file::{ByPath, IndexedFile, scan},
+    files::compare_listing,
     listing::{self, Survey},
     options::IndexOptions,
     other_flags::OtherFlags,
@@ -18,7 +16,9 @@ use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, Selection, default_manifest_path,
     file_kind::FileKind,
     formats::{Extent, FormatError, Input, read_pieces},
-    manifest::{Files, Origin, Tally, beside},
+    hashing::{ByPath, Checkpoint, IndexedFile, passes},
+    manifest::{Files, Origin, Tally, beside, scan},
+    mixture::with_manifests,
     parallel::on_threads,
     progress::ProgressMeter,
     source::{self, File, Patience, Source, Stamp, Storage},
@@ -50,7 +50,12 @@ pub fn check_files(
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
         (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
         (Storage::Mixture(sources), _) => {
-            return crate::mixture::check_files(sources, selection, manifest, strays, has_copies, progress);
+            let mut new = Vec::new();
+            for (source, part) in with_manifests(sources, manifest)? {
+                let selection = sources.selection_for(source, selection);
+                new.extend(check_files(&source.location, &selection, part, strays, has_copies, progress)?);
+            }
+            return Ok(new);
         }
         _ => return Err(manifest.of_another_corpus()),
     };

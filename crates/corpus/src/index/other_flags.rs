@@ -1,15 +1,12 @@
 //! Decides whether other flags than a manifest was made with choose the very same samples.
 
-use super::{
-    files::{passes, refuse_unmatched},
-    indexed_file::{ByPath, IndexedFile},
-    listing::Sieve,
-};
+use super::{files::refuse_unmatched, listing::Sieve};
 use crate::{
     CorpusError, Manifest, Selection,
     file_kind::FileKind,
     filter::Filter,
     formats::{Context, Input},
+    hashing::{ByPath, IndexedFile, passes},
     manifest::Files,
     parallel::on_threads,
     progress::ProgressMeter,

@@ -18,17 +18,14 @@ use reshuffle_plan::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{
-    checkpoint::Checkpoint,
-    indexed_file::{IndexedFile, scan},
-    sorter::{Rank, Sorted, Sorter, nameless_beside},
-};
+use super::sorter::{Rank, Sorted, Sorter, nameless_beside};
 use crate::{
     CorpusError, Location, Manifest,
     filter::Filter,
     formats::Extent,
+    hashing::{Checkpoint, IndexedFile},
     key,
-    manifest::{Draft, Entry, Files, Origin, Place},
+    manifest::{Draft, Entry, Files, Origin, Place, scan},
     source::Stamp,
 };
 

@@ -6,14 +6,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{
-    IndexOptions,
-    indexed_file::{ByPath, IndexedFile},
-    open_or_make,
-};
+use super::{files::Indexing, make::open_or_make, options::IndexOptions};
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     filter::Filter,
+    hashing::{ByPath, IndexedFile},
     manifest::{Origin, beside},
     parallel::on_threads,
     progress::ProgressMeter,
@@ -44,7 +41,7 @@ pub fn index_the_oldest(
     options.left_out = all_but_the_oldest(&*source, IndexedFile::all_in(&whole, indexed)?, samples)?;
     let meter = ProgressMeter::new(progress);
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
-    super::files::index(&*source, Some(whole), manifest_path, &options, &meter)
+    Indexing { source: &*source, path: manifest_path, options: &options, meter: &meter }.run(Some(whole))
 }
 
 /// Indexes the files that none of the `earlier` manifests has, but for those of a validation split: all, or the
@@ -84,7 +81,8 @@ pub fn index_new_files(
             if let Some(samples) = samples {
                 options.left_out.extend(all_but_the_oldest(&*source, new, samples)?);
             }
-            super::files::index(&*source, Some(whole), &draft_path, &options, &meter)?;
+            Indexing { source: &*source, path: &draft_path, options: &options, meter: &meter }
+                .run(Some(whole))?;
         }
         _ if earlier.is_empty() => _ = reshuffle_folder::copy(whole_path, &draft_path).map_err(&failed)?,
         _ => return Err(CorpusError::Empty { corpus: location.to_string() }),

@@ -2,11 +2,11 @@
 
 use std::sync::Mutex;
 
-use super::indexed_file::IndexedFile;
 use crate::{
     CorpusError, Format,
     file_kind::FileKind,
     formats::{Conflict, Conversion, Conversions, RowSchema, SharedSchema},
+    hashing::IndexedFile,
     key::printable,
     source::Source,
 };

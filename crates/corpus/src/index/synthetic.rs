@@ -5,13 +5,10 @@ use std::{io, path::Path};
 use rayon::prelude::*;
 use reshuffle_plan::{SampleId, SizeProfile, SizeProfileBuilder};
 
-use super::{
-    indexed_file::batches_of_ids,
-    sorter::{Rank, Sorted, Sorter},
-};
+use super::sorter::{Rank, Sorted, Sorter};
 use crate::{
     CorpusError, IndexStage, Manifest, Synthetic, key,
-    manifest::{Draft, Entry, Origin},
+    manifest::{Draft, Entry, Origin, batches_of_ids},
     progress::ProgressMeter,
 };
 

@@ -3,7 +3,9 @@
 mod earlier;
 mod format;
 mod parts;
+mod paths;
 mod read;
+mod scan;
 mod shared;
 mod spent;
 mod tally;
@@ -11,12 +13,13 @@ mod tally;
 mod tests;
 mod write;
 
-pub(crate) use format::{
-    Entry, FIRST_VERSION, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION,
-};
+pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};
+pub use paths::{default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path};
 pub use read::Manifest;
+pub(crate) use read::batches_of_ids;
+pub(crate) use scan::scan;
 pub use shared::SharedManifest;
 pub(crate) use tally::Tally;
 pub(crate) use write::{Draft, beside};

@@ -11,7 +11,7 @@ use std::{
 
 use rayon::prelude::*;
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::format::{
     Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
@@ -21,7 +21,6 @@ use super::parts::{Part, key_under, locate, shared_classes};
 use crate::{
     CorpusError, Selection,
     error::shown,
-    index::indexed_file::batches_of_ids,
     key::{evenly_spaced, printable},
     seal::unseal,
     source::open_without_blocking,
@@ -39,7 +38,14 @@ pub(super) struct Opened {
     parts: Vec<Part>,
     version: u8,
     pub summary: Summary,
-    pub allowance: OnceLock<super::spent::Allowance>,
+    pub allowance: OnceLock<Allowance>,
+}
+
+/// How a job's corpus may rightly differ from the manifest that it began with.
+pub(super) struct Allowance {
+    pub spent_files: FxHashSet<Vec<u8>>,
+    /// New files may be those that were added to the job.
+    pub has_grown: bool,
 }
 
 impl Manifest {
@@ -316,4 +322,10 @@ impl fmt::Debug for Manifest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Manifest({}, {} samples)", shown(self.path()), self.sizes().samples())
     }
+}
+
+/// Cuts the ids into ranges whose entries take little memory.
+pub fn batches_of_ids(samples: u64) -> impl Iterator<Item = Range<u64>> {
+    const BATCH: u64 = 1 << 16;
+    (0..samples).step_by(BATCH as usize).map(move |first| first..samples.min(first + BATCH))
 }

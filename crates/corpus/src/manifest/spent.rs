@@ -4,15 +4,12 @@ use rayon::prelude::*;
 use reshuffle_plan::{JobSpec, SampleId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Manifest, Origin};
-use crate::{CorpusError, index::indexed_file::IndexedFile};
-
-/// How a job's corpus may rightly differ from the manifest that it began with.
-pub(super) struct Allowance {
-    spent_files: FxHashSet<Vec<u8>>,
-    /// New files may be those that were added to the job.
-    has_grown: bool,
-}
+use super::{
+    format::Origin,
+    read::{Allowance, Manifest},
+    scan::scan,
+};
+use crate::CorpusError;
 
 impl Manifest {
     /// From now on, checking and staging the corpus allow for this job's changes. Only the first call counts.
@@ -56,8 +53,16 @@ impl Manifest {
         for path in samples.par_iter().map(path_of).collect::<Result<Vec<_>, CorpusError>>()? {
             *counts.entry(path).or_default() += 1;
         }
-        let all = IndexedFile::all_in(self, files)?;
-        counts.retain(|path, count| all.get(path).is_some_and(|file| file.samples.count == *count));
+        let mut totals =
+            FxHashMap::from_iter(files.tallies.iter().map(|(file, it)| (file.path.clone(), it.count)));
+        if files.tallies.is_empty() {
+            for batch in scan(self) {
+                for (file, _) in batch?.into_iter().filter(|(file, _)| counts.contains_key(&file.path)) {
+                    *totals.entry(file.path).or_default() += 1;
+                }
+            }
+        }
+        counts.retain(|path, count| totals.get(path) == Some(count));
         Ok(counts.into_keys().collect())
     }
 }

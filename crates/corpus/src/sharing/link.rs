@@ -9,7 +9,7 @@ use std::{
 use reshuffle_plan::SampleId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::parts::{Method, Task};
+use super::task::{Method, Task};
 use crate::{
     manifest,
     seal::{seal, unseal},
@@ -54,7 +54,7 @@ impl Hello {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by a stream of [`Progress`](super::parts::Progress).
+    /// Answered by a stream of [`Progress`](super::task::Progress).
     Index { method: Box<Method>, room_for_mirrors: Option<u64>, tasks: Vec<Task> },
     /// Answered by a [`Supply`] for each, and then the bytes of those that are held.
     Read(Vec<Piece>),

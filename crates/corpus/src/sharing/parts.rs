@@ -4,9 +4,7 @@
 //! for the asker's lock on a cache that they share.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     io,
-    num::NonZeroU32,
     path::{Path, PathBuf},
     sync::{
         Arc, Condvar, Mutex, OnceLock,
@@ -17,61 +15,29 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::{
-    Deal, Sharing,
-    link::{Hello, Link, Request},
-    peers::Peer,
+    link::Link,
+    task::{Method, Progress, Task},
 };
 use crate::{
-    CorpusError, Location, Selection, default_manifest_path,
+    CorpusError, Location, default_manifest_path,
     file_kind::FileKind,
-    formats::{Context, Conversion, Encoding, Excluded, Extent, Input, ListedFile, Partitioning},
-    index::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
+    formats::{Context, Input},
+    hashing::{Checkpoint, IndexedFile},
     key,
     parallel::on_threads,
     progress::ProgressMeter,
     seal::seal,
-    source::{self, File, Patience, Source, Storage},
+    source::{self, Patience, Source, Storage},
     staging::{FILES_AT_ONCE, StagingFolder, mirroring},
     staging_path,
 };
 
-const MOST_LINKS_TO_A_SENDER: usize = 32;
-const SMALL_FILES_A_REQUEST: usize = 64;
 /// With all links busy, this keeps 512 requests in flight at a store.
 const SMALL_OBJECTS_AT_ONCE: usize = 16;
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
-
-/// What decides the samples of all of a corpus's files.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Method {
-    corpus: String,
-    selection: Selection,
-    partitioning: Partitioning,
-    encoding: Encoding,
-    token_bytes: Option<NonZeroU32>,
-}
-
-/// A file as the asker has listed it, and what other files say of it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Task {
-    file: File,
-    listed: Option<ListedFile>,
-    conversion: Option<Conversion>,
-    excluded: Option<Excluded>,
-}
-
-/// The answer to one task is any number of the first two, and then one of the others.
-#[derive(Serialize, Deserialize)]
-pub enum Progress {
-    Working,
-    Samples(Vec<Extent>),
-    Done(Box<IndexedFile>),
-    /// The holder has another version of the file, or cannot read it. The asker reads it, and so learns of any error.
-    Declined,
-}
 
 /// Makes the parts that this sender is asked for.
 pub struct PartMaker {
@@ -84,17 +50,17 @@ pub struct PartMaker {
 }
 
 /// The parts of one corpus.
-struct Bench {
+pub struct Bench {
     source: Box<dyn Source>,
     staging: StagingFolder,
     has_room_for_mirrors: OnceLock<bool>,
-    log: Checkpoint,
+    pub log: Checkpoint,
     /// By a hash of the task. One is locked while it is made.
     made: Mutex<FxHashMap<u128, Arc<Mutex<Option<IndexedFile>>>>>,
 }
 
 /// Each with its samples in the bench's log. `None` for one that is declined.
-type Parts = Vec<Option<IndexedFile>>;
+pub type Parts = Vec<Option<IndexedFile>>;
 
 fn hash_of(value: &impl Serialize) -> u128 {
     twox_hash::XxHash3_128::oneshot(&seal(value, 0))
@@ -143,7 +109,7 @@ impl PartMaker {
         Ok(())
     }
 
-    fn make_all(
+    pub fn make_all(
         &self,
         method: &Method,
         room: Option<u64>,
@@ -237,160 +203,5 @@ impl PartMaker {
         *count.lock().unwrap() -= 1;
         freed.notify_one();
         outcome
-    }
-}
-
-/// Gathers the parts of some files from their holders.
-pub struct Gathering<'a> {
-    pub sharing: &'a Sharing,
-    pub deal: &'a Deal,
-    pub source: &'a dyn Source,
-    /// What the whole corpus's mirrors need, if they are worth having.
-    pub room_for_mirrors: Option<u64>,
-    pub context: &'a (dyn Fn(&File) -> Context<'a> + Sync),
-    pub checkpoint: &'a Checkpoint,
-    /// Is called with each part as it comes.
-    pub on_part: &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync),
-}
-
-/// What has become of a file that was asked for.
-enum Outcome {
-    Indexed(Box<IndexedFile>),
-    Declined(File),
-    HolderLost(usize, File),
-}
-
-impl Gathering<'_> {
-    /// Also returns the files that the caller must read itself.
-    pub fn run(&self, mut files: Vec<File>) -> Result<(Vec<IndexedFile>, Vec<File>), CorpusError> {
-        let (peers, mut lost) = (self.sharing.peers(&Hello::new(None)), BTreeSet::new());
-        // Two machines may have other contents under no version.
-        let mut declined = Vec::from_iter(files.extract_if(.., |file| file.stamp.version.is_empty()));
-        let mut indexed = Vec::new();
-        while !files.is_empty() {
-            let mut shares = BTreeMap::<_, Vec<_>>::new();
-            for file in files.drain(..) {
-                match self.deal.holder(&file.path, peers.len(), |sender| !lost.contains(&sender)) {
-                    Some(holder) => shares.entry(holder).or_default().push(file),
-                    None => declined.push(file),
-                }
-            }
-            let has_failed = OnceLock::new();
-            let gather =
-                |(holder, share): (usize, _)| self.gather_share(holder, &peers[holder], share, &has_failed);
-            for outcome in
-                on_threads(peers.len(), shares.into_iter().collect(), gather)?.into_iter().flatten()
-            {
-                match outcome {
-                    Outcome::Indexed(part) => indexed.push(*part),
-                    Outcome::Declined(file) => declined.push(file),
-                    Outcome::HolderLost(holder, file) => {
-                        lost.insert(holder);
-                        files.push(file);
-                    }
-                }
-            }
-        }
-        Ok((indexed, declined))
-    }
-
-    /// Stops early once another share `has_failed`.
-    fn gather_share(
-        &self,
-        holder: usize,
-        peer: &Arc<Peer>,
-        files: Vec<File>,
-        has_failed: &OnceLock<()>,
-    ) -> Result<Vec<Outcome>, CorpusError> {
-        let (selection, mut outcomes) = ((self.context)(&files[0]).selection, Vec::new());
-        for (threads, files) in passes(self.source, files, selection) {
-            let are_small = |a: &File, b: &File| a.stamp.bytes.max(b.stamp.bytes) <= SMALL_FILE_BYTES;
-            let batches = files.chunk_by(are_small).flat_map(|run| run.chunks(SMALL_FILES_A_REQUEST));
-            let gather = |batch| match has_failed.get() {
-                None => self.gather_batch(holder, peer, batch).inspect_err(|_| _ = has_failed.set(())),
-                Some(()) => Ok(Vec::new()),
-            };
-            outcomes.extend(
-                on_threads(threads.min(MOST_LINKS_TO_A_SENDER), batches.collect(), gather)?
-                    .into_iter()
-                    .flatten(),
-            );
-        }
-        Ok(outcomes)
-    }
-
-    fn gather_batch(
-        &self,
-        holder: usize,
-        peer: &Arc<Peer>,
-        files: &[File],
-    ) -> Result<Vec<Outcome>, CorpusError> {
-        let (method, tasks) = self.tasks_for(files);
-        let room_for_mirrors = self.room_for_mirrors.map(|bytes| bytes / self.sharing.senders.len() as u64);
-        let parts: Option<Result<Parts, _>> = match &self.sharing.own {
-            Some((own, server)) if *own == holder => {
-                let (bench, parts) = server.parts.make_all(&method, room_for_mirrors, tasks)?;
-                let copy = |part: IndexedFile| {
-                    self.checkpoint.record(|on_sample| {
-                        let mut ranges = part.parts.iter();
-                        ranges.try_for_each(|range| {
-                            bench.log.read(range)?.into_iter().try_for_each(&mut *on_sample)
-                        })?;
-                        Ok(part)
-                    })
-                };
-                Some(parts.into_iter().map(|part| part.map(copy).transpose()).collect())
-            }
-            _ => {
-                let request = Request::Index { method: method.into(), room_for_mirrors, tasks };
-                peer.call(|link| {
-                    link.send(&request)?;
-                    files.iter().map(|file| self.receive_part(link, file)).collect()
-                })
-            }
-        };
-        let parts: Parts = match parts {
-            Some(parts) => parts?,
-            None => return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect()),
-        };
-        let outcome = |(part, file): (Option<IndexedFile>, &File)| match part {
-            Some(part) => (self.on_part)(&part).map(|()| Outcome::Indexed(part.into())),
-            None => Ok(Outcome::Declined(file.clone())),
-        };
-        parts.into_iter().zip(files).map(outcome).collect()
-    }
-
-    fn tasks_for(&self, files: &[File]) -> (Method, Vec<Task>) {
-        let Context { selection, partitioning, encoding, token_bytes, .. } = (self.context)(&files[0]);
-        let (corpus, selection) = (self.source.location().to_string(), selection.clone());
-        let task = |file: &File| {
-            let Context { listed, conversions, exclusions, .. } = (self.context)(file);
-            let (conversion, excluded) =
-                (conversions.get(&file.path).cloned(), exclusions.get(&file.path).cloned());
-            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded }
-        };
-        let method = Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes };
-        (method, files.iter().map(task).collect())
-    }
-
-    /// The outer error is the link's, and the inner one the checkpoint's.
-    fn receive_part(
-        &self,
-        link: &mut Link,
-        file: &File,
-    ) -> io::Result<Result<Option<IndexedFile>, CorpusError>> {
-        let mut samples = self.checkpoint.begin();
-        loop {
-            match link.receive()? {
-                Progress::Working => {}
-                Progress::Samples(more) => {
-                    if let Err(error) = more.into_iter().try_for_each(|sample| samples.add(sample)) {
-                        return Ok(Err(error));
-                    }
-                }
-                Progress::Done(part) if part.file == *file => return Ok(samples.end(*part).map(Some)),
-                Progress::Done(_) | Progress::Declined => return Ok(Ok(None)),
-            }
-        }
     }
 }

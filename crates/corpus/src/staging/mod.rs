@@ -10,5 +10,5 @@ mod writer;
 
 pub use folder::{LockedFolder, StagingFolder};
 pub use mirror::{LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
-pub use restore::{restore, stage, stage_share};
+pub use restore::restore;
 pub use writer::{FILES_AT_ONCE, stage_file};

@@ -19,7 +19,7 @@ fn staging_as_it_indexes(corpus: &Fixture) -> IndexOptions {
 /// Completes the staging folder, and returns how many files that had to read.
 fn files_staged(corpus: &Fixture, manifest: &Manifest) -> u64 {
     let last = Mutex::new(IndexProgress::default());
-    stage(&corpus.location, manifest, &corpus.staging_path(), Patience::Reports, &|progress| {
+    stage(None, &corpus.location, manifest, &corpus.staging_path(), Patience::Reports, &|progress| {
         *last.lock().unwrap() = progress
     })
     .unwrap();
@@ -119,7 +119,7 @@ fn a_job_on_an_earlier_corpus_leaves_the_copies_of_the_present_one_alone() {
 
         assert_refused(read(&*old_job, &label), &[corpus.name("0.jsonl")]);
         assert!(
-            stage(&corpus.location, &old_manifest, &corpus.staging_path(), Patience::Reports, &|_| ())
+            stage(None, &corpus.location, &old_manifest, &corpus.staging_path(), Patience::Reports, &|_| ())
                 .is_err()
         );
         assert_eq!((copies(&corpus).len(), files_staged(&corpus, &manifest)), (2, 0));

@@ -7,7 +7,7 @@ use crate::{
     doubt::{Doubt, DoubtKind},
     file_kind::FileKind,
     formats::{Excluded, Exclusions, UsualEnds},
-    index::indexed_file::IndexedFile,
+    hashing::IndexedFile,
     source::Source,
 };
 

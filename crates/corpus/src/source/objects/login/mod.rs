@@ -4,37 +4,9 @@ mod amazon;
 mod amazon_http;
 mod google;
 mod google_pause;
-
-use std::time::{Duration, Instant};
+mod interface;
 
 pub use amazon::AmazonLogin;
-use async_trait::async_trait;
 pub use google::GoogleLogin;
-
-/// How long a service or a program is given to hand out credentials.
-const ANSWER_WITHIN: Duration = Duration::from_secs(60);
-
-#[async_trait]
-pub trait Login: Send + Sync {
-    /// A store has turned down a request that began then. The next one looks for new credentials.
-    async fn forget_if_older(&self, than: Instant);
-}
-
-/// None of these holds a reply's body, which may quote a secret.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum LoginError {
-    #[error("found no credentials")]
-    NotFound,
-    #[error("the service that hands out credentials does not answer")]
-    NoAnswer,
-    #[error("the service that hands out credentials answers {0}")]
-    Status(reqwest::StatusCode),
-    #[error("{0}")]
-    BadSettings(String),
-}
-
-impl From<LoginError> for object_store::Error {
-    fn from(error: LoginError) -> Self {
-        Self::Generic { store: "login", source: error.into() }
-    }
-}
+use interface::ANSWER_WITHIN;
+pub use interface::{Login, LoginError};

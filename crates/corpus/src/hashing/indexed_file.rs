@@ -1,9 +1,7 @@
 //! What indexing learns of one file, by reading it or from an earlier manifest.
 
-use reshuffle_plan::SampleId;
 use std::{ops::Range, sync::atomic::AtomicBool};
 
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +9,8 @@ use crate::{
     Change, CorpusError, Manifest,
     file_kind::FileKind,
     formats::{self, Context, Excluded, Extent, InPlace, Input, OnSample, RowSchema, conversion_hash},
-    key::{self, SampleName},
-    manifest::{Entry, FileNote, Files, Place, StagedCopy, Tally},
+    key,
+    manifest::{FileNote, Files, StagedCopy, Tally, scan},
     progress::ProgressMeter,
     source::File,
     staging::{LockedFolder, stage_file},
@@ -134,26 +132,4 @@ impl IndexedFile {
         }
         Ok(all)
     }
-}
-
-/// All the samples of a manifest, in batches. Each comes with its file, which has its staged copy's stamp if it has one.
-pub fn scan(manifest: &Manifest) -> impl Iterator<Item = Result<Vec<(File, Extent)>, CorpusError>> {
-    let split = |sample, Entry { size, uncompressed_size, hash, key: mut path, place }| {
-        let Place { path_bytes, offset, stamp } = place.ok_or_else(|| manifest.damaged_at(sample))?;
-        let name =
-            SampleName::from_key_suffix(&path[path_bytes..]).ok_or_else(|| manifest.damaged_at(sample))?;
-        path.truncate(path_bytes);
-        let uncompressed_size = uncompressed_size.unwrap_or(size);
-        Ok((File { path, stamp }, Extent { name, offset, size, uncompressed_size, hash }))
-    };
-    batches_of_ids(manifest.sizes().all_samples()).map(move |ids| {
-        let entries = manifest.entries(ids.clone())?.into_par_iter().enumerate();
-        entries.map(|(index, entry)| split(SampleId(ids.start + index as u64), entry)).collect()
-    })
-}
-
-/// Cuts the ids into ranges whose entries take little memory.
-pub fn batches_of_ids(samples: u64) -> impl Iterator<Item = Range<u64>> {
-    const BATCH: u64 = 1 << 16;
-    (0..samples).step_by(BATCH as usize).map(move |first| first..samples.min(first + BATCH))
 }

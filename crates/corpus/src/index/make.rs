@@ -1,0 +1,223 @@
+//! Decides whether a manifest stands, and replaces one without losing what another job may need.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use reshuffle_folder::refuse_planted;
+
+use super::{
+    files::Indexing,
+    given::{Strays, check_files},
+    listing,
+    options::IndexOptions,
+    synthetic,
+};
+use crate::{
+    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, default_manifest_path,
+    error::shown,
+    manifest::{Origin, Part, beside, write_mixture},
+    mixture::staging_of,
+    progress::ProgressMeter,
+    source::{self, Patience, Storage},
+};
+
+/// Returns the manifest of `location`, making it at `manifest_path` if there is none.
+///
+/// If there is one and the corpus or the selection does not match it, that is an error unless `options.refresh`.
+/// One of an earlier version stands if `options.has_begun`, and is otherwise set aside. An interrupted run resumes.
+/// Processes that share the path take turns, and the later ones find the work done.
+/// `progress` is called about ten times a second, and at the start and end of each stage.
+pub fn index(
+    location: &Location,
+    manifest_path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let manifest = open_or_make(location, manifest_path, options, progress)?;
+    if let Origin::Files(files) = manifest.origin() {
+        options.raise(files.findings.doubt.as_ref())?;
+    }
+    manifest.warn_of_what_it_leaves_out();
+    Ok(manifest)
+}
+
+/// Replaces a manifest that is damaged or of another day by the one that the corpus gives now, if that `is_wanted`.
+/// Otherwise the result is `None`.
+pub fn remake(
+    location: &Location,
+    manifest_path: &Path,
+    selection: &Selection,
+    is_wanted: impl Fn(&Manifest) -> bool,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Option<Manifest>, CorpusError> {
+    let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
+    let options =
+        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
+    let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
+    location.refuse_path_inside("manifest", manifest_path)?;
+    refuse_planted(manifest_path).map_err(&failed)?;
+    let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
+    let draft = match &storage {
+        Storage::Synthetic(synthetic) => synthetic::index(synthetic, &draft_path, &meter)?,
+        Storage::Mixture(sources) => index_mixture(sources, &draft_path, &options, progress)?,
+        Storage::Files(source) => {
+            Indexing { source: &**source, path: &draft_path, options: &options, meter: &meter }
+                .run(existing(manifest_path)?)?
+        }
+    };
+    if !is_wanted(&draft) {
+        return fs::remove_file(&draft_path).map(|()| None).map_err(&failed);
+    }
+    put_in_place(&draft, manifest_path).map(Some)
+}
+
+/// Sets aside the manifest at this path if `replace` puts another there, since a job that runs may need it again.
+pub fn setting_aside(
+    manifest_path: &Path,
+    replace: impl FnOnce() -> Result<Manifest, CorpusError>,
+) -> Result<Manifest, CorpusError> {
+    refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
+    let Ok(digest) = Manifest::open(manifest_path).map(|old| old.digest()) else { return replace() };
+    let aside = set_aside_path(manifest_path, digest);
+    _ = fs::remove_file(&aside);
+    // Not every file system has links. If it takes no copy either, indexing says why.
+    _ = fs::hard_link(manifest_path, &aside).or_else(|_| fs::copy(manifest_path, &aside).map(drop));
+    let outcome = replace();
+    if Manifest::open(manifest_path).is_ok_and(|now| now.digest() == digest) {
+        _ = fs::remove_file(&aside);
+    }
+    outcome
+}
+
+/// Puts the manifest with this digest in place, if it has been set aside or lies `elsewhere`. The corpus may no longer
+/// give it.
+pub fn take_back(
+    manifest_path: &Path,
+    digest: [u8; 32],
+    elsewhere: &[PathBuf],
+) -> Result<Option<Manifest>, CorpusError> {
+    let (aside, failed) = (set_aside_path(manifest_path, digest), CorpusError::writing(manifest_path));
+    let has_it = |path: &&PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == digest);
+    let Some(found) = [&aside].into_iter().chain(elsewhere).find(has_it) else { return Ok(None) };
+    refuse_planted(manifest_path).map_err(&failed)?;
+    let _lock = ProgressMeter::new(&|_| {}).lock(&beside(manifest_path, ".lock")).map_err(&failed)?;
+    if *found != aside {
+        reshuffle_folder::copy(found, &aside).and_then(|file| file.sync_all()).map_err(&failed)?;
+    }
+    existing(&aside)?
+        .filter(|it| it.digest() == digest)
+        .map(|it| put_in_place(&it, manifest_path))
+        .transpose()
+}
+
+/// The one that is there may be another job's only copy, so it is set aside. The caller holds the lock.
+fn put_in_place(manifest: &Manifest, path: &Path) -> Result<Manifest, CorpusError> {
+    if let Some(old) = existing(path)?.filter(|old| old.digest() != manifest.digest()) {
+        fs::rename(path, set_aside_path(path, old.digest())).map_err(CorpusError::writing(path))?;
+    }
+    fs::rename(manifest.path(), path).map_err(CorpusError::writing(path))?;
+    Manifest::open(path)
+}
+
+fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {
+    beside(manifest_path, &format!(".{:.16}", blake3::Hash::from(digest).to_hex()))
+}
+
+pub fn open_or_make(
+    location: &Location,
+    manifest_path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let storage = source::connect(location, Patience::Waits)?;
+    options.check(location)?;
+    let meter = ProgressMeter::new(progress);
+    let is_current =
+        |manifest: &Manifest, selection: &Selection| is_current(&storage, manifest, selection, &meter);
+    refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
+    // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
+    if !options.refresh
+        && let Some(manifest) = existing(manifest_path)?
+    {
+        if is_current(&manifest, &options.selection)? {
+            return Ok(manifest);
+        }
+        if manifest.is_of_an_earlier_version() && options.has_begun || !manifest.parts().is_empty() {
+            return check_files(location, &options.selection, &manifest, Strays::Refuse, true, progress)
+                .map(|_| manifest);
+        }
+    }
+
+    location.refuse_path_inside("manifest", manifest_path)?;
+    let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
+    match (&storage, existing(manifest_path)?) {
+        (_, Some(manifest)) if !options.refresh && is_current(&manifest, &options.selection)? => Ok(manifest),
+        (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
+        (Storage::Mixture(sources), _) => index_mixture(sources, manifest_path, options, progress),
+        (Storage::Files(source), Some(old)) if !options.refresh && old.is_of_an_earlier_version() => {
+            setting_aside(manifest_path, || {
+                Indexing { source: &**source, path: manifest_path, options, meter: &meter }.run(None)
+            })
+        }
+        (Storage::Files(source), old) => {
+            Indexing { source: &**source, path: manifest_path, options, meter: &meter }.run(old)
+        }
+    }
+}
+
+/// Makes the manifest of the sources as they are now. Theirs stay beside it, so that only changes are read next time.
+fn index_mixture(
+    sources: &Sources,
+    path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let part = |source: &NamedSource| {
+        let selection = sources.selection_for(source, &options.selection);
+        let cached = default_manifest_path(&source.location, &selection);
+        let own = beside(path, &format!(".{:.16}", cached.file_name().unwrap_or_default().to_string_lossy()));
+        if !own.exists() && Manifest::open(&cached).is_ok() {
+            // This only spares the source a second reading.
+            _ = reshuffle_folder::copy(&cached, &own);
+        }
+        let staging = options.staging.as_deref().map(|folder| staging_of(source, &selection, folder));
+        let options = IndexOptions { refresh: true, selection, staging, ..options.clone() };
+        Ok(Part { name: source.name().into(), manifest: index(&source.location, &own, &options, progress)? })
+    };
+    write_mixture(
+        &sources.iter().map(part).collect::<Result<Vec<_>, CorpusError>>()?,
+        &options.selection,
+        path,
+    )
+}
+
+/// Opens the manifest, if there is one. A damaged one counts as none, since all of it can be made again. Someone else's file does not,
+/// nor does one of another version.
+fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
+    match path.exists().then(|| Manifest::open(path)).transpose() {
+        Err(CorpusError::BadManifest { problem, .. }) => {
+            tracing::warn!("manifest {} {problem}; indexing again", shown(path));
+            Ok(None)
+        }
+        other => other,
+    }
+}
+
+fn is_current(
+    storage: &Storage,
+    manifest: &Manifest,
+    selection: &Selection,
+    meter: &ProgressMeter,
+) -> Result<bool, CorpusError> {
+    manifest.check_selection(selection)?;
+    match (storage, manifest.origin()) {
+        (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
+        (Storage::Files(source), Origin::Files(files)) => {
+            Ok(!manifest.is_of_an_earlier_version() && listing::is_unchanged(&**source, files, meter)?)
+        }
+        (Storage::Mixture(_), Origin::Mixture(_)) => Ok(false),
+        _ => Err(manifest.of_another_corpus()),
+    }
+}

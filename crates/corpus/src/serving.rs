@@ -1,0 +1,106 @@
+//! Makes a corpus of any kind ready for a sender: stages it, and opens it.
+
+use std::{path::Path, sync::Arc};
+
+use reshuffle_plan::SampleId;
+use reshuffle_samples::Corpus;
+
+use crate::{
+    CorpusError, IndexProgress, Location, Manifest, NamedSource,
+    manifest::{Entry, Origin, StagedFile},
+    mixture::{Joined, Member, staging_of, with_manifests},
+    progress::ProgressMeter,
+    reader::{FileCorpus, SyntheticCorpus},
+    sharing::{Deal, Sharing},
+    source::{self, Patience, Storage},
+    staging::{StagingFolder, restore},
+};
+
+/// Completes the staging folder, so that a sender can start. It reads nothing that is staged already, so an
+/// interrupted run resumes. Processes that share the folder take turns.
+/// With `sharing`, it stages only this sender's share.
+pub fn stage(
+    sharing: Option<&Sharing>,
+    location: &Location,
+    manifest: &Manifest,
+    folder: &Path,
+    patience: Patience,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<(), CorpusError> {
+    if let Location::Mixture(sources) = location {
+        return with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
+            let folder = staging_of(source, &part.selection(), folder);
+            stage(sharing, &source.location, part, &folder, patience, progress)
+        });
+    }
+    let (Storage::Files(source), Origin::Files(files)) =
+        (source::connect(location, patience)?, manifest.origin())
+    else {
+        return Ok(());
+    };
+    let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(progress));
+    folder.close();
+    let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files)));
+    let is_own =
+        |it: &&StagedFile| share.as_ref().is_none_or(|(sharing, deal)| sharing.is_own(deal, &it.file.path));
+    let needed = || files.staged.iter().filter(is_own).filter(|staged| !manifest.is_spent(&staged.file.path));
+    let missing = || needed().filter(|staged| !folder.holds(&staged.copy)).collect::<Vec<_>>();
+    if missing().is_empty() {
+        return Ok(());
+    }
+    let stage = || {
+        let locked = folder.lock(location, &meter)?;
+        restore(&*source, files, missing(), &locked, &meter)?;
+        // Only now is this known to be the corpus as it is, and the other copies to be of an earlier state.
+        locked.keep_only(&files.staged);
+        Ok(())
+    };
+    sharing.map_or_else(stage, |sharing| sharing.while_staging(stage))
+}
+
+/// Does not list the corpus: a file that has changed, or a folder that is away, is found out when it is read.
+/// A copy that `staging` lacks is made when it is first read, which holds up that read; [`stage`] makes
+/// them all beforehand.
+pub fn open(location: &Location, manifest: Manifest, staging: &Path) -> Result<Arc<dyn Corpus>, CorpusError> {
+    open_among(None, location, manifest, staging)
+}
+
+/// As [`open`], for a sender that may share the copies with others.
+pub fn open_among(
+    sharing: Option<&Sharing>,
+    location: &Location,
+    manifest: Manifest,
+    staging: &Path,
+) -> Result<Arc<dyn Corpus>, CorpusError> {
+    let storage = match (source::connect(location, Patience::Reports), location) {
+        (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
+            let Entry { key, place, .. } = manifest.entry(SampleId(0))?;
+            source::missing_folder(path, &key[..place.map_or(0, |place| place.path_bytes)])
+        }
+        (outcome, _) => outcome?,
+    };
+    match (storage, manifest.origin()) {
+        (Storage::Files(source), Origin::Files(files)) => {
+            let files = files.clone();
+            let corpus = Arc::new(FileCorpus::new(source, manifest, files, staging));
+            Ok(match sharing {
+                Some(sharing) => sharing.read_through(corpus),
+                None => corpus,
+            })
+        }
+        (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {
+            Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
+        }
+        (Storage::Mixture(sources), _) => {
+            let member = |(source, part): (&NamedSource, &Manifest)| {
+                let staging = staging_of(source, &part.selection(), staging);
+                let corpus = open_among(sharing, &source.location, part.clone(), &staging)?;
+                Ok(Member { name: Some(source.name().into()), sizes: part.sizes().clone(), corpus })
+            };
+            let members =
+                with_manifests(sources, &manifest)?.map(member).collect::<Result<_, CorpusError>>()?;
+            Ok(Arc::new(Joined::new(manifest.digest(), members)))
+        }
+        _ => Err(manifest.of_another_corpus()),
+    }
+}

@@ -1,0 +1,41 @@
+//! A request for files' parts of the manifest, and its answer.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Selection,
+    formats::{Conversion, Encoding, Excluded, Extent, ListedFile, Partitioning},
+    hashing::IndexedFile,
+    source::File,
+};
+
+/// What decides the samples of all of a corpus's files.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Method {
+    pub corpus: String,
+    pub selection: Selection,
+    pub partitioning: Partitioning,
+    pub encoding: Encoding,
+    pub token_bytes: Option<NonZeroU32>,
+}
+
+/// A file as the asker has listed it, and what other files say of it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Task {
+    pub file: File,
+    pub listed: Option<ListedFile>,
+    pub conversion: Option<Conversion>,
+    pub excluded: Option<Excluded>,
+}
+
+/// The answer to one task is any number of the first two, and then one of the others.
+#[derive(Serialize, Deserialize)]
+pub enum Progress {
+    Working,
+    Samples(Vec<Extent>),
+    Done(Box<IndexedFile>),
+    /// The holder has another version of the file, or cannot read it. The asker reads it, and so learns of any error.
+    Declined,
+}

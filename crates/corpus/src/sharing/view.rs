@@ -1,0 +1,51 @@
+//! Who shares a corpus, as one process sees it.
+
+use std::{fmt, sync::Arc};
+
+use super::{
+    deal::Deal,
+    link::Guard,
+    server::{self, ShareServer},
+};
+
+/// A process's view of the senders that share a corpus.
+#[derive(Clone)]
+pub struct Sharing {
+    /// As `HOST:PORT`, in the same order on every machine.
+    pub(super) senders: Arc<[String]>,
+    /// Its own number among those, unless it only asks.
+    pub(super) own: Option<(usize, Arc<server::Holder>)>,
+    pub(super) guard: Arc<dyn Guard>,
+}
+
+impl Sharing {
+    /// `own` is the number of the sender for which this process answers, and the server by which it does.
+    pub fn new(senders: &[String], own: Option<(usize, &ShareServer)>, guard: Arc<dyn Guard>) -> Self {
+        Self { senders: senders.into(), own: own.map(|(number, server)| (number, server.holder())), guard }
+    }
+
+    pub fn is_a_sender(&self) -> bool {
+        self.own.is_some()
+    }
+
+    /// Whether this sender holds the file while none is lost.
+    pub(crate) fn is_own(&self, deal: &Deal, path: &[u8]) -> bool {
+        self.own
+            .as_ref()
+            .is_some_and(|(own, _)| deal.holder(path, self.senders.len(), |_| true) == Some(*own))
+    }
+
+    /// Meanwhile, callers that want a copy which is missing are told to come back.
+    pub(crate) fn while_staging<T>(&self, stage: impl FnOnce() -> T) -> T {
+        match &self.own {
+            Some((_, holder)) => holder.while_staging(stage),
+            None => stage(),
+        }
+    }
+}
+
+impl fmt::Debug for Sharing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.senders.fmt(f)
+    }
+}
