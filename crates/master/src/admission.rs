@@ -14,6 +14,11 @@ impl Master {
         match message {
             ToMaster::Hello { job, term_seen, name, incarnation, role } => {
                 if let Some(answer) = self.objection_to(now, job.as_ref(), &name, &role) {
+                    if let (RoleInfo::Worker(_), Order::WrongJob(line)) = (&*role, &answer)
+                        && job.as_ref().is_none_or(|job| Some(job) == self.council.job_name())
+                    {
+                        self.note_turned_away(now, name, line);
+                    }
                     return self.director.answer_and_close(now, link, answer, out);
                 }
                 match *role {
@@ -74,6 +79,12 @@ impl Master {
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }
             _ => out.close(link),
+        }
+    }
+
+    pub(crate) fn note_turned_away(&mut self, now: Time, worker: String, line: &str) {
+        if self.director.roster().members.contains(&worker) {
+            self.turned_away.note(now, worker, line.into());
         }
     }
 

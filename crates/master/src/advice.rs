@@ -98,7 +98,19 @@ impl Master {
         if let Some(line) = self.council.doubt() {
             return Some(line.clone());
         }
-        if self.council.is_launch_pending() || self.is_idle_standby() {
+        if self.council.is_launch_pending() {
+            return None;
+        }
+        let is_missed =
+            |name: &str| self.director.roster().members.contains(name) && !self.director.hears(now, name);
+        match (self.turned_away.advice(now, is_missed), self.obstacle_to_deciding(now)) {
+            (Some(turned_away), Some(other)) => Some(format!("{turned_away}; meanwhile {other}")),
+            (turned_away, other) => turned_away.or(other),
+        }
+    }
+
+    fn obstacle_to_deciding(&self, now: Time) -> Option<String> {
+        if self.is_idle_standby() {
             return None;
         }
         if self.council.has_quorum(true) && self.may_decide() {

@@ -11,7 +11,7 @@
 //! | `config`, `logbook` | what a master is given, and what it saves |
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
-//! | `advice` | how it stands, and what an operator can do |
+//! | `advice`, `turned_away` | how it stands, and what an operator can do |
 //! | `courier` | sending one order to many nodes |
 //! | `standby` | what it answers while another master has etcd's lease |
 
@@ -27,6 +27,7 @@ mod motions;
 mod requests;
 mod roster;
 mod standby;
+mod turned_away;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -52,6 +53,7 @@ use self::{
     launch::LaunchNotes,
     motions::Purpose,
     requests::Request,
+    turned_away::TurnedAway,
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a
@@ -72,6 +74,7 @@ pub struct Master {
     /// By the operator's link.
     requests: BTreeMap<LinkId, Request>,
     launch: LaunchNotes,
+    turned_away: TurnedAway,
     /// What the corpus and the flags come to, once the corpus is indexed.
     settings_to_found: Option<JobSpec>,
     /// As of the last [`Self::note_changes_kept`].
@@ -109,6 +112,7 @@ impl Master {
             config,
             requests: BTreeMap::new(),
             launch: LaunchNotes::default(),
+            turned_away: TurnedAway::default(),
             settings_to_found: None,
             changes_kept: Ok(0),
             proposed: None,
@@ -186,6 +190,9 @@ impl Master {
                     None => self.director.forget_record(now, self.config.members.clone(), out),
                 },
                 News::Dismissed(link, Some(line)) => {
+                    if let Some(name) = self.director.worker_on(link).cloned() {
+                        self.note_turned_away(now, name, &line);
+                    }
                     self.director.answer_and_close(now, link, Order::WrongJob(line), out)
                 }
                 News::Dismissed(link, None) => self.director.hang_up(now, link, out),

@@ -5,7 +5,7 @@ mod common;
 use common::{Job, change, config, named};
 use reshuffle_wire::{
     control::{RunId, ToMaster},
-    record::{JobHolder, JobRecord},
+    record::{Decisions, JobHolder, JobRecord},
 };
 
 #[test]
@@ -268,6 +268,40 @@ fn a_master_whose_founding_was_cut_short_can_take_over_the_job_that_another_has_
     job.restart_master(0);
     job.route(&[0, 1, 2], Some(0));
     assert!(job.releases(1));
+}
+
+#[test]
+fn a_founding_that_was_cut_short_gives_way_to_a_run_whose_workers_hold_only_a_proposal() {
+    let mut job = Job::running(3, 1);
+    job.stop_master(0);
+    let unconfirmed =
+        |record: JobRecord| JobHolder::new(record.number, JobRecord { is_committed: false, ..record });
+    let record = job.workers[0].holder.record().cloned().unwrap();
+    job.workers.iter_mut().for_each(|worker| worker.holder = unconfirmed(record.clone()));
+    let founding =
+        JobRecord { run: RunId(99), payload: Decisions { release: None, ..record.payload }, ..record };
+    job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().holder = unconfirmed(founding);
+    job.config.sealer = Default::default();
+    job.restart_master(0);
+    assert!(job.releases(1));
+}
+
+#[test]
+fn status_names_a_member_whose_folder_is_of_another_run_until_that_is_emptied() {
+    for workers in [2, 3] {
+        let mut job = Job::running(workers, 1);
+        let record = JobRecord { run: RunId(99), ..job.workers[1].holder.record().cloned().unwrap() };
+        job.wipe(&[1]);
+        job.workers[1].holder = JobHolder::new(record.number, record);
+        assert!(!job.releases(1));
+        assert!(
+            job.advice(0).contains("the folder of worker w1 belongs to another run"),
+            "{}",
+            job.advice(0)
+        );
+        job.wipe(&[1]);
+        assert!(job.releases(1) && job.advice(0).is_empty());
+    }
 }
 
 #[test]

@@ -56,6 +56,9 @@ pub const FIRST_UPGRADE_SEED: u64 = 11_000_000_000;
 /// From here on, most workers keep standing still for a moment, each at its own times.
 pub const FIRST_STALL_SEED: u64 = 12_000_000_000;
 
+/// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
+pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -151,6 +154,7 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_STALL_SEED.. => return Self::stalls(random),
             FIRST_UPGRADE_SEED.. => return Self::upgrade(random),
             FIRST_LEDGER_SEED.. => return Self::forgetful_holders(random),
@@ -439,6 +443,34 @@ impl Scenario {
             shares_a_ledger: random.one_in(3),
             ..Self::rival_masters(random)
         }
+    }
+
+    /// Elsewhere a job is seldom founded twice.
+    fn backups(random: &mut Random) -> Self {
+        use Fault::*;
+        let hosts = random.pick(&[1, 2, 2, 2, 3, 3]);
+        let mut faults = vec![random.pick(&[OlderRecord, OlderRecord, LoseRecord]), Wipe, Wipe];
+        let of_holders =
+            [OlderRecord, LoseRecord, OlderDisk, OlderDisk, FailSyncs, Blackout, FailSaves, HangSaves];
+        let others = [Split, Partition, Leave, Join, Force, PauseMaster, KillMaster, Upgrade, Launch];
+        faults.extend([&of_holders[..], &others, &others].map(|kinds| random.pick(kinds)));
+        let mut scenario = Self {
+            fault_mix: FaultMix::Random,
+            masters: random.pick(&[1, 2, 2, 3]),
+            shares_a_ledger: random.one_in(2),
+            senders: 1,
+            relays: 1,
+            evict_after: Duration::from_secs(random.pick(&[2, 3, 3600])),
+            faults,
+            fault_gap: random.millis(200..2000),
+            faults_last: (random.millis(5000..30_000), 16),
+            disks_lag: random.one_in(2),
+            ..Self::plain(MemoryCorpus::new(vec![100; hosts * 3], u32::MAX), hosts, random)
+        };
+        if scenario.faults.contains(&Launch) {
+            scenario.launches = Launches::first(scenario.first_members(), scenario.nodes());
+        }
+        scenario
     }
 
     fn upgrade(random: &mut Random) -> Self {

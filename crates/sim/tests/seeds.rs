@@ -420,6 +420,20 @@ fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
 }
 
 #[test]
+fn a_holder_that_is_wiped_and_then_put_back_from_a_copy_counts_as_an_old_one() {
+    for seed in [140_043_941, 10_890_042_200] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back() {
+    for seed in [2_140_044_939, 10_390_043_474, 10_890_044_231, 11_140_044_272, 11_890_048_271] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_worker_whose_retries_have_no_room_tells_the_master() {
     assert_eq!(run(2_390_030_136).err(), None);
 }
@@ -430,7 +444,6 @@ fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_that_learns_of_forgotten_releases_serves_no_earlier_slice() {
     assert_eq!(run(10_890_041_626).err(), None);
 }

@@ -42,6 +42,8 @@ pub struct EpochState {
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
     in_hand: InHand,
+    /// The last directive went on by several releases, so another process of this name has been further than this one.
+    has_skipped_releases: bool,
     /// Absent while a new master has yet to set one.
     pub goal: Option<Goal>,
     /// A master has spoken. What the disk remembers may be long out of date, so until then nothing is served.
@@ -109,6 +111,7 @@ impl EpochState {
             disk,
             memory,
             in_hand: InHand::Unknown { oldest_serial: 0 },
+            has_skipped_releases: false,
             spec: decided.spec,
             job: JobState::new(decided.roster, decided.release),
             record_number: record.number,
@@ -154,6 +157,13 @@ impl EpochState {
         let oldest_serial = serial.min(self.job.serial());
         if oldest_serial > self.oldest_serial() {
             self.set_in_hand(InHand::Unknown { oldest_serial });
+        }
+    }
+
+    /// After skipped releases, trainers have long left the slice in hand. It stays only for one that has it again.
+    pub fn rule_out_a_skipped_slice(&mut self, is_handed_out: bool) {
+        if mem::take(&mut self.has_skipped_releases) && !is_handed_out && self.knows_its_readers() {
+            self.rule_out_slices_before(self.oldest_serial().saturating_add(1));
         }
     }
 
@@ -377,6 +387,8 @@ impl EpochState {
             self.job.set_release(payload.release);
         }
         if self.job.release != known {
+            self.has_skipped_releases |=
+                self.is_directed && known.as_ref().is_some_and(|known| known.serial + 1 < self.job.serial());
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
         match &self.in_hand {

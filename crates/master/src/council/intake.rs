@@ -19,14 +19,12 @@ use super::{
     peers::PeerKind,
     remote::{GONE_AFTER, Remote},
 };
-use crate::Expected;
+use crate::{Expected, turned_away::CALLS_AGAIN_WITHIN};
 
 /// No honest count gets this far, and believing one would leave no room to count on.
 const MAX_COUNT: u64 = u64::MAX / 2;
 /// How far a worker's bare word can raise the term or the generation at one go.
 const MAX_STEP: u64 = 1 << 16;
-/// A worker that is turned away calls again sooner than this, even if other addresses are silent.
-const CALLS_AGAIN_WITHIN: Duration = ms(10_000);
 const FETCH_FROM_ANOTHER_AFTER: Duration = ms(500);
 
 #[derive(Default)]
@@ -105,13 +103,8 @@ impl Council {
             return None;
         }
         let ours = self.latest()?;
-        Some(Expected::exactly(&ours.payload.spec).contradiction(&label.job).map(of_another_job).unwrap_or_else(|| {
-            format!(
-                "the folder of worker {name} belongs to another run of this job than the master's, which is {}; give \
-                 whichever is left over an empty --dir",
-                summary(ours)
-            )
-        }))
+        let contradiction = Expected::exactly(&ours.payload.spec).contradiction(&label.job);
+        Some(contradiction.map_or_else(|| of_another_run(name, ours), of_another_job))
     }
 
     /// A launch settles which run goes on, and the samples of any earlier one serve it just as well.
@@ -132,9 +125,8 @@ impl Council {
     /// Whether the ledger leaves the master free to follow that run. A founding that an earlier master left unfinished
     /// does, since the job may have been founded without it.
     fn may_change_to(&self, theirs: &RecordLabel) -> bool {
-        let is_left = |founding: &JobRecord| {
-            founding.run == theirs.run || theirs.is_committed && founding.number.master != self.config.id
-        };
+        let is_left =
+            |founding: &JobRecord| founding.run == theirs.run || founding.number.master != self.config.id;
         !self.has_own_record() || self.ledger.unfinished_founding().is_some_and(is_left)
     }
 
@@ -314,7 +306,10 @@ impl Council {
     /// Disks from an earlier version, or from before the credentials were replaced, have no seal that holds. They are
     /// believed at the word of an operator or a launch, unless a sealed record is known.
     fn objection_to_hearsay(&mut self, now: Time, name: &str, record: &JobRecord) -> Option<String> {
-        if self.latest().is_some_and(|latest| self.config.sealer.accepts(latest)) {
+        if let Some(sealed) = self.latest().filter(|latest| self.config.sealer.accepts(latest)) {
+            if sealed.run != record.run {
+                return Some(of_another_run(name, sealed));
+            }
             return Some(format!(
                 "worker {name} remembers a release that no master with these credentials has made; if these were put \
                  back from a backup, give all nodes the later ones, or new ones; otherwise give the worker an empty --dir"
@@ -415,6 +410,14 @@ impl Council {
         }
         self.closed(link);
     }
+}
+
+fn of_another_run(worker: &str, ours: &JobRecord) -> String {
+    format!(
+        "the folder of worker {worker} belongs to another run of this job than the master's, which is {}; give \
+         whichever is left over an empty --dir",
+        summary(ours)
+    )
 }
 
 fn summary(record: &JobRecord) -> String {

@@ -270,6 +270,10 @@ impl Director {
         self.hang_up(now, link, out);
     }
 
+    pub fn worker_on(&self, link: LinkId) -> Option<&String> {
+        if let Caller::Worker(name) = self.callers.get(&link)? { Some(name) } else { None }
+    }
+
     pub fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
         out.close(link);
         self.forget(now, link);

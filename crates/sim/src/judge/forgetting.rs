@@ -58,7 +58,8 @@ impl Forgetting {
         let kind = if after.is_some() { LossKind::OldLedger } else { LossKind::WipedLedger };
         let [before, after] =
             [before, after.unwrap_or_default()].map(|it| (it.promised, it.record.map(|label| label.number)));
-        if let Some(latest) = latest_forgotten(before, after) {
+        let earlier = self.earlier_loss(ledger, after).filter(|_| after.1.is_some());
+        if let Some(latest) = latest_forgotten(before, after).max(earlier) {
             self.losses.push((ledger, Loss { kind, latest: Some(latest) }));
         }
     }
@@ -81,6 +82,12 @@ impl Forgetting {
 
     pub fn has_lost_a_folder(&self) -> bool {
         self.losses.iter().any(|(_, loss)| loss.kind == LossKind::WipedWorker)
+    }
+
+    pub fn has_put_back_a_copy(&self) -> bool {
+        self.losses
+            .iter()
+            .any(|(_, loss)| matches!(loss.kind, LossKind::OldLedger | LossKind::OutdatedWorker))
     }
 
     pub fn losses_of(&self, holders: &BTreeSet<Host>) -> Vec<Loss> {
@@ -125,8 +132,20 @@ impl Forgetting {
         ];
         let is_converted = in_last == Some(BallotNumber::default());
         let latest = (!is_converted).then(|| in_this.max(in_last).unwrap_or_default());
-        self.losses.extend(kinds.into_iter().flatten().map(|kind| (worker, Loss { kind, latest })));
+        let earlier = self.earlier_loss(worker, shown);
+        let loss = |kind| match kind {
+            LossKind::OutdatedWorker => Loss { kind, latest: latest.and(latest.max(earlier)) },
+            _ => Loss { kind, latest },
+        };
+        self.losses.extend(kinds.into_iter().flatten().map(|kind| (worker, loss(kind))));
         Ok(())
+    }
+
+    /// The latest ballot that the holder had lost before, if the copy that is put back lacks it too. A blank holder says that
+    /// it has forgotten, and the copy hides that.
+    fn earlier_loss(&self, holder: Host, (_, record): Vouched) -> Option<BallotNumber> {
+        let lost = self.losses.iter().filter(|(it, _)| *it == holder).filter_map(|(_, loss)| loss.latest);
+        lost.max().filter(|&latest| Some(latest) > record)
     }
 }
 

@@ -454,6 +454,7 @@ impl TrainerSessions {
         let lease_was = state.leased().map(|(_, lease)| lease);
         let rank = |it: &Waiter| if let Request::Epoch { rank, .. } = it.request { Some(rank) } else { None };
         let asking = Vec::from_iter(self.waiters.values().filter_map(rank));
+        state.rule_out_a_skipped_slice(!self.barrier.holders.is_empty());
         self.awaits_a_rank = self.holdings.tell(now, &asking, &*self.files.has_had_a_slice, state);
         self.settle_asks(now, state);
         self.note_readers(now, state);
