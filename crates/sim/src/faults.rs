@@ -70,6 +70,10 @@ pub enum Fault {
     WrongXors,
     /// An operator drops samples or adds a source. Only in jobs that are aimed at it.
     ChangeCorpus,
+    /// A partition on any side of which an operator uses force. This and the next are only in jobs that are aimed at forks.
+    ForcedSplit,
+    /// Many ledgers and workers are wiped or put back at once.
+    Amnesia,
 }
 
 impl Fault {
@@ -93,6 +97,7 @@ pub enum Repair {
     StepDown(Host),
     ChangeSides(usize),
     StaleLaunches,
+    Force(Host),
 }
 
 /// The faults so far, and what later ones need to know of the past.
@@ -104,6 +109,7 @@ pub struct Injection {
     pub repaired_at: Time,
     pub counts: BTreeMap<Fault, u64>,
     pub split: Split,
+    pub forced_split_until: Time,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,
     pub old_disks: BTreeMap<usize, Snapshot>,

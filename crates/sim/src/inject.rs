@@ -121,6 +121,8 @@ impl World {
                 self.lose_record(ledger, fault == Fault::OlderRecord, lasts)
             }
             Fault::Force => self.force(any_master),
+            Fault::ForcedSplit => self.split_by_force(lasts),
+            Fault::Amnesia => self.make_many_forget()?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -160,6 +162,7 @@ impl World {
             Repair::Impostor(host) => self.stop(host, Duration::ZERO, true),
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
+            Repair::Force(master) => self.force(master),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)

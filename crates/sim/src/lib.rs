@@ -20,6 +20,7 @@ mod datagrams;
 mod fabric;
 mod faults;
 mod forgery;
+mod forks;
 pub mod fuzz;
 mod impostor;
 mod inject;

@@ -56,6 +56,9 @@ pub const FIRST_UPGRADE_SEED: u64 = 11_000_000_000;
 /// From here on, most workers keep standing still for a moment, each at its own times.
 pub const FIRST_STALL_SEED: u64 = 12_000_000_000;
 
+/// From here on, jobs are as small as can be, and meet so many faults at once that their histories often fork.
+pub const FIRST_FORK_SEED: u64 = 13_000_000_000;
+
 /// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
 pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
@@ -155,6 +158,7 @@ impl Scenario {
         let random = &mut Random::new(seed, "scenario");
         match seed {
             FIRST_BACKUP_SEED.. => return Self::backups(random),
+            FIRST_FORK_SEED.. => return Self::forks(random),
             FIRST_STALL_SEED.. => return Self::stalls(random),
             FIRST_UPGRADE_SEED.. => return Self::upgrade(random),
             FIRST_LEDGER_SEED.. => return Self::forgetful_holders(random),
@@ -478,6 +482,41 @@ impl Scenario {
             random.pick(&[Self::forgetful_holders, Self::busy_operator, Self::launches])(random);
         scenario.faults.extend([Fault::Upgrade; 2]);
         scenario
+    }
+
+    /// Elsewhere force, a partition and a loss of records seldom fall together.
+    fn forks(random: &mut Random) -> Self {
+        use Fault::*;
+        let members = random.pick(&[2, 2, 3, 3, 3, 4, 5]);
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![20; members], u32::MAX), members, random);
+        scenario.workers.iter_mut().for_each(|worker| worker.ranks = 1);
+        let cuts = [Split, Split, Partition, OneWayPartition, UnheardRelease, PauseMaster];
+        let words = [Force, Force, Leave, Upgrade];
+        let (of_ledgers, of_workers) = ([LoseRecord, OlderRecord], [Wipe, OlderDisk, OlderDisk, FailSyncs]);
+        let others = [Kill, KillMaster, Blackout, Pause, HangSaves, FailSaves, Reset, Stall, Join, Join];
+        let mut faults = vec![random.pick(&[ForcedSplit, Amnesia])];
+        for kinds in [&[ForcedSplit, Amnesia][..], &cuts, &words, &of_ledgers, &of_workers, &others] {
+            if random.one_in(2) {
+                faults.push(random.pick(kinds));
+            }
+        }
+        (scenario.senders, scenario.relays, scenario.masters) = (2, 2, random.pick(&[1, 2, 2, 2, 3, 3]));
+        if random.one_in(4) {
+            faults.push(Launch);
+            scenario.launches = Launches::first(scenario.first_members(), scenario.nodes());
+        }
+        Self {
+            fault_mix: FaultMix::Random,
+            faults,
+            disks_lag: random.one_in(3),
+            shares_a_ledger: random.one_in(4),
+            first_epoch: 0,
+            evict_after: random.millis(1500..4000),
+            longest_delay: random.millis(1..100),
+            fault_gap: random.millis(400..3000),
+            faults_last: (random.millis(10_000..40_000), 16),
+            ..scenario
+        }
     }
 
     /// In the larger of these jobs, there is hardly a moment at which all workers run.

@@ -444,10 +444,15 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 }
 
 #[test]
-fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
-    for seed in [10_390_041_320, 10_140_049_317] {
+fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
+    for seed in [10_390_041_320, 10_140_049_317, 201_390_080_129] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
+    assert_eq!(run(13_000_002_233).err(), None);
 }
 
 #[test]

@@ -23,8 +23,8 @@ pub struct Records {
     recent: VecDeque<(JobRecord, RecordLabel)>,
     /// The latest, unless that is this master's own proposal: then the last before it that was not.
     current: Option<(JobRecord, RecordLabel)>,
-    /// A holder has another master's record that is later than the current one, and yet not the latest. That takes a
-    /// proposal here by an operator's word, which outranks what it never heard of.
+    /// A holder has another master's record that is later than the current one, and yet not the latest. A proposal that
+    /// was forced, or made after losses, can outrank a record that it never heard of.
     is_current_outdated: bool,
     /// Nearly all holders need the same patch. By its base, and the rank that it yields.
     patches: BTreeMap<(Option<BallotNumber>, Rank), Arc<Patch>>,

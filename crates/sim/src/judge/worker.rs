@@ -186,7 +186,9 @@ impl WorkerWatch {
         known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
-        known.release.take_if(|_| record.is_some() && release.is_none());
+        if record.is_some() && release.is_none() {
+            (known.release, known.held_over, known.handed_over) = (None, None, None);
+        }
         let mut is_new_release = false;
         if let Some(release) = release {
             slices.go_by(known.spec.as_ref(), release.serial);
