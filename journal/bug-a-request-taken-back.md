@@ -63,3 +63,15 @@ The simulation found that with a stalled local link. Its judge allows that answe
 
 **Tests.** `test_barrier.py`: `test_a_release_takes_no_slice_from_a_trainer_that_has_gone_back_to_it` and those after it, up to `…_from_other_ranks`. `worker/tests.rs`: `a_look_that_waits_through_a_release_does_not_send_the_trainer_back`, and those after it, up to `after_a_wipe_a_new_rank_gives_the_others_a_moment_to_speak`.
 The simulation's judge now fails any run in which a slice that was handed over expires before all ranks have asked for another, or a new process serves an earlier slice that no trainer has claimed.
+
+## A take-back that was forgotten
+
+Seed 2140044190. A rank asked for epoch 2 and was killed. Its successor asked for epoch 1, and was killed too. The worker saw the first connection close last, and went on asking for epoch 2.
+No slice was wrong, but that epoch could be released against the rank's last word, and its third process would have had to go back. A paused worker does the same on real sockets, as it reads all messages before any hang-up.
+
+**Cause.** While the old connection was open, the new request passed for a look, and was kept only in its own connection. So the outcome hung on the order of two hang-ups.
+
+**Fix.** The barrier keeps such a request, one for each rank, and applies it when the old connection closes, unless a later request or the release has come. That also covers trainers that restart with another number of ranks.
+To make it the rank's last word at once was shorter. But a look that was the last word would be renewed as a request once its slice had gone, and send the trainers back.
+
+**Tests.** `a_request_is_taken_back_in_whichever_order_the_worker_sees_its_trainers_hang_up` and the next, and `test_a_paused_worker_hears_that_a_request_was_taken_back_by_a_trainer_that_has_gone_too`.

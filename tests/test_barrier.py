@@ -57,6 +57,20 @@ def test_a_trainer_that_asked_for_the_next_epoch_can_go_back_to_the_current(up, 
     assert_whole(parts, corpus)
 
 
+def test_a_paused_worker_hears_that_a_request_was_taken_back_by_a_trainer_that_has_gone_too(up):
+    cluster = up(2)
+    cluster.epoch(0)
+    assert_waits(cluster, "w0", 1)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] == 1, "the master knows")
+    trainer = cluster.connect("w0")
+    cluster.signal("w0", signal.SIGSTOP)
+    for epoch in (1, 0):
+        with contextlib.suppress(reshuffle.Timeout):
+            trainer.epoch(epoch, 0.3)
+    cluster.signal("w0", signal.SIGCONT)
+    wait_until(lambda: cluster.worker_status("w0")["asking"] is None, "the request is taken back")
+
+
 def go_back_during_a_release(cluster, disks, workers, restarted=()):
     """The master dies once it has proposed epoch 1, and completes the release after these have gone back."""
     folder = Path(cluster.nodes["m0"]["dir"]).resolve()

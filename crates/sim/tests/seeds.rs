@@ -420,6 +420,11 @@ fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
 }
 
 #[test]
+fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
+    assert_eq!(run(2_140_044_190).err(), None);
+}
+
+#[test]
 fn a_worker_whose_retries_have_no_room_tells_the_master() {
     assert_eq!(run(2_390_030_136).err(), None);
 }

@@ -209,19 +209,12 @@ impl Stage {
     }
 
     fn ask_on(&mut self, link: LinkId, epoch: u64) {
-        let rank = LocalRank { index: 0, of: 1 };
-        self.say(
-            link,
-            &Request::Epoch {
-                epoch,
-                checkpoint: None,
-                members: None,
-                rank,
-                made_at: Time::ZERO,
-                in_hand: Lease::default(),
-                early_start: None,
-            },
-        );
+        self.ask_as(link, LocalRank { index: 0, of: 1 }, epoch);
+    }
+
+    fn hang_up(&mut self, link: LinkId) {
+        self.worker.closed(self.now, link, &mut self.out);
+        self.wait(200);
     }
 
     fn sent_on(&self, to: LinkId) -> impl Iterator<Item = &[u8]> {
@@ -532,6 +525,41 @@ fn a_look_that_waits_through_a_release_does_not_send_the_trainer_back() {
     let last_answer = |link| stage.sent_on(link).last().map(|body| message::decode(body).unwrap());
     assert!(matches!(last_answer(TRAINER), Some(Response::Slice(_))));
     assert_eq!(last_answer(NOTEBOOK), Some(Response::Refused(Refusal::Expired)));
+}
+
+#[test]
+fn a_request_is_taken_back_in_whichever_order_the_worker_sees_its_trainers_hang_up() {
+    let (restarted, third) = (LinkId(1001), LinkId(1002));
+    for ranks in [1, 2] {
+        for hang_ups in [[TRAINER, restarted], [restarted, TRAINER]] {
+            let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+            stage.welcome();
+            stage.release_epoch_7(to_epoch_8());
+            stage.ask_for(8);
+            stage.ask_as(restarted, LocalRank { index: 0, of: ranks }, 7);
+            hang_ups.into_iter().for_each(|link| stage.hang_up(link));
+            assert_eq!(stage.last_report().asking, None, "{ranks} ranks, {hang_ups:?}");
+
+            stage.ask_on(third, 8);
+            stage.hang_up(third);
+            assert_eq!(stage.last_report().asking, Some(8));
+        }
+    }
+}
+
+#[test]
+fn a_look_takes_back_no_request_that_was_made_after_it() {
+    let (notebook, next_poll) = (LinkId(1001), LinkId(1002));
+    for rank in [LocalRank { index: 0, of: 1 }, LocalRank { index: 1, of: 2 }] {
+        let mut stage = Stage::start(&disk_with_the_corpus(), |_| false).unwrap();
+        stage.welcome();
+        stage.release_epoch_7(to_epoch_8());
+        stage.ask_for(8);
+        stage.ask_as(notebook, rank, 7);
+        stage.ask_on(next_poll, 8);
+        [notebook, TRAINER, next_poll].into_iter().for_each(|link| stage.hang_up(link));
+        assert_eq!(stage.last_report().asking, Some(8), "{rank:?}");
+    }
 }
 
 #[test]

@@ -2,9 +2,11 @@
 //!
 //! A request counts for as long as its trainer waits for it, whatever any other process asks meanwhile. After that it
 //! stands only if it is the rank's last word. So a trainer that restarts can take it back, and a notebook cannot.
+//! The outcome is the same whether the worker sees a trainer hang up before or after its successor's request.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -89,6 +91,9 @@ pub struct Barrier {
     last: BTreeMap<u16, (LinkId, Option<Word>)>,
     /// How many ranks those requests said that there are.
     last_ranks: u16,
+    /// By rank, requests for the slice that trainers have given up. Each may come from a restarted trainer whose old
+    /// connection has yet to close, so it takes effect then, even if its own has closed first.
+    deferred_take_backs: BTreeMap<u16, (LocalRank, LinkId)>,
     /// What all that comes to.
     local_ranks: u16,
     asks: BTreeMap<u16, Word>,
@@ -122,9 +127,14 @@ impl Barrier {
             // It is one of new trainers, if the old ones have given the slice up and gone.
             !(self.asks.is_empty() || (self.all_have_asked() && self.waiting.is_empty()))
         };
-        if !is_another_process && self.is_latest(rank, link) {
+        if !self.is_latest(rank, link) {
+            return;
+        }
+        if !is_another_process {
             self.set_last(rank, link, None);
             self.count();
+        } else if self.all_have_asked() {
+            self.deferred_take_backs.insert(rank.index, (rank, link));
         }
     }
 
@@ -141,8 +151,14 @@ impl Barrier {
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
-        if self.waiting.remove(&link).is_some() {
-            self.count();
+        if self.waiting.remove(&link).is_none() {
+            return;
+        }
+        self.count();
+        for (rank, link) in mem::take(&mut self.deferred_take_backs).into_values() {
+            if rank.of == self.last_ranks || self.last.values().all(|&(last, _)| last < link) {
+                self.take_back(rank, link);
+            }
         }
     }
 
@@ -153,6 +169,7 @@ impl Barrier {
         // Whoever has waited for the slice is the one who trains on it, so nobody else's word may take it away.
         for (link, word) in Vec::from_iter(self.waiting.extract_if(.., |_, word| is_settled(&word.ask))) {
             self.set_last(word.rank, link, None);
+            self.deferred_take_backs.clear();
             let is_rival = |rank: LocalRank| rank == word.rank || rank.of != word.rank.of;
             for (_, earlier) in self.waiting.range_mut(..link).filter(|(_, it)| is_rival(it.rank)) {
                 earlier.is_overtaken |= word.has_waited;
@@ -170,7 +187,7 @@ impl Barrier {
     }
 
     fn set_last(&mut self, rank: LocalRank, link: LinkId, word: Option<Word>) {
-        if std::mem::replace(&mut self.last_ranks, rank.of) != rank.of {
+        if mem::replace(&mut self.last_ranks, rank.of) != rank.of {
             self.last.clear();
         }
         self.last.insert(rank.index, (link, word));
