@@ -112,6 +112,16 @@ fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
 }
 
 #[test]
+fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
+    assert_eq!(run(400_390_060_130).err(), None);
+}
+
+#[test]
+fn a_stream_is_not_repeated_for_copies_that_only_its_early_release_has_made_room_for() {
+    assert_eq!(run(200_140_060_750).err(), None);
+}
+
+#[test]
 fn a_read_waits_for_no_more_than_two_rounds() {
     faults_of_passing(301_000_400_125..301_000_400_126);
 }

@@ -489,7 +489,7 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
-        cache.follow_the_corpus(&self.spec, self.readable().map_or(0, |release| release.serial));
+        cache.follow_the_corpus(&self.spec, self.readable().map(|release| release.serial));
         let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.begun = plan.begun;
@@ -558,6 +558,7 @@ impl EpochState {
                 share.also_keeping(cache.plan().held())
             }
             Ok(share) if self.coming().is_some() => {
+                cache.erase_xors_of_dropped_samples();
                 // What an earlier job has left is owed as an outgoing slice would be, and keeps its room.
                 let is_inherited = self.exchange.as_ref().is_some_and(|it| it.second_holders.is_some());
                 if is_inherited && self.job.open_serial() == 1 && self.disk.fixed_bytes().is_none() {

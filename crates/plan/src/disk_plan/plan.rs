@@ -199,8 +199,11 @@ impl DiskPlan {
     }
 
     /// More than a twentieth of a slice is still expected from the stream.
+    /// Lasting copies do not count, since the next stream brings those at the same cost.
     pub fn awaits_much(&self) -> bool {
-        self.totals().awaited() > self.totals().slice_samples() / 20
+        let little = self.totals().slice_samples() / 20;
+        let pressing = || self.accounts.values().filter(|it| it.awaited && it.place != Place::Lasting);
+        self.totals().awaited() > little && pressing().count() > little as usize
     }
 
     pub fn awaits_stream(&self) -> bool {

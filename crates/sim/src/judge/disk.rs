@@ -1,8 +1,10 @@
 //! What a worker's disk really holds, and how much room that takes.
 
 use std::{
+    array,
     cell::{RefCell, RefMut},
     collections::BTreeSet,
+    ops::Range,
     time::Duration,
 };
 
@@ -11,8 +13,13 @@ use reshuffle_store::{Disk, File, MemoryDisk, Snapshot};
 use reshuffle_wire::control::{GoalId, WorkerReport};
 use reshuffle_wire::record::JobHolder;
 use reshuffle_worker::WorkerRecord;
+use rustc_hash::FxHashMap;
 
 use super::{Verdict, damage::Damage, ensure, recovery::Recovery};
+use crate::corpus::MemoryCorpus;
+
+/// A dropped sample is looked for by its first bytes. Fewer could be found by chance.
+const SOUGHT_BYTES: usize = 12;
 
 /// How long a running worker on a healthy disk may take to open its store, or to cut it back to the budget.
 const RECOVERS_WITHIN: Duration = Duration::from_secs(2);
@@ -203,15 +210,29 @@ impl DiskWatch {
         Ok(())
     }
 
-    pub fn check_erased(&self, sample: SampleId, content: &[u8]) -> Verdict {
-        // A shorter sample could be found by chance.
-        let Some(start) = content.get(..12) else { return Ok(()) };
-        ensure!(
-            !self.disk.visible(File::Data).windows(start.len()).any(|bytes| bytes == start),
-            "drop: {} is ready for another epoch, and still has bytes of sample {sample}",
-            self.name
-        );
-        Ok(())
+    /// No dropped sample is on the disk: neither alone, nor in an XOR with one of the `partners`.
+    pub fn check_erased(&self, dropped: &[SampleId], partners: Range<u64>, corpus: &MemoryCorpus) -> Verdict {
+        let start_of = |sample| -> [u8; SOUGHT_BYTES] {
+            array::from_fn(|at| corpus.content(sample).get(at).copied().unwrap_or(0))
+        };
+        let mut traces = FxHashMap::default();
+        for &sample in dropped.iter().filter(|&&it| corpus.content(it).len() >= SOUGHT_BYTES) {
+            let start = start_of(sample);
+            for other in partners.clone().map(SampleId).filter(|&it| it != sample).map(start_of) {
+                traces.insert(array::from_fn(|at| start[at] ^ other[at]), ("an XOR", sample));
+            }
+            traces.insert(start, ("bytes", sample));
+        }
+        if traces.is_empty() {
+            return Ok(());
+        }
+        match self.disk.visible(File::Data).windows(SOUGHT_BYTES).find_map(|bytes| traces.get(bytes)) {
+            None => Ok(()),
+            Some((what, sample)) => Err(format!(
+                "drop: {} is ready for another epoch, and still has {what} of sample {sample}",
+                self.name
+            )),
+        }
     }
 
     /// Whether the worker may not know yet that its copy is bad.
@@ -288,6 +309,17 @@ mod tests {
         let extents = [0, 1].map(|sample| put(&mut store, SampleId(sample)));
         watch.damage(|| disk.flip_byte(File::Data, extents[0][0].0));
         (watch, store, extents)
+    }
+
+    #[test]
+    fn a_dropped_sample_is_found_in_an_xor() {
+        let (corpus, disk) = (MemoryCorpus::new(vec![100; 3], u32::MAX), MemoryDisk::new());
+        let [first, second] = [0, 1].map(|sample| corpus.content(SampleId(sample)));
+        let data = first.iter().zip(second).map(|(a, b)| a ^ b).collect();
+        disk.restore(&Snapshot { data, ..Snapshot::default() });
+        let watch = DiskWatch::new(disk, "w0".into(), JOB);
+        let is_erased = |sample| watch.check_erased(&[SampleId(sample)], 0..3, &corpus).is_ok();
+        assert_eq!([0, 1, 2].map(is_erased), [false, false, true]);
     }
 
     #[test]

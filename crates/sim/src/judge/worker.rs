@@ -362,9 +362,10 @@ impl WorkerWatch {
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
             known.validation.note_arrivals(&self.disk);
-            for sample in known.dropped_for_good() {
-                self.disk.check_erased(sample, slices.corpus.content(sample))?;
-            }
+            // The rest of an epoch lays no layout, and only a layout tells which XORs are free of dropped samples.
+            let lays_a_layout = known.coming_portion.as_ref().is_some_and(|it| it.checkpoint.is_none());
+            let partners = known.spec.as_ref().filter(|_| lays_a_layout).map_or(0, |it| it.sizes.samples());
+            self.disk.check_erased(&known.dropped_for_good(), 0..partners, &slices.corpus)?;
         }
         Ok(())
     }
@@ -788,10 +789,12 @@ impl Knowledge {
         self.release.as_ref().map_or(0, |release| release.serial) + u64::from(!is_filling)
     }
 
-    /// The samples that were dropped before any release which trainers may still read.
+    /// The samples that were dropped before any release which trainers may still read. They may ask for the last one
+    /// even if they hold a later one, from a history that was lost.
     fn dropped_for_good(&self) -> Vec<SampleId> {
-        let oldest = self.held_over.as_ref().map(|(held, _)| held).or(self.release.as_ref());
-        let spec = self.spec.as_ref().zip(oldest).map(|(spec, release)| spec.as_of(release.serial));
+        let last = self.release.as_ref().map_or(1, |release| release.serial);
+        let oldest = self.held_over.as_ref().map_or(last, |(held, _)| held.serial.min(last));
+        let spec = self.spec.as_ref().map(|spec| spec.as_of(oldest));
         spec.iter().flat_map(|spec| &spec.grid).flat_map(|grid| grid.dropped()).collect()
     }
 

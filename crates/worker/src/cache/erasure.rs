@@ -15,9 +15,11 @@ const FETCH_A_DROPPED_SAMPLE_FOR: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Erasure {
-    /// How many of the job's removals this process has carried out. It cannot know what earlier ones did.
-    removals: usize,
-    /// All of them. Trainers may still read samples of the later ones.
+    /// The removals that this process has carried out. It cannot know what earlier ones did.
+    carried_out: Vec<Removal>,
+    /// Every plan since the last of those has kept all that was held, so XORs of their samples may be left.
+    may_hold_their_xors: bool,
+    /// All of the job's removals. Trainers may still read samples of the later ones.
     known_removals: Vec<Removal>,
     /// Of their samples: from the first fetch that failed to the last.
     failed_fetches: BTreeMap<SampleId, Range<Time>>,
@@ -45,7 +47,7 @@ impl Erasure {
 
     /// The zeros may be among what it has lost.
     pub fn note_failed_sync(&mut self) {
-        self.is_due |= self.removals > 0;
+        self.is_due |= !self.carried_out.is_empty();
     }
 }
 
@@ -75,11 +77,11 @@ impl SampleCache {
     }
 
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read
-    /// was made without. No plan has a use for an XOR of one, so that goes too.
-    pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: u64) {
+    /// was made without. If there is none yet, it goes by the first.
+    pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
         self.contents.sizes.clone_from(&spec.sizes);
         self.erasure.known_removals = spec.removals().into();
-        let spec = spec.as_of(readable_serial);
+        let spec = spec.as_of(readable_serial.unwrap_or(1));
         let Some(grid) = &spec.grid else { return };
         if let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|it| **it != grid.additions) {
             trusted.clone_from(&grid.additions);
@@ -92,7 +94,18 @@ impl SampleCache {
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));
         self.contents.lose(&held);
-        let carried_out = mem::replace(&mut self.erasure.removals, grid.removals.len());
-        self.erasure.is_due |= carried_out < grid.removals.len() || !held.is_empty();
+        // A job whose record was overruled may have as many removals as before, and other ones.
+        let carried_out = mem::replace(&mut self.erasure.carried_out, grid.removals.clone());
+        if !carried_out.starts_with(&grid.removals) || !held.is_empty() {
+            self.erasure.is_due = true;
+            self.erasure.may_hold_their_xors =
+                self.contents.store.samples().any(|(record, _)| record.is_xor());
+        }
+    }
+
+    /// Before a plan that lays a layout, and does not just keep what is held. An XOR's id does not tell its samples, but
+    /// no layout has a use for an XOR of a dropped one. So this plan frees any that are left.
+    pub fn erase_xors_of_dropped_samples(&mut self) {
+        self.erasure.is_due |= mem::take(&mut self.erasure.may_hold_their_xors);
     }
 }

@@ -1,4 +1,5 @@
 mod bookkeeping;
+mod erasure;
 mod read_back;
 
 use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};

@@ -1,0 +1,76 @@
+//! The bytes of dropped samples leave the disk.
+
+use bytes::Bytes;
+use reshuffle_plan::{JobSpec, SchemeKind, grid::CorpusChange};
+use reshuffle_store::Verified;
+
+use super::*;
+
+const SAMPLES: u64 = 8;
+const SIZE: usize = 100;
+
+/// A job that has dropped this sample after the release with that serial, if there had been one.
+fn without(sample: u64, after_serial: Option<u64>) -> JobSpec {
+    let sizes = SizeProfile::of(SAMPLES, |_| SIZE as u64);
+    let spec = JobSpec::of_sizes(SchemeKind::Grid, 2.0, sizes).with_readers(2);
+    let change = CorpusChange::Drop([SampleId(sample)].into_iter().collect());
+    spec.changed(&change, after_serial.map(|serial| (serial, 0))).unwrap()
+}
+
+impl Rig {
+    /// As while a master has set no goal.
+    fn keep_all_under(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
+        self.cache.follow_the_corpus(spec, readable_serial);
+        self.follow(Share::keeping(self.cache.plan().held()), u64::MAX, &[]);
+        self.settle();
+    }
+
+    fn has_bytes(&self, bytes: &[u8]) -> bool {
+        self.disk.snapshot().data.windows(bytes.len()).any(|window| window == bytes)
+    }
+
+    fn has_bytes_of(&self, id: u64) -> bool {
+        self.has_bytes(&sample(id, SIZE).1)
+    }
+}
+
+#[test]
+fn a_sample_stays_only_while_trainers_may_read_a_release_that_was_made_with_it() {
+    for (after_serial, readable_serial, stays) in
+        [(None, None, false), (Some(1), Some(1), true), (Some(1), Some(2), false)]
+    {
+        let mut rig = Rig::new(disk_with(0..4, SIZE), SAMPLES, SIZE);
+        rig.keep_all_under(&without(1, after_serial), readable_serial);
+        assert_eq!([0, 1].map(|id| rig.has_bytes_of(id)), [true, stays]);
+    }
+}
+
+#[test]
+fn a_drop_that_has_overruled_another_erases_copies_that_were_freed_earlier() {
+    let mut rig = Rig::new(disk_with(0..4, SIZE), SAMPLES, SIZE);
+    rig.keep_all_under(&without(0, Some(1)), Some(2));
+    rig.follow(layout([(2, 0), (3, 0)]), u64::MAX, &[]);
+    rig.settle();
+    assert!(rig.has_bytes_of(1));
+    rig.keep_all_under(&without(1, Some(1)), Some(2));
+    assert!(!rig.has_bytes_of(1));
+}
+
+#[test]
+fn an_xor_that_was_kept_for_want_of_a_goal_is_erased_with_the_first_layout() {
+    const XOR: [u8; SIZE] = [0x5a; SIZE];
+    let disk = disk_with(0..4, SIZE);
+    let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
+    let record = RecordId::of([0, 5].map(SampleId)).unwrap();
+    store.put_verified(Verified::xor(record, Bytes::from_static(&XOR))).unwrap();
+    store.sync().unwrap();
+
+    let (mut rig, spec) = (Rig::new(disk, SAMPLES, SIZE), without(0, Some(1)));
+    rig.keep_all_under(&spec, Some(2));
+    assert!(rig.has_bytes(&XOR) && !rig.has_bytes_of(0));
+    rig.cache.follow_the_corpus(&spec, Some(2));
+    rig.cache.erase_xors_of_dropped_samples();
+    rig.follow(layout([(2, 0), (3, 0)]), u64::MAX, &[]);
+    rig.settle();
+    assert!(!rig.has_bytes(&XOR));
+}
