@@ -62,6 +62,7 @@ fn an_xor_that_was_kept_for_want_of_a_goal_is_erased_with_the_first_layout() {
     let disk = disk_with(0..4, SIZE);
     let mut store = BlockingStore::open(Box::new(disk.clone()), JOB, "w0", 1).unwrap();
     let record = RecordId::of([0, 5].map(SampleId)).unwrap();
+    store.remove(RecordId::from(1));
     store.put_verified(Verified::xor(record, Bytes::from_static(&XOR))).unwrap();
     store.sync().unwrap();
 
