@@ -299,6 +299,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A copy of a folder stood for the original](bug-a-copy-stood-for-the-original.md)
 - [New machines forgot a drop](bug-new-machines-forgot-a-drop.md)
 - [A worker that was cut off served dropped samples](bug-a-cut-off-worker-served-dropped-samples.md)
+- [A dropped sample's bytes stayed on a disk](bug-dropped-bytes-stayed.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)
@@ -375,6 +376,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Long waits that the simulation found](bug-long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
 - [Reads pushed out each other's samples, and a late plan took too much room](bug-reads-pushed-out-each-other.md)
 - [Rounds were sent plain](bug-rounds-were-sent-plain.md)
+- [A stream was repeated for spare copies](bug-a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](bug-a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [An exchange that trickled never counted as stalled](bug-an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 
