@@ -15,12 +15,36 @@ use reshuffle_shell::{
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
 use tempfile::TempDir;
 
-use crate::{Args, corpus::Corpus, host::Host, node::Node};
+use crate::{
+    corpus::Corpus,
+    host::Host,
+    node::Node,
+    units::{bytes, seconds},
+};
 
 /// A tmpfs that only this process and its children see.
 const MEMORY: &str = "/run";
 const CREDENTIALS: &str = "/run/credentials";
 const MASTER_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct BenchArgs {
+    /// How long to time each role for, at least
+    #[arg(long = "seconds", value_name = "SECONDS", value_parser = seconds, default_value = "5")]
+    duration: Duration,
+    /// The cores of the role that is measured. All else runs on the others [default: half, and at most 16]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: Option<u16>,
+    /// The corpus's distinct bytes, which are kept in memory. They should be far more than the processor's cache
+    #[arg(long, value_name = "BYTES", value_parser = bytes, default_value = "4GB")]
+    corpus: usize,
+    /// A folder on the disk to measure, for the rows that need one [default: $TMPDIR]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+}
 
 pub struct Bench {
     /// For the role that is measured, and for its bare loop.
@@ -41,7 +65,7 @@ pub enum Medium {
 }
 
 impl Bench {
-    pub fn new(args: &Args) -> Result<Self> {
+    pub fn new(args: &BenchArgs) -> Result<Self> {
         let (near, far) = Host::pair(args.cores.map(usize::from))?;
         let bench = Self {
             near,

@@ -5,19 +5,23 @@ mod bare;
 mod bench;
 mod company;
 mod corpus;
+mod figure;
 mod host;
 mod node;
 mod null_workers;
 mod rows;
 mod trainer;
-
-use std::{path::PathBuf, time::Duration};
+mod units;
 
 use anyhow::{Context, Result};
 use clap::{Parser, builder::PossibleValuesParser};
 use serde_json::{Map, json};
 
-use crate::{bench::Bench, rows::ROWS};
+use crate::{
+    bench::{Bench, BenchArgs},
+    rows::ROWS,
+    units::bytes,
+};
 
 /// The JSON object has each row's share at this size under the row's name.
 const HEADLINE_BYTES: usize = 1_000_000;
@@ -31,21 +35,8 @@ pub struct Args {
     /// Of a sample, separated by commas
     #[arg(long, value_delimiter = ',', value_parser = bytes, default_value = "1KB,16KB,110KB,1MB,50MB")]
     sizes: Vec<usize>,
-    /// How long to time each role for, at least
-    #[arg(long = "seconds", value_name = "SECONDS", value_parser = seconds, default_value = "5")]
-    duration: Duration,
-    /// The cores of the role that is measured. All else runs on the others [default: half, and at most 16]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    cores: Option<u16>,
-    /// The corpus's distinct bytes, which are kept in memory. They should be far more than the processor's cache
-    #[arg(long, value_name = "BYTES", value_parser = bytes, default_value = "4GB")]
-    corpus: usize,
-    /// A folder on the disk to measure, for the rows that need one [default: $TMPDIR]
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
-    #[arg(long, value_name = "PATH")]
-    program: Option<PathBuf>,
+    #[command(flatten)]
+    bench: BenchArgs,
     /// End with a line of JSON
     #[arg(long)]
     json: bool,
@@ -54,7 +45,7 @@ pub struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     host::enter_namespaces()?;
-    let bench = Bench::new(&args)?;
+    let bench = Bench::new(&args.bench)?;
     let (mut summary, mut table) = (Map::new(), Vec::new());
     println!("{:24} {:>10} {:>12} {:>12} {:>6}", "", "sample, B", "real, Gbit/s", "bare, Gbit/s", "share");
     for row in ROWS.iter().filter(|row| args.rows.is_empty() || args.rows.iter().any(|it| it == row.name)) {
@@ -84,16 +75,4 @@ fn main() -> Result<()> {
         println!("{}", serde_json::to_string(&summary)?);
     }
     Ok(())
-}
-
-fn bytes(text: &str) -> Result<usize, &'static str> {
-    let units = [("KB", 1_000), ("MB", 1_000_000), ("GB", 1_000_000_000), ("B", 1), ("", 1)];
-    let in_unit = |(unit, bytes)| text.strip_suffix(unit)?.parse::<usize>().ok()?.checked_mul(bytes);
-    let bytes = units.into_iter().find_map(in_unit).filter(|&it| it >= 1000 && it % corpus::TOKEN_BYTES == 0);
-    bytes.ok_or("give an even number of bytes from 1KB up, such as 110KB or 1MB")
-}
-
-fn seconds(text: &str) -> Result<Duration, &'static str> {
-    let seconds = text.parse().ok().filter(|it| (0.1..=3600.0).contains(it));
-    seconds.map(Duration::from_secs_f64).ok_or("give a number from 0.1 to 3600")
 }

@@ -6,19 +6,12 @@ mod worker;
 
 use anyhow::Result;
 
-use crate::bench::Bench;
+use crate::{bench::Bench, figure::Figure};
 
 pub struct Row {
     pub name: &'static str,
     /// Takes the size of a sample.
     pub measure: fn(&Bench, usize) -> Result<Figure>,
-}
-
-pub struct Figure {
-    pub real_bytes_per_s: f64,
-    pub bare_bytes_per_s: f64,
-    /// What else the run has shown, for the end of its line.
-    pub remarks: String,
 }
 
 pub const ROWS: &[Row] = &[

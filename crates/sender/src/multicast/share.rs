@@ -32,8 +32,6 @@ impl ShareUsage {
         self.sent_bytes += wire_bytes;
     }
 
-    /// `next_bytes` is the datagram that waits for its turn, if one does. It counts as sent: on a slow link it
-    /// would else decide, and the shares would drift apart by chance.
     /// A sender that only its share holds back uses it, even if it is often kept from its core and so sends less.
     /// With a smaller share it would send less again, and the stream would wait for its segments.
     pub fn measure(&mut self, now: Time, share_bits_per_second: Option<u64>, waits_for: WaitsFor) {

@@ -20,9 +20,9 @@ use reshuffle_wire::{
 };
 
 use self::auditor::Auditor;
-use super::Figure;
 use crate::{
     bench::{Bench, Medium},
+    figure::Figure,
     host,
     node::Node,
     null_workers::NullWorkers,

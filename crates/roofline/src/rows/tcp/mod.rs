@@ -11,9 +11,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use super::Figure;
 use crate::{
     bench::{Bench, Medium},
+    figure::Figure,
     host,
     node::Node,
     null_workers::NullWorkers,

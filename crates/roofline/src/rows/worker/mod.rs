@@ -9,8 +9,10 @@ use std::time::Instant;
 use anyhow::Result;
 
 use self::job::{Job, Transport};
-use super::Figure;
-use crate::bench::{Bench, Medium};
+use crate::{
+    bench::{Bench, Medium},
+    figure::Figure,
+};
 
 /// The first epoch is plain, and in the second some of the data file is written for the first time.
 const WARM_UP_EPOCHS: usize = 2;
