@@ -175,7 +175,11 @@ Of 754 more such mixtures, 3 then failed. These were the causes among the worst 
 | Only one end saw a reset, and the other found out after 4.5 s. | While a read waits in an early start, a worker finds out after 3 s. A sender still takes 4.5 s. |
 
 The tail is thinner, and not gone. Of 556 of those jobs, four still came to between 0.77 and 0.86 of the limit, and one fails. In seed 200020014263 a chunk's second sender pauses too, and a chunk gets only one more try.
-At `5b535dbd` it could go to a third sender, and the seed passed. But a chunk that is slow to read everywhere was then begun three times, so that was dropped. It is a known issue.
+At `5b535dbd` it could go to a third sender, and the seed passed. But a chunk that is slow to read everywhere was then begun three times, so that was dropped.
+To the master, a sender that plans and one whose reads are slow were equally silent. Now a sender reports that it waits for a plan, and only then does a chunk move again, which wastes no read.
+
+In seed 402140060479 an owner was known to be slow, and also garbled its answers. Each of 20 visits to it began with the senders' head start of a second, which counted as no lag, so it was not given up in 15 s. The head start is now given once.
+That alone makes the seed pass. Meanwhile another rank's read had waited 13 s in an ordinary fetch, since only the very first read could hurry one, and that waited for the owner. Now the first that waits for a fetch does.
 
 Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. To demand that another round has begun meanwhile left one. The read must also have waited 6 s.
 

@@ -397,11 +397,13 @@ impl Sender {
                 .or_else(|| self.labels.problem()),
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
+            waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
         };
-        // The counts change all the time, so they wait for a heartbeat.
+        // These change all the time, so they wait for a heartbeat.
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
+        self.last_report.waits_for_a_plan = report.waits_for_a_plan;
         if report != self.last_report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);
             self.last_report = report;

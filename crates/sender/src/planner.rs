@@ -127,9 +127,13 @@ impl Planner {
         Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new(), appetite })
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Running)
+    }
+
     /// Takes a task back, and returns what it has planned. Its chunks may have been abandoned since.
     pub fn finish(&mut self, task: PlanTask) -> Vec<PlannedSegment> {
-        assert!(matches!(self.phase, Phase::Running), "a task came back that had not been started");
+        assert!(self.is_running(), "a task came back that had not been started");
         self.phase = Phase::Idle(task.tables);
         task.planned
     }

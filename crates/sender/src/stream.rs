@@ -128,6 +128,10 @@ impl StreamSender {
         self.queue.is_encoding()
     }
 
+    pub fn waits_for_a_plan(&self) -> bool {
+        self.planner.is_running() && !self.is_encoding() && !self.has_ready()
+    }
+
     pub fn has_ready(&self) -> bool {
         self.queue.first_ready().is_some()
     }

@@ -414,9 +414,13 @@ fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
     assert_eq!(run(200_020_014_263).err(), None);
+}
+
+#[test]
+fn senders_get_one_head_start_on_a_slow_owner_whose_answers_break() {
+    assert_eq!(run(402_140_060_479).err(), None);
 }
 
 #[test]

@@ -326,6 +326,9 @@ pub struct SenderReport {
     /// Only some of its reads fail for now, so it can do its work if it may skip those.
     #[serde(default)]
     pub reads_on: bool,
+    /// Its stream waits for a plan, and has nothing else under way. To take its segments back would waste no read.
+    #[serde(default)]
+    pub waits_for_a_plan: bool,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
     /// What it may use.

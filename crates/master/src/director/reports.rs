@@ -198,6 +198,7 @@ impl Director {
                     delivery
                         .segments
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
+                    delivery.segments.set_planning(link, report.waits_for_a_plan && last.waits_for_a_plan);
                     if report.stream_bytes > last.stream_bytes {
                         delivery.pause = Default::default();
                     }

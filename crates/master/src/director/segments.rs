@@ -31,6 +31,8 @@ pub struct SegmentScheduler {
     slow: Option<BTreeSet<LinkId>>,
     /// The first segments of the chunks that were late when they were taken back.
     retried: BTreeSet<u32>,
+    /// The senders that have long waited for a plan, and read nothing meanwhile.
+    planning: BTreeSet<LinkId>,
 }
 
 #[derive(Default)]
@@ -73,8 +75,20 @@ impl SegmentScheduler {
 
     fn with(chunk_segments: u32, chunks_a_sender: u64) -> Self {
         let (chunks_a_sender, fresh) = (chunks_a_sender as usize, (0..SEGMENTS).collect());
-        let (next, returned, out, sent, finished, slow, retried) = Default::default();
-        Self { chunk_segments, chunks_a_sender, fresh, next, returned, out, sent, finished, slow, retried }
+        let (next, returned, out, sent, finished, slow, retried, planning) = Default::default();
+        Self {
+            chunk_segments,
+            chunks_a_sender,
+            fresh,
+            next,
+            returned,
+            out,
+            sent,
+            finished,
+            slow,
+            retried,
+            planning,
+        }
     }
 
     /// Moves on, or back, to the first of these segments that no sender has been given.
@@ -237,18 +251,28 @@ impl SegmentScheduler {
         self.senders().filter(|sender| self.out[sender].iter().any(has_one)).collect()
     }
 
+    pub fn set_planning(&mut self, sender: LinkId, is_planning: bool) {
+        if is_planning {
+            self.planning.insert(sender);
+        } else {
+            self.planning.remove(&sender);
+        }
+    }
+
     /// The senders that are late with one of these segments. A chunk gets only one more try, and is then left
-    /// to finish: one that is slow to read would be late everywhere, and begin again each time.
+    /// to finish: one that is slow to read would be late everywhere, and begin again each time. A sender that has
+    /// stopped to plan has not begun that try.
     pub fn late_with(&self, awaited: &[u32]) -> Vec<LinkId> {
-        let holds_up = |chunks: &[Chunk]| {
-            let mut awaited =
-                chunks.iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)));
-            awaited
-                .clone()
-                .any(|chunk| self.has_stopped(chunk) || self.is_late(chunk) && !self.is_far_along(chunk))
-                && !awaited.any(|chunk| self.retried.contains(&chunk.segments.start))
+        let holds_up = |sender: &LinkId| {
+            let awaited = || {
+                self.out[sender].iter().filter(|chunk| awaited.iter().any(|it| chunk.segments.contains(it)))
+            };
+            if awaited().any(|chunk| self.retried.contains(&chunk.segments.start)) {
+                return self.planning.contains(sender) && awaited().any(|chunk| self.has_stopped(chunk));
+            }
+            awaited().any(|chunk| self.has_stopped(chunk) || self.is_late(chunk) && !self.is_far_along(chunk))
         };
-        self.out.iter().filter(|(_, chunks)| holds_up(chunks)).map(|(&sender, _)| sender).collect()
+        self.senders().filter(holds_up).collect()
     }
 
     pub fn take_back(&mut self, sender: LinkId) {

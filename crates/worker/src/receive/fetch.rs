@@ -214,12 +214,12 @@ impl Fetcher {
 
     /// An ordinary fetch waits behind all other workers', and to ask for its sample again would send that twice.
     fn hurry_first_read(&mut self, reading: Reading, transport: &mut Upstream, out: &mut Outbox) {
-        let Some(sample) = reading.awaited.first() else { return };
         // Only one fetch goes at a time then, so the read waits for whichever that is.
-        let awaits_turn = self.backoff.is_long() && self.retries.contains(*sample);
-        if !awaits_turn && !self.fetching.contains(sample) {
-            return;
-        }
+        let awaits_turn = |sample: SampleId| self.backoff.is_long() && self.retries.contains(sample);
+        // Earlier reads may wait for a peer or the stream.
+        let waits_for_a_fetch = |it: &&SampleId| awaits_turn(**it) || self.fetching.contains(it);
+        let Some(sample) = reading.awaited.iter().find(waits_for_a_fetch) else { return };
+        let awaits_turn = awaits_turn(*sample);
         let mut ordinary = self.fetches.iter_mut().filter(|(_, it)| !it.is_urgent && !it.is_hurried);
         if let Some((&id, fetch)) = ordinary.find(|(_, it)| awaits_turn || it.samples.contains(sample)) {
             fetch.is_hurried = true;

@@ -40,6 +40,8 @@ pub struct Owner {
     busy_for: Duration,
     pause: Duration,
     pub visit_at: Time,
+    /// Senders get one head start on it, and not one in each visit that breaks.
+    pub senders_had_a_head_start: bool,
 }
 
 /// One block's worth of a sample. That a sample has further stripes is learnt from its first.
@@ -93,6 +95,7 @@ impl Owner {
             busy_for: Duration::ZERO,
             pause: Duration::ZERO,
             visit_at: Time::ZERO,
+            senders_had_a_head_start: false,
         }
     }
 

@@ -98,6 +98,7 @@ impl Visit {
 
     /// The owner, with all that it left unanswered to be asked for again.
     pub fn end(mut self) -> Owner {
+        self.owner.senders_had_a_head_start |= self.is_known_slow && !self.requests.is_empty();
         self.owner.put_first(self.requests.into_iter().flat_map(|request| request.parts));
         self.owner
     }
@@ -133,7 +134,7 @@ impl Visit {
     }
 
     pub fn is_left_to_senders(&self, now: Time) -> bool {
-        self.is_known_slow && now < self.began_at + SENDERS_HEAD_START
+        self.is_known_slow && !self.owner.senders_had_a_head_start && now < self.began_at + SENDERS_HEAD_START
     }
 
     pub fn complain(&mut self, out: &mut Outbox) {
