@@ -112,6 +112,16 @@ fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
 }
 
 #[test]
+fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
+    assert_eq!(run(400_390_060_130).err(), None);
+}
+
+#[test]
+fn a_stream_is_not_repeated_for_copies_that_only_its_early_release_has_made_room_for() {
+    assert_eq!(run(200_140_060_750).err(), None);
+}
+
+#[test]
 fn a_read_waits_for_no_more_than_two_rounds() {
     faults_of_passing(301_000_400_125..301_000_400_126);
 }
@@ -409,6 +419,11 @@ fn a_sender_that_is_slow_to_plan_does_not_have_a_round_fetched_plain() {
 }
 
 #[test]
+fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
+    assert_eq!(run(2_140_044_190).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }
@@ -419,9 +434,13 @@ fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
     assert_eq!(run(200_020_014_263).err(), None);
+}
+
+#[test]
+fn senders_get_one_head_start_on_a_slow_owner_whose_answers_break() {
+    assert_eq!(run(402_140_060_479).err(), None);
 }
 
 #[test]
