@@ -58,15 +58,34 @@ pub fn present_overdraft_bytes(contents: &Contents) -> u64 {
 
 /// A spare that would do, if the slice's records outweigh the allowance and the present spare even after a repack.
 pub fn lacking_spare_bytes(contents: &Contents) -> Option<u64> {
-    let Contents { store, plan, sizes, .. } = contents;
+    let Contents { store, plan, .. } = contents;
     let (slice_samples, allowed) = (u64::from(plan.slice_progress().1), allowed_bytes_a_sample(store));
-    let extent = (plan.slice_bytes(), mean_bytes(contents) as u64);
-    let needed =
-        store.mean_record_bytes_with(sizes.samples().into(), extent, FORESEEN_EPOCHS * slice_samples);
+    let needed = uncut_record_bytes(contents);
     // Only the keys that have come are known.
     let excess_bytes = (needed - allowed) * store.held_samples().min(slice_samples) as f64;
     let spare_bytes = plan.spare_bytes() as f64 * (1.0 + allowed / mean_bytes(contents));
     (excess_bytes > spare_bytes + BYTES_AN_INDEX as f64).then_some(AMPLE_EXCESS_BYTES * slice_samples)
+}
+
+/// Whether the coming slice could be cut so often, to fit around what is held, that only a repack would keep the index
+/// within its allowance and the spare. Samples of one size are never cut.
+pub fn may_need_a_repack(contents: &Contents) -> bool {
+    let Contents { store, plan, sizes, .. } = contents;
+    if store.held_samples() == 0 || sizes.largest().saturating_mul(sizes.samples()) == sizes.bytes() {
+        return false;
+    }
+    let uncut_bytes = (uncut_record_bytes(contents) * f64::from(plan.slice_progress().1)) as u64;
+    let index_bytes = uncut_bytes.max(store.index_bytes()) + Growth::OfAnEpoch as u64 * store.held_samples();
+    let allowed_bytes = (budget_samples(contents) as f64 * allowed_bytes_a_sample(store)) as u64;
+    index_bytes.saturating_sub(allowed_bytes + BYTES_AN_INDEX + BYTES_BEFORE_A_REPACK) > plan.spare_bytes()
+}
+
+/// The mean length of a record whose sample lies in one piece.
+fn uncut_record_bytes(contents: &Contents) -> f64 {
+    let Contents { store, plan, sizes, .. } = contents;
+    let extent = (plan.slice_bytes(), mean_bytes(contents) as u64);
+    let copies = FORESEEN_EPOCHS * u64::from(plan.slice_progress().1);
+    store.mean_record_bytes_with(sizes.samples().into(), extent, copies)
 }
 
 fn allowed_bytes_a_sample(store: &Store) -> f64 {

@@ -434,6 +434,11 @@ impl SampleCache {
         self.has_the_slice() && !self.reservation.awaits_repack() && !self.erasure.is_pending()
     }
 
+    /// A repack must come before trainers get their slice, and an early start would leave no time for one.
+    pub fn allows_an_early_start(&self) -> bool {
+        !self.reservation.may_need_a_repack()
+    }
+
     fn has_the_slice(&self) -> bool {
         let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
         is_complete && self.store().is_all_durable() && self.checks.allow_release()

@@ -23,7 +23,10 @@ use reshuffle_store::{
 };
 
 use super::{
-    allowance::{Growth, headroom_bytes, index_excess_bytes, overdraft_bytes, present_overdraft_bytes},
+    allowance::{
+        Growth, headroom_bytes, index_excess_bytes, may_need_a_repack, overdraft_bytes,
+        present_overdraft_bytes,
+    },
     contents::Contents,
 };
 
@@ -56,6 +59,8 @@ pub struct Reservation {
     /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
     repacking: Repacking,
+    /// As foreseen when the plan began.
+    may_need_a_repack: bool,
     /// As the master's goal says.
     pub yields_room: bool,
 }
@@ -96,6 +101,7 @@ impl Reservation {
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
             repacking: Repacking::Over,
+            may_need_a_repack: false,
             yields_room: false,
         }
     }
@@ -105,8 +111,14 @@ impl Reservation {
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&contents.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
+        self.may_need_a_repack = !contents.plan.has_rounds() && may_need_a_repack(contents);
         self.overdraft_bytes = 0;
         self.tell_plan(contents);
+    }
+
+    /// With rounds it never does: the index takes its excess from the room of the second round.
+    pub fn may_need_a_repack(&self) -> bool {
+        self.may_need_a_repack
     }
 
     pub fn awaits_repack(&self) -> bool {

@@ -1,5 +1,6 @@
 mod bookkeeping;
 mod erasure;
+mod placement;
 mod read_back;
 
 use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};

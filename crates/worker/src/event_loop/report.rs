@@ -29,6 +29,14 @@ impl Worker {
         let report = self.status(now);
         if report.asking.is_some() {
             self.trainers.record_check.note_reported_ask();
+            if self.last_report.asking.is_none()
+                && self.trainers.early_start().is_some()
+                && !report.asks_early
+            {
+                tracing::warn!(
+                    "an early start needs more spare disk for the index; give this worker --own-spare"
+                );
+            }
         }
         let has_news = || self.master.heartbeat_is_due(now) && !report.repeats(&self.last_report);
         if decisive(&report) != decisive(&self.last_report) || self.master.repeat_is_due(now) || has_news() {
@@ -77,7 +85,8 @@ impl Worker {
             roster_version: state.map_or(0, |state| state.job.roster.version),
             asking,
             resuming: resuming.flatten(),
-            asks_early: self.trainers.early_start().is_some(),
+            asks_early: self.trainers.early_start().is_some()
+                && cache.is_none_or(SampleCache::allows_an_early_start),
             asked_ago: self.trainers.asked_ago(now),
             read_wait: self.trainers.read_wait(now),
             has_waiting_trainer: self.trainers.has_waiters(),

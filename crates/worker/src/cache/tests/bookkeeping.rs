@@ -104,6 +104,29 @@ fn records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare() {
 }
 
 #[test]
+fn only_a_disk_whose_cuts_could_pass_the_allowance_and_the_spare_declines_an_early_start() {
+    const SAMPLES: u64 = 20_000;
+    let allowed_in_two_epochs = |size_of: fn(u64) -> u64, key: &[u8], spare_bytes| {
+        let mut rig = Rig::with_sizes(MemoryDisk::new(), SizeProfile::of(2 * SAMPLES, size_of));
+        rig.follow_within(slice_of(SAMPLES), Budget::SlicePlus(spare_bytes), &[]);
+        for sample in 0..SAMPLES {
+            let bytes = vec![0; size_of(sample) as usize];
+            rig.accept_labelled(vec![(Label::of(SampleId(sample), key, &bytes), bytes)], 0);
+        }
+        rig.settle();
+        let in_the_first = rig.cache.allows_an_early_start();
+        let next = layout((SAMPLES..2 * SAMPLES).map(|sample| (sample, 0)));
+        rig.follow_within(next, Budget::SlicePlus(spare_bytes), &Vec::from_iter(0..SAMPLES));
+        [in_the_first, rig.cache.allows_an_early_start()]
+    };
+    let uneven = |sample| 200 + sample / 10_000;
+    assert_eq!(allowed_in_two_epochs(uneven, &KEY, 0), [true, false]);
+    assert_eq!(allowed_in_two_epochs(uneven, &KEY, 16 * SAMPLES), [true, true]);
+    assert_eq!(allowed_in_two_epochs(uneven, &KEY[..30], 0), [true, true]);
+    assert_eq!(allowed_in_two_epochs(|_| 200, &KEY, 0), [true, true]);
+}
+
+#[test]
 fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
     let sizes = SizeProfile::of((WORKERS * SLICE_SAMPLES).into(), size_of);
     let spec = JobSpec {
