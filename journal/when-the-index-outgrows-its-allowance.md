@@ -92,6 +92,27 @@ Putting samples together would not have been enough. A record of 128 bytes in th
 **What no repack can mend is refused.** Records are rounded up to 8 bytes, so with some keys of about 60 bytes or more, even that of a sample in one piece is up to 17 bytes over.
 A worker whose spare does not cover that exits as its first samples come, and names the `--own-spare` or `--disk` that does. Later in a job it waits and says so, as with any disk that is too small.
 
-**What is left.** A slice that is read while it arrives, after an early start or with rounds, cannot wait for a repack, and wins over the index as before.
-
 **Tests.** `one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance`, and `records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare`.
+
+## A slice that is read while it arrives
+
+Such a slice cannot wait for a repack, and I had taken it that both an early start and rounds could pass the allowance. Measured, only the first did. Each row is one real job with `--spare 0`:
+three workers, 80,000 samples each, sizes of sigma 1 around 600 bytes, keys of 60 bytes, four epochs, and one worker's folder measured every 10 ms.
+
+| | index, bytes a sample | the folder's peak, less budget and allowance |
+|---|---|---|
+| three rounds, relays | 125 to 126 | -345 kB |
+| three rounds, peers | 125 to 132 | -417 kB |
+| a jump with an early start in each epoch | 128 to 132 | **+92 kB** |
+| the same, after the fix | 128 to 130 | -116 kB |
+
+With rounds the budget holds two rounds and only one is the slice, so the index takes its excess from the other. With 16,000 samples and twelve epochs under `peers` it reached 146 bytes a sample, and the total stayed level.
+
+| option for an early start | verdict |
+|---|---|
+| empty the disk first | After a restart it would send again what was durable, and under `peers` the old slice is still owed. |
+| a repack as the plan begins | It is cheap for a plain stream, but an exchange on a full disk makes its cuts afterwards. |
+| **the worker declines** | It foresees the index as each plan begins, at 16 more bytes for each sample that it holds. If allowance and spare might not cover that, the start is a normal one. |
+
+That costs such a job its early start: about 10 s an epoch in the runs above, on a busy machine. An empty disk, samples of one size, short keys, or a spare of 16 bytes a sample each keep it.
+The test is `only_a_disk_whose_cuts_could_pass_the_allowance_and_the_spare_declines_an_early_start`.

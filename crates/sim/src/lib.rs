@@ -49,7 +49,10 @@ mod world;
 
 pub use self::{
     faults::Fault,
-    readers::{FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED, FIRST_ROUNDS_SEED},
+    readers::{
+        FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,
+        FIRST_ROUNDS_SEED,
+    },
     run::{Outcome, Sweep, replay, run, sweep},
     scenario::{
         FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,

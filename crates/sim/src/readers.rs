@@ -29,6 +29,10 @@ pub const FIRST_ROUNDS_SEED: u64 = 3 * FIRST_READERS_SEED;
 
 /// From here on epochs are whole, and samples are dropped and added meanwhile.
 pub const FIRST_CHANGES_SEED: u64 = 4 * FIRST_READERS_SEED;
+/// From here on the corpus that changes has a weight, or its epochs come in rounds, or both.
+pub const FIRST_CHANGES_IN_LEGS_SEED: u64 = 5 * FIRST_READERS_SEED;
+
+const WEIGHTS: [&str; 6] = ["0.3", "0.5", "1", "1.5", "2", "2.5"];
 
 /// No corpus is enlarged beyond these.
 const MOST_SAMPLES: u64 = 1000;
@@ -60,15 +64,29 @@ impl Scenario {
             self.faults.push(Fault::WrongXors);
         }
         if seed >= FIRST_CHANGES_SEED {
-            return self.plan_changes();
+            self.plan_changes();
+            if seed >= FIRST_CHANGES_IN_LEGS_SEED {
+                let (has_a_weight, has_rounds) = random.pick(&[(true, false), (false, true), (true, true)]);
+                if has_a_weight {
+                    self.weigh(&[self.spec.sizes.samples()], random);
+                }
+                if has_rounds {
+                    self.add_rounds(random);
+                }
+            }
+            return;
         }
         if seed >= FIRST_MIXTURE_SEED && (seed < FIRST_ROUNDS_SEED || random.one_in(3)) {
             self.mix(random);
         }
         if seed >= FIRST_ROUNDS_SEED {
-            self.grid().rounds = random.pick(&[2, 3, 4, 8]);
-            self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
+            self.add_rounds(random);
         }
+    }
+
+    fn add_rounds(&mut self, random: &mut Random) {
+        self.grid().rounds = random.pick(&[2, 3, 4, 8]);
+        self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
     }
 
     /// Whether each epoch is the whole corpus, in whole slices.
@@ -96,13 +114,18 @@ impl Scenario {
     fn mix(&mut self, random: &mut Random) {
         self.corpus = Arc::new(self.corpus.in_sources(random.within(1..4).min(self.spec.sizes.samples())));
         self.spec.sizes = self.corpus.sizes();
+        self.weigh(self.corpus.clone().sources(), random);
+    }
+
+    /// `sources` has the number of samples of each.
+    fn weigh(&mut self, sources: &[u64], random: &mut Random) {
         let source = |(number, &samples): (usize, &u64)| Source {
             name: format!("source{number}"),
             samples,
-            weight: random.pick(&["0.3", "0.5", "1", "1.5", "2", "2.5"]).parse().expect("that is a weight"),
+            weight: random.pick(&WEIGHTS).parse().expect("that is a weight"),
             added_at: None,
         };
-        self.grid().sources = self.corpus.sources().iter().enumerate().map(source).collect();
+        self.grid().sources = sources.iter().enumerate().map(source).collect();
         // Every epoch needs a row.
         if !self.spec.is_valid() {
             self.grid().sources[0].weight = Weight::ONE;

@@ -1,8 +1,9 @@
 use reshuffle_sim::{
-    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
-    FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
-    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED,
+    FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED,
+    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED,
+    FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+    FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -109,6 +110,11 @@ fn the_promises_hold_for_mixtures() {
 #[test]
 fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
     assert!(faults_on_each_transport(FIRST_CHANGES_SEED, 40).contains(&Fault::ChangeCorpus));
+}
+
+#[test]
+fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
+    assert!(faults_on_each_transport(FIRST_CHANGES_IN_LEGS_SEED, 15).contains(&Fault::ChangeCorpus));
 }
 
 #[test]
