@@ -58,6 +58,8 @@ pub const FIRST_STALL_SEED: u64 = 12_000_000_000;
 
 /// From here on, jobs are as small as can be, and meet so many faults at once that their histories often fork.
 pub const FIRST_FORK_SEED: u64 = 13_000_000_000;
+/// From here on they also have any transport, several ranks, early starts and validation splits.
+const FIRST_VARIED_FORK_SEED: u64 = FIRST_FORK_SEED + FIRST_VALIDATION_SEED;
 
 /// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
 pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
@@ -158,6 +160,7 @@ impl Scenario {
         let random = &mut Random::new(seed, "scenario");
         match seed {
             FIRST_BACKUP_SEED.. => return Self::backups(random),
+            FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
             FIRST_FORK_SEED.. => return Self::forks(random),
             FIRST_STALL_SEED.. => return Self::stalls(random),
             FIRST_UPGRADE_SEED.. => return Self::upgrade(random),
@@ -517,6 +520,25 @@ impl Scenario {
             faults_last: (random.millis(10_000..40_000), 16),
             ..scenario
         }
+    }
+
+    fn varied_forks(random: &mut Random) -> Self {
+        let mut scenario = Self::forks(random);
+        scenario.corpus = Arc::new(MemoryCorpus::new(vec![100; scenario.members * 3], u32::MAX));
+        (scenario.spec.sizes, scenario.spec.scheme) =
+            (scenario.corpus.sizes(), random.pick(&SchemeKind::ALL));
+        scenario.workers.iter_mut().for_each(|worker| worker.ranks = random.pick(&[1, 2]));
+        scenario.faults.extend(random.one_in(3).then_some(Fault::Upgrade));
+        let mut scenario = match random.below(3) {
+            0 => scenario,
+            1 => scenario.over_multicast(random),
+            _ => scenario.between_peers(random),
+        };
+        scenario.maybe_start_early(random);
+        if random.one_in(3) {
+            scenario.add_validation(random);
+        }
+        scenario
     }
 
     /// In the larger of these jobs, there is hardly a moment at which all workers run.

@@ -196,7 +196,14 @@ impl Judge {
                 {
                     let entry = directive.record.as_ref().and_then(|patch| self.records.get(patch.number()));
                     let record = entry.map(|entry| &entry.record);
-                    self.workers[worker].obeys(message.term, directive, record, &mut self.slices)?;
+                    let may_have_forked = self.history.is_lost() || self.is_stale(host);
+                    self.workers[worker].obeys(
+                        message.term,
+                        directive,
+                        record,
+                        may_have_forked,
+                        &mut self.slices,
+                    )?;
                 }
             }
             (Host::Worker(worker), Host::Trainer(..)) => {

@@ -166,6 +166,7 @@ impl WorkerWatch {
         term: Term,
         directive: &Directive,
         record: Option<&JobRecord>,
+        may_have_forked: bool,
         slices: &mut Slices,
     ) -> Verdict {
         let (coming, goal, known) = (directive.coming(), directive.goal, &mut self.process);
@@ -186,7 +187,7 @@ impl WorkerWatch {
         known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
-        if record.is_some() && release.is_none() {
+        if may_have_forked && record.is_some() && release.is_none() {
             (known.release, known.held_over, known.handed_over) = (None, None, None);
         }
         let mut is_new_release = false;
