@@ -50,6 +50,26 @@ fn a_minority_that_an_operator_has_left_is_not_overruled_by_the_releases_of_the_
 }
 
 #[test]
+fn a_master_whose_forced_proposal_is_open_directs_nobody_by_a_record_that_the_rest_have_left_behind() {
+    for rest_hold_a_proposal in [false, true] {
+        let mut job = Job::running(3, 2);
+        job.are_masters_cut_off = true;
+        job.route(&[1, 2], Some(1));
+        assert!(job.confirms(1, change(&[], &["w0"], false)) && job.releases(1));
+        job.workers.iter_mut().for_each(|worker| worker.has_hung_disk = true);
+        job.ask_for(if rest_hold_a_proposal { 2 } else { 1 });
+        assert!(!job.confirms(0, change(&[], &["w1", "w2"], true)));
+        job.are_masters_cut_off = false;
+        job.route(&[1, 2], Some(0));
+        assert!(!job.run_until(10, |job| job.workers[1].epoch() != Some(1)));
+
+        job.workers.iter_mut().for_each(|worker| worker.has_hung_disk = false);
+        job.route(&[0, 1, 2], Some(0));
+        assert!(job.leads(0) && job.releases(3));
+    }
+}
+
+#[test]
 fn workers_that_an_operator_has_removed_elect_no_second_master_even_if_they_are_added_back_there() {
     let mut job = left_with_one();
     job.route(&[1, 2], Some(1));

@@ -304,7 +304,9 @@ impl MasterLink {
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
         if self.search.end(link).is_none() {
-            (self.session, self.deadline) = (None, now + self.redial_after());
+            // Calls are spread once in each round of the addresses, or a takeover would wait that long for each master.
+            let is_passing = self.session.take().is_some_and(|it| !it.is_welcomed && it.address > 0);
+            self.deadline = now + if is_passing { REDIAL_AFTER } else { self.redial_after() };
         }
     }
 
@@ -423,6 +425,21 @@ mod tests {
             due.as_secs()
         });
         assert_eq!(calls, [8, 8 + 12, 8 + 12 + 16]);
+    }
+
+    #[test]
+    fn a_round_of_masters_that_all_hang_up_is_put_off_only_once() {
+        let identity = Identity { name: "w0".into(), incarnation: Incarnation(512) };
+        let mut link = MasterLink::new(identity, None, vec!["m0".into(), "m1".into(), "m2".into()], Term(0));
+        let mut out = Outbox::default();
+        link.cadence = 4000.into();
+        let calls = [1, 2, 3, 4, 5].map(|number| {
+            let now = link.deadline;
+            link.poll(now, &mut out, || RoleInfo::Worker(Default::default()));
+            link.closed(now, LinkId(number));
+            now
+        });
+        assert_eq!(calls, [0, 550, 600, 650, 1200].map(ms));
     }
 
     #[test]
