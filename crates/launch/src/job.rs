@@ -159,6 +159,7 @@ impl Request {
         if !meant.iter().all(|earlier| can_resume(earlier)) {
             bail!(
                 "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
+                 give as --manifest the file `manifest` from the job's folder on a machine that ran its master, or \
                  give --new-job to delete that job and train on what is there; {}",
                 reshuffle_program::indexing::IF_BEGUN_EARLIER
             );

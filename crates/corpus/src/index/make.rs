@@ -174,23 +174,38 @@ fn index_mixture(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let part = |source: &NamedSource| {
+    mix(sources, path, options, |_, source, own, options| index(&source.location, own, options, progress))
+}
+
+/// Likewise, with each source's manifest from `index_part`.
+pub(super) fn mix(
+    sources: &Sources,
+    path: &Path,
+    options: &IndexOptions,
+    index_part: impl Fn(usize, &NamedSource, &Path, &IndexOptions) -> Result<Manifest, CorpusError>,
+) -> Result<Manifest, CorpusError> {
+    let part = |(number, source): (usize, &NamedSource)| {
         let selection = sources.selection_for(source, &options.selection);
         let cached = default_manifest_path(&source.location, &selection);
-        let own = beside(path, &format!(".{:.16}", cached.file_name().unwrap_or_default().to_string_lossy()));
+        let own = path_of_part(path, source, &selection);
         if !own.exists() && Manifest::open(&cached).is_ok() {
             // This only spares the source a second reading.
             _ = reshuffle_folder::copy(&cached, &own);
         }
         let staging = options.staging.as_deref().map(|folder| staging_of(source, &selection, folder));
         let options = IndexOptions { refresh: true, selection, staging, ..options.clone() };
-        Ok(Part { name: source.name().into(), manifest: index(&source.location, &own, &options, progress)? })
+        Ok(Part { name: source.name().into(), manifest: index_part(number, source, &own, &options)? })
     };
     write_mixture(
-        &sources.iter().map(part).collect::<Result<Vec<_>, CorpusError>>()?,
+        &sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?,
         &options.selection,
         path,
     )
+}
+
+pub(super) fn path_of_part(mixture: &Path, source: &NamedSource, selection: &Selection) -> PathBuf {
+    let cached = default_manifest_path(&source.location, selection);
+    beside(mixture, &format!(".{:.16}", cached.file_name().unwrap_or_default().to_string_lossy()))
 }
 
 /// Opens the manifest, if there is one. A damaged one counts as none, since all of it can be made again. Someone else's file does not,

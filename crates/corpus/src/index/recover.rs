@@ -1,17 +1,22 @@
 //! Makes a job's manifest again from a corpus that has grown since.
 
 use std::{
-    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
-use super::{files::Indexing, make::open_or_make, options::IndexOptions};
+use super::{
+    files::Indexing,
+    make::{mix, open_or_make, path_of_part},
+    options::IndexOptions,
+};
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
     filter::Filter,
     hashing::{ByPath, IndexedFile},
     manifest::{Origin, beside},
+    mixture::with_manifests,
     parallel::on_threads,
     progress::ProgressMeter,
     source::{self, Patience, Source, Storage},
@@ -26,22 +31,51 @@ pub fn index_the_oldest(
     samples: u64,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let mut options =
+    let options =
         IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     // Machines that share a cache must not see each other's first pass at `manifest_path`.
     let whole = open_or_make(location, &beside(manifest_path, ".whole"), &options, progress)?;
-    let (Storage::Files(source), Origin::Files(indexed)) =
-        (source::connect(location, Patience::Waits)?, whole.origin())
-    else {
-        return Ok(whole);
-    };
     if whole.sizes().all_samples() <= samples {
         return Ok(whole);
     }
-    options.left_out = all_but_the_oldest(&*source, IndexedFile::all_in(&whole, indexed)?, samples)?;
-    let meter = ProgressMeter::new(progress);
+    let parts = match location {
+        Location::Mixture(sources) => {
+            with_manifests(sources, &whole)?.map(|(source, part)| (&source.location, part)).collect()
+        }
+        _ => vec![(location, &whole)],
+    };
+    let (mut files, mut in_files) = (Vec::new(), samples);
+    for (number, (location, part)) in parts.iter().enumerate() {
+        match (source::connect(location, Patience::Waits)?, part.origin()) {
+            (Storage::Files(source), Origin::Files(indexed)) => {
+                files.extend(dated(&*source, number, IndexedFile::all_in(part, indexed)?)?)
+            }
+            _ => in_files = in_files.saturating_sub(part.sizes().all_samples()),
+        }
+    }
+    let (newer, meter) = (Vec::from_iter(all_but_the_oldest(files, in_files)), ProgressMeter::new(progress));
+    let without_the_newer = |number: usize, path: &Path, options: &IndexOptions, old: &Path| {
+        let Storage::Files(source) = source::connect(parts[number].0, Patience::Waits)? else {
+            return Manifest::open(old);
+        };
+        let left_out = newer.iter().filter(|it| it.part == number).map(|it| it.path.clone()).collect();
+        let options = IndexOptions { left_out, ..options.clone() };
+        Indexing { source: &*source, path, options: &options, meter: &meter }.run(Manifest::open(old).ok())
+    };
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
-    Indexing { source: &*source, path: manifest_path, options: &options, meter: &meter }.run(Some(whole))
+    match location {
+        Location::Mixture(sources) => {
+            mix(sources, manifest_path, &options, |number, source, own, options| {
+                without_the_newer(
+                    number,
+                    own,
+                    options,
+                    &path_of_part(whole.path(), source, &options.selection),
+                )
+            })
+        }
+        _ => without_the_newer(0, manifest_path, &options, whole.path()),
+    }
 }
 
 /// Indexes the files that none of the `earlier` manifests has, but for those of a validation split: all, or the
@@ -79,7 +113,9 @@ pub fn index_new_files(
             }
             options.left_out.extend(held_out);
             if let Some(samples) = samples {
-                options.left_out.extend(all_but_the_oldest(&*source, new, samples)?);
+                options
+                    .left_out
+                    .extend(all_but_the_oldest(dated(&*source, 0, new)?, samples).map(|it| it.path));
             }
             Indexing { source: &*source, path: &draft_path, options: &options, meter: &meter }
                 .run(Some(whole))?;
@@ -92,19 +128,28 @@ pub fn index_new_files(
     Manifest::open(&path)
 }
 
-/// The paths of the files that are newer than those which hold so many samples.
-fn all_but_the_oldest(
-    source: &dyn Source,
-    files: ByPath,
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct DatedFile {
+    written_at: SystemTime,
+    /// The number of its source in a mixture.
+    part: usize,
+    path: Vec<u8>,
     samples: u64,
-) -> Result<BTreeSet<Vec<u8>>, CorpusError> {
-    let dated = |it: IndexedFile| Ok((source.written_at(&it.file.path)?, it.file.path, it.samples.count));
-    let mut files = on_threads(source.useful_concurrency(), files.into_values().collect(), dated)?;
+}
+
+fn dated(source: &dyn Source, part: usize, files: ByPath) -> Result<Vec<DatedFile>, CorpusError> {
+    on_threads(source.useful_concurrency(), files.into_values().collect(), |it: IndexedFile| {
+        let written_at = source.written_at(&it.file.path)?;
+        Ok(DatedFile { written_at, part, path: it.file.path, samples: it.samples.count })
+    })
+}
+
+/// The files that are newer than those which hold so many samples.
+fn all_but_the_oldest(mut files: Vec<DatedFile>, samples: u64) -> impl Iterator<Item = DatedFile> {
     files.sort_unstable();
     let mut count = 0;
-    let newer = files.into_iter().filter(|&(_, _, more)| {
-        count += more;
+    files.into_iter().filter(move |file| {
+        count += file.samples;
         count > samples
-    });
-    Ok(newer.map(|(_, path, _)| path).collect())
+    })
 }

@@ -2,7 +2,9 @@
 
 use std::{thread, time::Duration};
 
-use reshuffle_corpus::{Selection, SharedManifest, Strays, check_files, index, index_the_oldest};
+use reshuffle_corpus::{
+    Location, Selection, SharedManifest, Sources, Strays, check_files, index, index_the_oldest,
+};
 
 use crate::support::*;
 
@@ -21,6 +23,23 @@ fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
         assert_eq!(made.digest(), jobs);
         let new = check_files(&corpus.location, &all, &made, Strays::Ignore, true, &|_| ()).unwrap();
         assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
+    });
+}
+
+#[test]
+fn a_lost_manifest_of_several_sources_is_made_again_from_the_oldest_files_of_all() {
+    in_folder(|corpus| {
+        ["web/b", "web/d", "code/b"].into_iter().for_each(|path| corpus.put(path, path));
+        let source = |name| NamedSource::new(name, Location::Folder(corpus.root.join(name))).unwrap();
+        let made_up = NamedSource::new("noise", "synthetic:samples=2,size=8".parse().unwrap()).unwrap();
+        let location = Location::Mixture(Sources::new(vec![source("web"), source("code"), made_up]).unwrap());
+        let jobs = index(&location, &corpus.manifest_path(), &Default::default(), &|_| ()).unwrap().digest();
+        // A file system's times may be whole seconds.
+        thread::sleep(Duration::from_millis(1100));
+        ["web/a", "code/a", "code/d"].into_iter().for_each(|path| corpus.put(path, path));
+        let path = corpus.manifest_path().with_extension("lost");
+        let made = index_the_oldest(&location, &path, &Selection::default(), 5, &|_| ()).unwrap();
+        assert_eq!(made.digest(), jobs);
     });
 }
 
