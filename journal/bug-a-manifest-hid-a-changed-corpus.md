@@ -27,4 +27,5 @@ The test is `test_a_job_with_a_manifest_resumes_while_a_folder_above_its_corpus_
 **Keys that may not list.** 0.1.0 ran with a manifest and keys that could only get objects, and such a job was refused at its resume. Found by a tester of the corpus (case `new_job_needs_to_list_its_bucket`).
 Now a refusal by the store counts as an outage: the job warns, and resumes unchecked. The test is `test_a_job_with_a_manifest_resumes_with_keys_that_may_not_list_its_bucket`.
 
-**Still open.** It exits with 2 if the bare mount point holds any file, where 0.1.0 resumed (`test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file`).
+**A marked mount point.** It exited with 2 if the bare mount point held any file, where 0.1.0 resumed. One empty file, the usual mark, now counts as none (`test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file`).
+A folder with anything more is refused on purpose: it may be a corpus that was replaced by files of other names, and the job would train on the old one.

@@ -51,7 +51,6 @@ This page leads from each test in [the list](../tests/bugs/open.txt) to its caus
 | `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` | Its master does not answer those credentials, and [not to wait ended a healthy job](bug-a-trial-stopped-a-job-through-etcd.md). |
 | `test_a_launch_of_two_goes_on_once_its_standbys_machine_is_replaced_at_another_address` | The lost standby [looks like one that is cut off and has gone further](bug-a-returning-machine-had-no-master.md). |
 | `test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a_worker` | The launch [tries only whether the folder can be written](bug-a-returning-machine-had-no-master.md). No fix has been tried. |
-| `test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file` | [Only an empty folder](bug-a-manifest-hid-a-changed-corpus.md) is taken for one that is unmounted. No fix has been tried. |
 | `test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted` | That [looks like a joining that was lost](bug-run-undid-a-removal.md), which must be repeated. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
 

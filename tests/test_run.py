@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import TORCHRUN, await_end, family, free_port, is_running, wait_until, write_corpus
+from cluster import TORCHRUN, await_end, family, free_port, is_running, output_of, wait_until, write_corpus
 from launches import assert_refused_by_all, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 from web_store import serving
@@ -738,6 +738,14 @@ def test_a_job_with_a_manifest_resumes_though_the_bare_mount_point_holds_a_file(
     wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it begins or ends")
     assert machine.process.poll() is None
     train([machine], 1, corpus)
+
+
+def test_status_says_that_a_launch_has_ended_and_blames_nothing(site, corpus):
+    train(machines := site.launch("a"), 0, corpus)
+    assert "has ended" not in output_of("status", machines[0].dir)
+    finish(machines)
+    shown = output_of("status", machines[0].dir)
+    assert "the launch has ended" in shown and "no master" not in shown
 
 
 def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):

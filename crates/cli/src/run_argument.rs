@@ -184,6 +184,13 @@ impl RunArgument {
         Ok(launches.max() > Some(status.launch))
     }
 
+    /// Whether this is the folder of a launch that no longer runs on this machine.
+    pub fn has_ended(&self) -> bool {
+        self.master_dirs_of_run
+            .get()
+            .is_some_and(|dirs| dirs.iter().all(|it| MachineFolder::has_ended_around(it)))
+    }
+
     /// Where the job's folder keeps a manifest of its own, if it does. The folder may have moved since the record named it.
     pub fn own_manifests(&self) -> Result<Vec<PathBuf>> {
         let dirs = self.master_dirs()?;

@@ -33,6 +33,7 @@ pub fn watch(run: &RunArgument, every: Duration, as_json: bool, shows_all: bool)
     }
     loop {
         let mut view = View::new(&status, shows_all);
+        view.has_launch_ended = status.next.is_none() && run.has_ended();
         let open_bytes = status.next.as_ref().map(|next| next.link_bytes);
         view.bits_per_second = open_bytes.and_then(|bytes| meter.read(Instant::now(), &status.epochs, bytes));
         let frame = match terminal.size_checked() {

@@ -3,6 +3,7 @@
 
 use std::{
     cell::LazyCell,
+    fs::DirEntry,
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -237,7 +238,6 @@ impl Launch {
         let has_copies = !resumed.is_empty() || corpus.selecting_as(given).staging_path().exists();
         let check = || pinning::hold_to(corpus, given, strays, has_copies);
         let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
-        let is_empty = |folder: &Path| folder.read_dir().is_ok_and(|mut entries| entries.next().is_none());
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
         let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
         let cause_of_absence = match (&outcome, &corpus.location) {
@@ -246,7 +246,7 @@ impl Launch {
             }
             _ if must_be_there => None,
             (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
-            (Err(_), Location::Folder(folder)) if is_empty(folder) => {
+            (Err(_), Location::Folder(folder)) if is_a_bare_mount_point(folder) => {
                 Some(format!("{} is empty", corpus.location))
             }
             _ => None,
@@ -341,4 +341,12 @@ impl Launch {
         ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");
         self.keep(&manifest)
     }
+}
+
+/// It holds nothing, or only an empty file that marks it, such as `NOT_MOUNTED`.
+fn is_a_bare_mount_point(folder: &Path) -> bool {
+    let is_a_mark = |entry: DirEntry| entry.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
+    folder.read_dir().is_ok_and(|mut entries| {
+        entries.next().is_none_or(|first| first.is_ok_and(is_a_mark)) && entries.next().is_none()
+    })
 }

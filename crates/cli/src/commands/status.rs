@@ -37,6 +37,8 @@ pub fn run(args: Args) -> Result<()> {
             "this is the record of an earlier launch than this machine's last; ask that one's master",
         );
     }
-    let text = if args.json { serde_json::to_string(&status)? } else { View::new(&status, args.all).text() };
+    let mut view = View::new(&status, args.all);
+    view.has_launch_ended = status.next.is_none() && args.run.has_ended();
+    let text = if args.json { serde_json::to_string(&status)? } else { view.text() };
     Ok(writeln!(stdout(), "{text}")?)
 }

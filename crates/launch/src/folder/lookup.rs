@@ -24,6 +24,11 @@ impl MachineFolder {
         Some(read_last_launch(master_dir.parent()?)?.id)
     }
 
+    /// Whether this master's folder is in that of a launch which no longer runs on this machine.
+    pub fn has_ended_around(master_dir: &Path) -> bool {
+        master_dir.parent().is_some_and(|run| lock_in(run).exists() && !has_a_running_worker(run))
+    }
+
     /// The masters' folders under a `--dir`, or in one job's folder. Of several launches, those of the only one
     /// that runs, or else all, if they are of one job and none runs. Fails if that leaves open which is meant.
     pub fn master_dirs(root: &Path) -> Result<Vec<PathBuf>> {

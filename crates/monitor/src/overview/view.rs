@@ -16,6 +16,8 @@ pub struct View<'a> {
     pub bits_per_second: Option<f64>,
     /// What a blocked job waits for is wrapped at this width, since it ends in the remedy.
     pub columns: usize,
+    /// That is why no master answers.
+    pub has_launch_ended: bool,
     most_epochs: usize,
     most_events: usize,
     most_workers: usize,
@@ -24,7 +26,15 @@ pub struct View<'a> {
 impl<'a> View<'a> {
     pub fn new(status: &'a Status, shows_all: bool) -> Self {
         let [most_epochs, most_events, most_workers] = if shows_all { [usize::MAX; 3] } else { [12, 8, 5] };
-        Self { status, bits_per_second: None, columns: usize::MAX, most_epochs, most_events, most_workers }
+        Self {
+            status,
+            bits_per_second: None,
+            columns: usize::MAX,
+            has_launch_ended: false,
+            most_epochs,
+            most_events,
+            most_workers,
+        }
     }
 
     /// Shortens the longest list, again and again, until the text has at most this many lines.
@@ -81,10 +91,11 @@ impl<'a> View<'a> {
         }
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
-            lines.push(
-                "no master is running, or none can answer, as while etcd is down; this is the last record"
-                    .into(),
-            );
+            let cause = match self.has_launch_ended {
+                true => "the launch has ended on this machine",
+                false => "no master is running, or none can answer, as while etcd is down",
+            };
+            lines.push(format!("{cause}; this is the last record"));
             return lines;
         };
         if let Some(epoch) = next.epoch {
