@@ -251,6 +251,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Workers that had forgotten were a quorum](bug-quorums-that-had-forgotten.md)
 - [A replaced worker still had its vote](bug-one-name-voted-twice.md)
 - [Bugs of runs and launches](bugs-of-runs-and-launches.md), and a stricter judge of history
+- [A job that was founded twice](a-job-founded-twice.md)
 - [A majority of replaced workers split the job](bug-a-majority-of-replaced-workers.md)
 - [Removing a majority split the job](bug-removing-a-majority.md)
 - [An epoch went to a worker that had just been removed](bug-a-removed-worker-was-released.md)

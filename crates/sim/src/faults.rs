@@ -64,6 +64,8 @@ pub enum Fault {
     HangSaves,
     /// An operator forces a master to go on with the members that it hears.
     Force,
+    /// All workers are wiped and most ledgers lost, just after a backup. Only in jobs that are aimed at it.
+    LoseEverything,
     /// Every node restarts on the state that an earlier release would have left. Only in jobs that are aimed at it.
     Upgrade,
     /// A worker restarts with stored XORs that were made wrongly. Only in jobs with readers.

@@ -120,6 +120,7 @@ impl World {
             Fault::LoseRecord | Fault::OlderRecord => {
                 self.lose_record(ledger, fault == Fault::OlderRecord, lasts)
             }
+            Fault::LoseEverything => self.lose_everything(lasts / 4)?,
             Fault::Force => self.force(any_master),
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
@@ -195,6 +196,19 @@ impl World {
         self.scenario.nodes().into_iter().try_for_each(|node| {
             let down_for = lasts / self.random.within(1..5) as u32;
             self.cut_power(node, down_for)
+        })
+    }
+
+    fn lose_everything(&mut self, lasts: Duration) -> Verdict {
+        for master in (0..self.scenario.masters).map(Host::Master) {
+            if !self.random.one_in(8) {
+                self.lose_record(master, false, lasts);
+            }
+        }
+        self.has_given_init = false;
+        (0..self.folders.len()).try_for_each(|worker| {
+            self.injection.old_disks.insert(worker, self.folders[worker].disk.snapshot());
+            self.swap_disk(worker, &Snapshot::default(), lasts)
         })
     }
 

@@ -111,8 +111,8 @@ impl World {
 
     /// Whether `status` says to empty this worker's folder, after a backup has brought back a run that had been lost whole.
     fn is_at_odds_with_a_backup(&self, worker: Host) -> bool {
-        let words = format!("the folder of worker {worker} belongs to another run");
-        self.judge.forgetting.has_put_back_a_copy()
+        let words = format!("the folder of worker {worker} belongs to another ");
+        self.judge.forgetting.has_reached_the_first_limit()
             && self
                 .statuses()
                 .filter_map(|(_, status)| status.next?.blocked)
@@ -136,8 +136,9 @@ impl World {
             self.stop(host, RESTART_AFTER, true);
         }
         let is_of_another_run = problem.is_some_and(|line| line.contains("another run"));
-        let is_left_over = || self.judge.history.is_lost() || self.is_at_odds_with_a_backup(host);
-        if is_of_another_run && self.injection.is_over && is_left_over() {
+        let is_left_over =
+            || is_of_another_run && self.judge.history.is_lost() || self.is_at_odds_with_a_backup(host);
+        if self.injection.is_over && is_left_over() {
             self.note(format_args!("{host} is given an empty folder"));
             self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
         }

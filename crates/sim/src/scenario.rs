@@ -449,7 +449,8 @@ impl Scenario {
     fn backups(random: &mut Random) -> Self {
         use Fault::*;
         let hosts = random.pick(&[1, 2, 2, 2, 3, 3]);
-        let mut faults = vec![random.pick(&[OlderRecord, OlderRecord, LoseRecord]), Wipe, Wipe];
+        let mut faults =
+            vec![LoseEverything, random.pick(&[OlderRecord, OlderDisk]), random.pick(&[Wipe, Kill])];
         let of_holders =
             [OlderRecord, LoseRecord, OlderDisk, OlderDisk, FailSyncs, Blackout, FailSaves, HangSaves];
         let others = [Split, Partition, Leave, Join, Force, PauseMaster, KillMaster, Upgrade, Launch];
@@ -462,8 +463,8 @@ impl Scenario {
             relays: 1,
             evict_after: Duration::from_secs(random.pick(&[2, 3, 3600])),
             faults,
-            fault_gap: random.millis(200..2000),
-            faults_last: (random.millis(5000..30_000), 16),
+            fault_gap: random.millis(500..2000),
+            faults_last: (random.millis(5000..20_000), 16),
             disks_lag: random.one_in(2),
             ..Self::plain(MemoryCorpus::new(vec![100; hosts * 3], u32::MAX), hosts, random)
         };

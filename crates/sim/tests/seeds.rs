@@ -1,8 +1,9 @@
 use reshuffle_sim::{
-    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
-    FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
-    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED,
+    FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED,
+    FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED,
+    FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run,
+    sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -60,6 +61,11 @@ fn replaced_workers_that_wake_elect_nobody() {
 fn the_promises_hold_while_ledgers_and_workers_lose_what_they_have_saved() {
     let faults = faults_of_passing(FIRST_LEDGER_SEED..FIRST_LEDGER_SEED + 100);
     assert!([Fault::LoseRecord, Fault::HangSaves, Fault::Force].iter().all(|fault| faults.contains(fault)));
+}
+
+#[test]
+fn a_job_goes_on_after_every_copy_of_its_record_is_lost_and_backups_are_put_back() {
+    assert!(faults_of_passing(FIRST_BACKUP_SEED..FIRST_BACKUP_SEED + 50).contains(&Fault::LoseEverything));
 }
 
 #[test]

@@ -264,6 +264,8 @@ impl MasterLink {
             let takes_the_node = match self.run {
                 Some((ours, made_in)) => ours == run || made_in < launch,
                 None if other.has_quorum || launch > LaunchId(0) => true,
+                // Otherwise blank workers could stay divided between the masters of two runs.
+                None if self.search.has_waited_in_vain(now) => true,
                 None => self.search.present_run().is_none_or(|present| present == run),
             };
             takes_the_node && !self.is_other_job(job)
@@ -402,6 +404,25 @@ mod tests {
             (link.session.is_none(), link.vitals().problem.is_some_and(|line| line.contains("another run")))
         });
         assert_eq!(leaves, [(false, true), (true, false)]);
+    }
+
+    #[test]
+    fn a_blank_node_leaves_for_a_master_of_another_run_only_once_it_has_waited_in_vain() {
+        let leaves = [1000, 10_000].map(|now| {
+            let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
+            let mut link = MasterLink::new(identity, None, vec!["m0".into(), "m1".into()], Term(0));
+            let mut out = Outbox::default();
+            link.poll(ms(0), &mut out, || RoleInfo::Worker(Default::default()));
+            let [present, other] = [1, 2].map(|run| Standing {
+                master: run.to_string().parse().unwrap(),
+                run: Some((JobId([0; 16]), RunId(run))),
+                ..Standing::default()
+            });
+            link.search.set_standing(ms(0), present);
+            link.move_if_better(ms(now), 1, other, &mut out);
+            link.session.is_none()
+        });
+        assert_eq!(leaves, [false, true]);
     }
 
     #[test]

@@ -84,10 +84,11 @@ impl Forgetting {
         self.losses.iter().any(|(_, loss)| loss.kind == LossKind::WipedWorker)
     }
 
-    pub fn has_put_back_a_copy(&self) -> bool {
-        self.losses
-            .iter()
-            .any(|(_, loss)| matches!(loss.kind, LossKind::OldLedger | LossKind::OutdatedWorker))
+    /// Whether a ledger and a worker have both forgotten something, and one of them was put back from a copy.
+    pub fn has_reached_the_first_limit(&self) -> bool {
+        use LossKind::*;
+        let has = |kind| self.losses.iter().any(|(_, loss)| loss.kind == kind);
+        has(OldLedger) && (has(WipedWorker) || has(OutdatedWorker)) || has(WipedLedger) && has(OutdatedWorker)
     }
 
     pub fn losses_of(&self, holders: &BTreeSet<Host>) -> Vec<Loss> {

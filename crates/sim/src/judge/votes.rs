@@ -150,8 +150,9 @@ impl Votes {
     pub fn turnout(&self, proposal: &JobRecord, counts: impl Fn(&End) -> bool) -> Turnout {
         let answers = &self.ballots[&proposal.number];
         let (mut turnout, mut ledgers) = (Turnout::default(), BTreeMap::new());
-        // A master that holds another run saves nothing of this one.
-        ledgers.extend(self.runs_held.iter().filter(|it| it.1 != proposal.run).map(|it| (it.0, false)));
+        // A master that holds another run saves nothing of this one. Under etcd its copy is no ledger.
+        let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run && self.other_ledgers > 0);
+        ledgers.extend(foreign.map(|it| (it.0, false)));
         for (end, record) in answers.promised.iter().filter(|(end, _)| counts(end)) {
             match self.workers.get(end) {
                 Some((name, seat)) if proposal.voters.get(name).is_some_and(|listed| listed != seat) => {}
