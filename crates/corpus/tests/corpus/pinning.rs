@@ -3,7 +3,7 @@
 use std::{thread, time::Duration};
 
 use reshuffle_corpus::{
-    Location, Selection, SharedManifest, Sources, Strays, check_files, index, index_the_oldest,
+    Location, NamedSource, Selection, SharedManifest, Sources, Strays, check_files, index, index_the_oldest,
 };
 
 use crate::support::*;
