@@ -122,6 +122,8 @@ impl World {
             }
             Fault::LoseEverything => self.lose_everything(lasts / 4)?,
             Fault::Force => self.force(any_master),
+            Fault::ForcedSplit => self.split_by_force(lasts),
+            Fault::Amnesia => self.make_many_forget()?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -161,6 +163,7 @@ impl World {
             Repair::Impostor(host) => self.stop(host, Duration::ZERO, true),
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
+            Repair::Force(master) => self.force(master),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)
