@@ -745,7 +745,8 @@ def test_status_says_that_a_launch_has_ended_and_blames_nothing(site, corpus):
     assert "has ended" not in output_of("status", machines[0].dir)
     finish(machines)
     shown = output_of("status", machines[0].dir)
-    assert "the launch has ended" in shown and "no master" not in shown
+    assert "the launch has ended" in shown
+    assert "no master" not in shown
 
 
 def test_a_change_to_the_corpus_can_be_undone_after_it_was_indexed(site, corpus, tmp_path):

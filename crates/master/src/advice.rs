@@ -157,6 +157,14 @@ impl Master {
             "which is no majority"
         };
         let count = format!("this master hears {} of {} workers, {cause}", heard.len(), members.len());
+        let count = match self.council.foreign_master() {
+            Some(address) => format!(
+                "{} is the master of another job, or of another run of this one; give whichever is left over an empty \
+                 --dir, and its workers too; meanwhile {count}",
+                clipped(address.clone())
+            ),
+            None => count,
+        };
         let Ok(rest) = Membership::new(&heard) else {
             return format!("{count}; start the workers, or mend the network");
         };

@@ -305,6 +305,18 @@ fn status_names_a_member_whose_folder_is_of_another_run_until_that_is_emptied() 
 }
 
 #[test]
+fn status_names_a_master_of_another_run_that_may_have_the_missing_workers() {
+    let mut job = Job::running(2, 2);
+    job.stop_master(1);
+    let record = JobRecord { run: RunId(99), ..job.workers[1].holder.record().cloned().unwrap() };
+    job.ledgers[1].0.borrow_mut().saved.as_mut().unwrap().holder = JobHolder::new(record.number, record);
+    job.restart_master(1);
+    job.route(&[1], None);
+    assert!(job.run_until(job.config.evict_after.as_secs() + 5, |job| !job.advice(0).is_empty()));
+    assert!(job.advice(0).starts_with("1 is the master of another job, or of another run"));
+}
+
+#[test]
 fn a_named_record_that_never_arrived_turns_no_unnamed_job_away_for_good() {
     let named_elsewhere = Job::running(1, 1).workers[0].holder.record().cloned().unwrap();
     let mut job = Job::new(config(2), 1).begun();

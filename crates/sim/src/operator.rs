@@ -111,12 +111,11 @@ impl World {
 
     /// Whether `status` says to empty this worker's folder, after a backup has brought back a run that had been lost whole.
     fn is_at_odds_with_a_backup(&self, worker: Host) -> bool {
-        let words = format!("the folder of worker {worker} belongs to another ");
+        let words =
+            [&format!("the folder of worker {worker} belongs to another "), "another run of this one"];
+        let mut advice = self.statuses().filter_map(|(_, status)| status.next?.blocked);
         self.judge.forgetting.has_reached_the_first_limit()
-            && self
-                .statuses()
-                .filter_map(|(_, status)| status.next?.blocked)
-                .any(|line| line.contains(&words))
+            && advice.any(|line| words.iter().any(|it| line.contains(it)))
     }
 
     /// Restarts a worker with more disk, if it says that it needs that and really does.
@@ -135,9 +134,11 @@ impl World {
             self.scenario.workers[worker].disk_bytes = None;
             self.stop(host, RESTART_AFTER, true);
         }
-        let is_of_another_run = problem.is_some_and(|line| line.contains("another run"));
-        let is_left_over =
-            || is_of_another_run && self.judge.history.is_lost() || self.is_at_odds_with_a_backup(host);
+        let says = |words| problem.as_ref().is_some_and(|line| line.contains(words));
+        let is_left_over = || {
+            says("another run") && self.judge.history.is_lost()
+                || says("an empty --dir") && self.is_at_odds_with_a_backup(host)
+        };
         if self.injection.is_over && is_left_over() {
             self.note(format_args!("{host} is given an empty folder"));
             self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;

@@ -458,7 +458,15 @@ fn a_holder_that_is_wiped_and_then_put_back_from_a_copy_counts_as_an_old_one() {
 
 #[test]
 fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back() {
-    for seed in [2_140_044_939, 10_390_043_474, 10_890_044_231, 11_140_044_272, 11_890_048_271] {
+    for seed in [
+        2_140_044_939,
+        10_390_043_474,
+        10_890_044_231,
+        11_140_044_272,
+        11_890_048_271,
+        13_000_002_780,
+        14_000_007_139,
+    ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

@@ -265,7 +265,7 @@ impl MasterLink {
                 Some((ours, made_in)) => ours == run || made_in < launch,
                 None if other.has_quorum || launch > LaunchId(0) => true,
                 // Otherwise blank workers could stay divided between the masters of two runs.
-                None if self.search.has_waited_in_vain(now) => true,
+                None if self.search.has_waited_in_vain(now) || self.search.has_just_made_a_trial(now) => true,
                 None => self.search.present_run().is_none_or(|present| present == run),
             };
             takes_the_node && !self.is_other_job(job)

@@ -49,6 +49,11 @@ impl Search {
             .is_some_and(|(standing, since)| !standing.has_quorum && now >= *since + GATHERED_AFTER)
     }
 
+    /// If so it must be free to go back, before others take it for a settled worker.
+    pub fn has_just_made_a_trial(&self, now: Time) -> bool {
+        self.trial_ends > Time::ZERO && now < self.trial_ends + GATHERED_AFTER
+    }
+
     pub fn present_run(&self) -> Option<RunId> {
         Some(self.present.as_ref()?.0.run?.1)
     }
