@@ -111,6 +111,18 @@ class Draws:
             elif sum(lengths.values()) < sum(least.values()):
                 yield "partition", t, f"{name} has {lengths} of {sum(least.values())} samples"
 
+    def check_late_omissions(self):
+        """What was dropped during a release may be missing only from slices that were handed over later."""
+        for name in [it for it in self.seen if not first_step(it) and self.is_all_read(it)]:
+            gots = [got for got in self.leases.values() if self.release_of(got) == name]
+            counts, must = self.counts(name), self.corpus_of(gots[0])[0]
+            late = {got["worker"] for got in gots if must - self.corpus_of(got)[0]}
+            missing = sum(max(0, self.times_an_epoch(key)[0] - counts[key]) for key in must)
+            steps = 1 + max([step for step, _ in self.cells[name]], default=0)
+            cells = steps * math.ceil(self.readers / len(name[2]))
+            if late and missing > sum(cells - self.lengths[name][worker] for worker in late):
+                yield "partition", gots[-1]["t"], f"{name} lacks {missing} samples, more than {late} left out"
+
     def check_steps(self):
         for read in self.of["read"]:
             steps = self.steps[name := self.release_of(read), read["worker"]]

@@ -139,10 +139,13 @@ def doctored_draws():
     drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
     add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
     resume = [event("fault", t, what=it, hosts=[], silences=[]) for t, it in [(17, "power cut"), (18, "")]]
-    late = [
-        it | {"t": it["t"] + 10 * (it["worker"] == "w0" and it["kind"] != "ask")}
-        for it in stepped(10, 0, holed)
-    ]
+    late, other_is_late = (
+        [
+            it | {"t": it["t"] + 10 * (it["worker"] == worker and it["kind"] != "ask")}
+            for it in stepped(10, 0, holed)
+        ]
+        for worker in ("w0", "w1")
+    )
     passed_over = event("passed_over", 17, worker="w0", lease="10w0", position=0, key=KEYS[0])
     new = [f"new/{i}" for i in range(8)]
     doubled, pairs = add | {"keys": {key: [key, 1000] for key in new}}, zip(new[:4], new[4:], strict=True)
@@ -170,6 +173,7 @@ def doctored_draws():
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, grown))),
         (None, with_readers(drop, *late)),
+        ("partition", with_readers(drop, *other_is_late)),
         ("partition", with_readers(drop | {"began": 22, "t": 23}, *late)),
         (None, with_readers(*first, drop, passed_over)),
         ("known_errors", with_readers(*first, drop, passed_over | {"key": KEYS[2]})),
