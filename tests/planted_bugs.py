@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
+    "changes of the corpus": 400_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -52,6 +53,7 @@ ENOUGH_BREACHES = 5
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
 CACHE = "worker/src/cache/mod.rs"
 DISCARDS = "worker/src/trainers/discards.rs"
+ERASURE = "worker/src/cache/erasure.rs"
 BALLOT = "agreement/src/ballot.rs"
 QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
@@ -87,6 +89,19 @@ BUGS = {
     ],
     "resume a step too early": [
         ("plan/src/grid/table.rs", "if step >= from_step", "if step + 1 >= from_step")
+    ],
+    "leave the bytes of dropped samples on the disk": [
+        (ERASURE, "self.is_under_way = mem::take(&mut self.is_due);", "self.is_due = false;"),
+    ],
+    "hand over samples that were dropped since the release": [
+        (
+            "worker/src/trainers/drops.rs",
+            "plan.dropped.up_to(&state.spec, table, &plan.samples)",
+            "(*plan.dropped).clone()",
+        ),
+    ],
+    "hand a slice over without asking a master what was dropped": [
+        ("worker/src/trainers/answers.rs", "|| waiter.ticket.is_some() =>", "=>"),
     ],
     "pace only one copy of a repeated sample": [("sender/src/unicast.rs", "burst.to.listed().max(1)", "1")],
     "take the validation part out of the spare": [
@@ -383,7 +398,7 @@ FOR_THE_SIMULATION_ONLY = {
     "hand a release over before it is saved",
     "found a named job with no init",
     "believe a forged record",
-    *(name for name in BUGS if re.search("XOR|a step too|repeated sample", name)),
+    *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
     *(name for name in BUGS if "ballot" in name),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
@@ -395,6 +410,7 @@ ONLY_IN = {
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
     "repeated sample": "mixtures between peers",
+    "dropped": "changes of the corpus",
     "validation": "validation",
     "launch": "launches",
     "multicast": "multicast",
