@@ -112,6 +112,16 @@ fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
 }
 
 #[test]
+fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
+    assert_eq!(run(400_390_060_130).err(), None);
+}
+
+#[test]
+fn a_stream_is_not_repeated_for_copies_that_only_its_early_release_has_made_room_for() {
+    assert_eq!(run(200_140_060_750).err(), None);
+}
+
+#[test]
 fn a_read_waits_for_no_more_than_two_rounds() {
     faults_of_passing(301_000_400_125..301_000_400_126);
 }
@@ -397,10 +407,20 @@ fn a_read_of_a_mixture_waits_for_the_very_segment_that_has_its_sample() {
 }
 
 #[test]
+fn a_list_that_failed_syncs_have_filled_is_handed_over_with_every_place() {
+    assert_eq!(run(200_140_060_668).err(), None);
+}
+
+#[test]
 fn a_sender_that_is_slow_to_plan_does_not_have_a_round_fetched_plain() {
     for seed in [300_020_000_410, 300_020_000_492] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
+    assert_eq!(run(2_140_044_190).err(), None);
 }
 
 #[test]
@@ -414,9 +434,27 @@ fn a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_does_not_wait_out_two_senders_that_pause_in_turn() {
     assert_eq!(run(200_020_014_263).err(), None);
+}
+
+#[test]
+fn senders_get_one_head_start_on_a_slow_owner_whose_answers_break() {
+    assert_eq!(run(402_140_060_479).err(), None);
+}
+
+#[test]
+fn a_holder_that_is_wiped_and_then_put_back_from_a_copy_counts_as_an_old_one() {
+    for seed in [140_043_941, 10_890_042_200] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back() {
+    for seed in [2_140_044_939, 10_390_043_474, 10_890_044_231, 11_140_044_272, 11_890_048_271] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }
 
 #[test]
@@ -425,12 +463,28 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 }
 
 #[test]
-fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
-    assert_eq!(run(10_390_041_320).err(), None);
+fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
+    for seed in [10_390_041_320, 10_140_049_317, 201_390_080_129] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }
 
 #[test]
-#[ignore = "a known issue"]
+fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
+    assert_eq!(run(13_000_002_233).err(), None);
+}
+
+#[test]
+fn a_master_is_not_held_to_a_proposal_that_it_has_refused() {
+    assert_eq!(run(5_890_047_512).err(), None);
+}
+
+#[test]
+fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
+    assert_eq!(run(11_890_047_340).err(), None);
+}
+
+#[test]
 fn a_worker_that_learns_of_forgotten_releases_serves_no_earlier_slice() {
     assert_eq!(run(10_890_041_626).err(), None);
 }

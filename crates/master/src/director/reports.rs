@@ -198,6 +198,7 @@ impl Director {
                     delivery
                         .segments
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
+                    delivery.segments.set_planning(link, report.waits_for_a_plan && last.waits_for_a_plan);
                     if report.stream_bytes > last.stream_bytes {
                         delivery.pause = Default::default();
                     }
@@ -268,6 +269,10 @@ impl Director {
     pub fn answer_and_close(&mut self, now: Time, link: LinkId, answer: Order, out: &mut Outbox) {
         self.order(link, answer, out);
         self.hang_up(now, link, out);
+    }
+
+    pub fn worker_on(&self, link: LinkId) -> Option<&String> {
+        if let Caller::Worker(name) = self.callers.get(&link)? { Some(name) } else { None }
     }
 
     pub fn hang_up(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
