@@ -43,6 +43,7 @@ FIRST_SEEDS = {
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
     "changes of the corpus": 400_000_000_000,
+    "changes behind cuts": 413_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -410,7 +411,8 @@ ONLY_IN = {
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
     "repeated sample": "mixtures between peers",
-    "dropped": "changes of the corpus",
+    "dropped (samples|since)": "changes of the corpus",
+    "what was dropped": "changes behind cuts",
     "validation": "validation",
     "launch": "launches",
     "multicast": "multicast",
