@@ -184,3 +184,11 @@ That alone makes the seed pass. Meanwhile another rank's read had waited 13 s in
 Fix 3 at first also fetched for a read of the very next round. A leg may bring several rounds' records, so jobs with no fault but a master's crash fetched, and 3 of 101 failed. To demand that another round has begun meanwhile left one. The read must also have waited 6 s.
 
 A repeat could await the segment of its first draw too. That was not built: after a late start in a second pass, each read would turn the whole stream to another segment, where now it fetches one sample.
+
+## Repairs for workers that had left
+
+In seed 201640080421, under multicast with `--repair resend`, a partition ended and workers asked for 5,367 lost blocks at once. A launch had meanwhile left 9 of the 64 as members.
+Repairs go first, so the sender spent over two minutes on copies that nobody wanted. It would have done so for dead workers too.
+
+A worker that stops being a member now hangs up on senders that owe it repairs, and a sender drops the repairs of a connection that has closed. To have the sender go by its goal's members would need no hanging up,
+but requests that came after the goal would need a second rule.

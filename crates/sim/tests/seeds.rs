@@ -249,6 +249,11 @@ fn announcements_to_many_workers_leave_room_on_a_slow_link() {
 }
 
 #[test]
+fn repairs_for_workers_that_have_left_do_not_hold_up_the_members() {
+    assert_eq!(run(201_640_080_421).err(), None);
+}
+
+#[test]
 fn a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck() {
     assert_eq!(run(1_583_016_438).err(), None);
 }

@@ -237,7 +237,11 @@ impl Worker {
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
         let was_set_back = self.storage.cache().is_some_and(|cache| cache.plan().was_set_back());
+        let was_member = state.is_member();
         state.take_directive(record, &directive, was_set_back);
+        if was_member && !state.is_member() {
+            self.receiver.transport.abandon_repairs(now, out);
+        }
         if let Some(goal) = state.goal {
             let last = mem::replace(&mut self.course, state.job.course(self.master.term(), goal.id));
             if (last.serial, &last.jump, last.is_filling)

@@ -42,14 +42,14 @@ use reshuffle_wire::{
     multicast::{
         Announcement, MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes, datagram_wire_bytes,
     },
-    relay::{FromRelay, Purpose, Receivers},
+    relay::{FromRelay, Purpose},
 };
 
 use self::{
     announcer::Announcer,
     datagrams::{DatagramSender, Route},
     departures::Departures,
-    queue::{Content, LinkQueue, Transmission},
+    queue::{Content, LinkQueue, Transmission, is_only_for},
     rate::RateController,
     receiver_pace::ReceiverPace,
     share::{ShareUsage, WaitsFor},
@@ -287,6 +287,7 @@ impl MulticastTransport {
                     self.announce(now, block, &route.links, out);
                     self.events.push_back(Event::Crossed(chunk));
                 }
+                Sequel::EndRepair { link, .. } if !self.links.has(link) => {}
                 Sequel::EndRepair { link, block } => self.send_to(link, &FromRelay::Repaired { block }, out),
                 Sequel::AnswerProbe { link, number } => self.answer_probe(link, number, out),
             }
@@ -364,6 +365,9 @@ impl Transport for MulticastTransport {
     }
 
     fn closed(&mut self, _: Time, link: LinkId) {
+        if let Some(worker) = self.links.workers.address_of(link) {
+            self.queue.withdraw_repairs_for(worker);
+        }
         self.links.remove(link);
         self.rate.forget(link);
         self.receiver_pace.remove(link);
@@ -462,7 +466,7 @@ impl Transport for MulticastTransport {
     }
 
     fn send_repair(&mut self, asker: Asker, burst: Burst, out: &mut Outbox) {
-        let is_for_the_asker = matches!(&burst.to, Receivers::These(these) if these[..] == [asker.address]);
+        let is_for_the_asker = is_only_for(&burst, asker.address);
         if let Some(open) = self.open.as_mut().filter(|_| is_for_the_asker) {
             let short = open.datagrams.short(asker.link);
             let wire_bytes = self.depart(short, Purpose::Repair, out);

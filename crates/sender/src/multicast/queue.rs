@@ -12,7 +12,7 @@ use reshuffle_wire::{
     frame::frames,
     message::{LENGTH_BYTES, decode_head},
     multicast::{BLOCKS_TAKING_TURNS, connection_wire_bytes, datagram_wire_bytes},
-    relay::{FromRelay, Purpose},
+    relay::{Address, FromRelay, Purpose, Receivers},
 };
 
 use super::datagrams::Route;
@@ -150,6 +150,11 @@ impl Line {
         self.entries.insert(place.min(self.entries.len()), content);
     }
 
+    fn remove(&mut self, is_chosen: impl Fn(&Content) -> bool) {
+        self.entries.retain(|content| !is_chosen(content));
+        self.bytes = self.entries.iter().map(Content::memory_bytes).sum();
+    }
+
     fn pop(&mut self) -> Option<Content> {
         self.entries.pop_front().inspect(|content| self.bytes -= content.memory_bytes())
     }
@@ -223,8 +228,14 @@ impl LinkQueue {
     }
 
     pub fn withdraw_stream(&mut self) {
-        self.others.entries.retain(|content| !content.is_stream());
-        self.others.bytes = self.others.entries.iter().map(Content::memory_bytes).sum();
+        self.others.remove(Content::is_stream);
+    }
+
+    /// The frames that were to go over one worker's connection would still take their time on the link.
+    pub fn withdraw_repairs_for(&mut self, worker: Address) {
+        self.repairs.remove(
+            |content| matches!(content, Content::Unicast { burst, .. } if is_only_for(burst, worker)),
+        );
     }
 
     /// Makes what is queued wait for bytes that did not queue. It waits at most as long again as it takes itself,
@@ -267,6 +278,10 @@ impl LinkQueue {
     fn next(&self) -> Option<&Content> {
         self.repairs.entries.front().or(self.others.entries.front())
     }
+}
+
+pub fn is_only_for(burst: &Burst, worker: Address) -> bool {
+    matches!(&burst.to, Receivers::These(these) if these[..] == [worker])
 }
 
 fn bytes_in(time: Duration, bits_per_second: Option<u64>) -> u64 {

@@ -210,6 +210,18 @@ impl Upstream {
         self.links.closed(now, link);
     }
 
+    /// Hangs up on the senders that have lost datagrams to repair, since a request cannot be taken back otherwise.
+    pub fn abandon_repairs(&mut self, now: Time, out: &mut Outbox) {
+        let is_repairing =
+            |it: &Connection| it.datagrams.as_ref().is_some_and(|it| it.is_repairing_since(now));
+        for link in
+            Vec::from_iter(self.links.confirmed().filter(|it| is_repairing(&it.state)).map(|it| it.id))
+        {
+            out.close(link);
+            self.links.closed(now, link);
+        }
+    }
+
     /// Whether every relay knows us, so that nothing addressed to us is missed.
     pub fn is_listening(&self) -> bool {
         self.links.all_confirmed() && !self.member.as_ref().is_some_and(GroupMember::is_joining)
