@@ -10,7 +10,7 @@ Reading that code showed two more ways for bytes to stay. No seed had found eith
 | way | fix |
 |---|---|
 | The worker counted the removals that it had carried out. If a record is overruled, another drop can have the same number, and old copies of its samples stayed in the free room. | It compares the removals themselves. |
-| A plan with no goal, or for the rest of an epoch, keeps all that is held. So an XOR of a dropped sample could outlast the one overwriting of the free room, and was then only freed. With the corpus, that gives the sample back. | The free room is overwritten again under the first plan that lays a layout. |
+| A plan with no goal, or for the rest of an epoch, keeps all that is held. So an XOR of a dropped sample could outlast the one overwriting of the free room, and was then only freed. With the corpus, that gives the sample back. | The free room is overwritten again under the first plan that has a goal. The rest of an epoch keeps only the XORs that the next epoch's step would use, which costs a job with drops one more plan at a resume. |
 
 To give up all XORs at once would be simpler. But a restarted worker cannot know what it has erased, so every resume of a job that ever dropped a sample would lose its side information.
 

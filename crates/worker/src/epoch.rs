@@ -487,6 +487,7 @@ impl EpochState {
                 released,
                 coming: None,
                 share: Err(line),
+                useful_xors: None,
                 budget: Budget::new(self.disk, &self.spec, self.job.roster.members.count()),
                 newcomers: Vec::new(),
                 exchange: None,
@@ -567,7 +568,12 @@ impl EpochState {
                     let mean_bytes = self.spec.epoch_bytes() / u64::from(members.count());
                     outgoing_bytes = outgoing_bytes.max(mean_bytes);
                 }
-                share.also_keeping(cache.plan().held())
+                let mut kept = cache.plan().held();
+                if let Some(useful) = &plan.useful_xors {
+                    kept.retain(|record| !record.is_xor() || useful.binary_search(record).is_ok());
+                    cache.erase_xors_of_dropped_samples();
+                }
+                share.also_keeping(kept)
             }
             Ok(share) if self.coming().is_some() => {
                 cache.erase_xors_of_dropped_samples();

@@ -364,9 +364,7 @@ impl WorkerWatch {
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
             known.validation.note_arrivals(&self.disk);
-            // The rest of an epoch lays no layout, and only a layout tells which XORs are free of dropped samples.
-            let lays_a_layout = known.coming_portion.as_ref().is_some_and(|it| it.checkpoint.is_none());
-            let partners = known.spec.as_ref().filter(|_| lays_a_layout).map_or(0, |it| it.sizes.samples());
+            let partners = known.spec.as_ref().map_or(0, |spec| spec.sizes.samples());
             self.disk.check_erased(&known.dropped_for_good(), 0..partners, &slices.corpus)?;
         }
         Ok(())

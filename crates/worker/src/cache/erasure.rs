@@ -103,7 +103,7 @@ impl SampleCache {
         }
     }
 
-    /// Before a plan that lays a layout, and does not just keep what is held. An XOR's id does not tell its samples, but
+    /// Before a plan that keeps only the XORs which a layout has a use for. An XOR's id does not tell its samples, but
     /// no layout has a use for an XOR of a dropped one. So this plan frees any that are left.
     pub fn erase_xors_of_dropped_samples(&mut self) {
         self.erasure.is_due |= mem::take(&mut self.erasure.may_hold_their_xors);

@@ -3,13 +3,13 @@ mod erasure;
 mod placement;
 mod read_back;
 
-use reshuffle_plan::{Arrival, Holding, JobId, Label, Stream};
+use reshuffle_plan::{Arrival, DiskLimit, Holding, JobId, JobSpec, Label, Membership, Portion, Stream};
 use reshuffle_store::{BlockingStore, File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
 
 use super::*;
 use crate::tasks::Done;
-use crate::tasks::{DiskPool, Priority, Task};
+use crate::tasks::{DiskPool, EpochPlan, PlanTask, Priority, Target, Task};
 
 const JOB: JobId = JobId([0; 16]);
 const TRUST: Duration = ms(5000);
@@ -39,6 +39,32 @@ pub fn layout(due: impl IntoIterator<Item = (u64, u32)>) -> Share {
 
 pub fn slice_of(samples: u64) -> Share {
     layout((0..samples).map(|sample| (sample, 0)))
+}
+
+/// The first worker's, before any release.
+fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held: Vec<RecordId>) -> EpochPlan {
+    let target = Target {
+        spec: spec.clone(),
+        release: None,
+        readable: None,
+        members: members.clone(),
+        goal: Some(goal),
+        leg: Default::default(),
+        is_filling: false,
+        origin: None,
+    };
+    let task = PlanTask {
+        spec: spec.clone(),
+        heritage: None,
+        worker: "w0".into(),
+        memory: Memory { bytes: u64::MAX },
+        disk: DiskLimit::JobSpare,
+        held,
+        target,
+        planner: Default::default(),
+        released: None,
+    };
+    task.run().plan
 }
 
 /// A cache whose tasks run when the test says.

@@ -78,6 +78,8 @@ pub struct EpochPlan {
     /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
+    /// Present if the rest of an epoch must keep only these XORs, since others may contain dropped samples. Sorted.
+    pub useful_xors: Option<Vec<RecordId>>,
     /// Present while rounds of the released slice are yet to begin.
     pub begun: Option<Begun>,
     /// The samples of the coming slice that are not in the released one. If it is the released one, all of
@@ -218,6 +220,7 @@ impl PlanTask {
         // First, since working it out takes about as much memory as the share does.
         let coming = self.coming_slice();
         let mut share = self.share();
+        let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
@@ -232,6 +235,7 @@ impl PlanTask {
             coming,
             share,
             budget,
+            useful_xors,
             newcomers,
             exchange,
             validation: self.validation(),
@@ -453,6 +457,23 @@ impl PlanTask {
             share.kept = training_samples(&self.held, &self.spec);
         }
         Ok(share)
+    }
+
+    /// Those that the step to the next epoch has a use for.
+    fn useful_xors(&mut self) -> Option<Vec<RecordId>> {
+        let Target { members, goal: Some((portion, _)), .. } = &self.target else { return None };
+        if portion.checkpoint.is_none() || self.spec.rounds() > 1 || self.spec.removals().is_empty() {
+            return None;
+        }
+        let worker = members.index_of(&self.worker).filter(|_| self.held.iter().any(|it| it.is_xor()));
+        let Some((worker, epoch)) = worker.zip(portion.epoch.checked_add(1)) else { return Some(Vec::new()) };
+        let route = Route { stream: Stream::Step, epoch, leg: Leg::default() };
+        let next = self.planner.layout_for(&self.spec, members).share(route, worker, &self.held);
+        let used = next.arrivals.iter().flat_map(|arrival| arrival.uses.iter().copied());
+        let mut xors =
+            Vec::from_iter(next.holdings.iter().map(|it| it.record).chain(used).filter(|it| it.is_xor()));
+        xors.sort_unstable();
+        Some(xors)
     }
 
     fn budget(&mut self) -> Budget {

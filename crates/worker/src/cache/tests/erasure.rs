@@ -1,7 +1,7 @@
 //! The bytes of dropped samples leave the disk.
 
 use bytes::Bytes;
-use reshuffle_plan::{JobSpec, SchemeKind, grid::CorpusChange};
+use reshuffle_plan::{Checkpoint, SchemeKind, grid::CorpusChange};
 use reshuffle_store::Verified;
 
 use super::*;
@@ -74,4 +74,30 @@ fn an_xor_that_was_kept_for_want_of_a_goal_is_erased_with_the_first_layout() {
     rig.follow(layout([(2, 0), (3, 0)]), u64::MAX, &[]);
     rig.settle();
     assert!(!rig.has_bytes(&XOR));
+}
+
+#[test]
+fn the_rest_of_an_epoch_keeps_no_xor_of_a_dropped_sample_and_nearly_all_others() {
+    let members = Membership::numbered(8).unwrap();
+    let spec =
+        JobSpec::of_sizes(SchemeKind::Grid, 2.0, SizeProfile::of(8000, |_| SIZE as u64)).with_readers(8);
+    let mut held = Vec::new();
+    for epoch in 0..8 {
+        let goal = (epoch.into(), if epoch == 0 { Stream::Fill } else { Stream::Step });
+        held = plan_for(&spec, &members, goal, held)
+            .share
+            .unwrap()
+            .holdings
+            .iter()
+            .map(|it| it.record)
+            .collect();
+    }
+    let xors = Vec::from_iter(held.iter().copied().filter(|it| it.is_xor()));
+    let dropped = xors[0].greatest_sample();
+    let spec = spec.changed(&CorpusChange::Drop([dropped].into_iter().collect()), None).unwrap();
+    let rest = Portion { epoch: 7, checkpoint: Checkpoint::at_step(1) };
+    let useful = plan_for(&spec, &members, (rest, Stream::Rest), held).useful_xors.unwrap();
+    assert!(!useful.contains(&xors[0]));
+    let kept = xors.iter().filter(|it| useful.contains(it)).count();
+    assert!(kept > 100 && kept + 8 > xors.len(), "{kept} of {}", xors.len());
 }

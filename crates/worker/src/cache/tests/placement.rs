@@ -2,38 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{DiskLimit, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::SchemeKind;
 
 use super::*;
-use crate::tasks::{PlanTask, Target};
 
 const WORKERS: u32 = 4;
 const SIZE: usize = 200;
-
-fn first_share(spec: &JobSpec, members: &Membership) -> Share {
-    let target = Target {
-        spec: spec.clone(),
-        release: None,
-        readable: None,
-        members: members.clone(),
-        goal: Some((0.into(), Stream::Owners)),
-        leg: Default::default(),
-        is_filling: false,
-        origin: None,
-    };
-    let task = PlanTask {
-        spec: spec.clone(),
-        heritage: None,
-        worker: "w0".into(),
-        memory: Memory { bytes: u64::MAX },
-        disk: DiskLimit::JobSpare,
-        held: Vec::new(),
-        target,
-        planner: Default::default(),
-        released: None,
-    };
-    task.run().plan.share.unwrap()
-}
 
 #[test]
 fn a_plan_names_the_worker_that_has_each_sample_in_the_next_epoch() {
@@ -43,7 +17,7 @@ fn a_plan_names_the_worker_that_has_each_sample_in_the_next_epoch() {
         let mut layout = reshuffle_plan::layout(&spec, &members);
         let owned_by = |worker| layout.slice(1, worker).into_iter().map(move |it| (it, worker as u16));
         let owners = BTreeMap::from_iter((0..WORKERS).flat_map(owned_by));
-        let share = first_share(&spec, &members);
+        let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
         let expected = BTreeMap::from_iter(share.slice().map(|sample| (sample, owners[&sample])));
         assert!(share.next_owners.into_iter().eq(expected), "under {}", spec.scheme);
     }
