@@ -69,7 +69,16 @@ impl World {
             return;
         }
         let mut held = self.folders.iter().filter_map(|folder| WorkerRecord::read(&folder.disk).ok()?);
-        if held.any(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some())) {
+        // A record from before an upgrade outranks the named ones if it was forced. That takes the first limit.
+        let asks_for_a_name = || {
+            let mut advice = self.statuses().filter_map(|(_, status)| status.next?.blocked);
+            self.injection.was_upgraded
+                && self.judge.forgetting.has_reached_the_first_limit()
+                && advice.any(|line| line.contains("has no name yet"))
+        };
+        if held.any(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some()))
+            && !asks_for_a_name()
+        {
             return;
         }
         let chosen = Host::Master(self.scenario.spec.seed as usize % self.scenario.masters);

@@ -34,6 +34,13 @@ impl Loss {
     }
 }
 
+/// Whether a ledger and a worker have both forgotten something, and one of them was put back from a copy.
+pub fn reach_the_first_limit<'a>(losses: impl Iterator<Item = &'a Loss> + Clone) -> bool {
+    use LossKind::*;
+    let has = |kind| losses.clone().any(|loss| loss.kind == kind);
+    has(OldLedger) && (has(WipedWorker) || has(OutdatedWorker)) || has(WipedLedger) && has(OutdatedWorker)
+}
+
 /// The latest promise and the latest record that a folder has vouched for.
 type Vouched = (BallotNumber, Option<BallotNumber>);
 
@@ -84,11 +91,15 @@ impl Forgetting {
         self.losses.iter().any(|(_, loss)| loss.kind == LossKind::WipedWorker)
     }
 
-    /// Whether a ledger and a worker have both forgotten something, and one of them was put back from a copy.
     pub fn has_reached_the_first_limit(&self) -> bool {
-        use LossKind::*;
-        let has = |kind| self.losses.iter().any(|(_, loss)| loss.kind == kind);
-        has(OldLedger) && (has(WipedWorker) || has(OutdatedWorker)) || has(WipedLedger) && has(OutdatedWorker)
+        reach_the_first_limit(self.losses.iter().map(|(_, loss)| loss))
+    }
+
+    /// Likewise, by what was forgotten of the ballots after this record.
+    pub fn has_reached_the_first_limit_after(&self, record: BallotNumber) -> bool {
+        reach_the_first_limit(
+            self.losses.iter().map(|(_, loss)| loss).filter(|it| it.is_of_a_ballot_after(record)),
+        )
     }
 
     pub fn losses_of(&self, holders: &BTreeSet<Host>) -> Vec<Loss> {
@@ -127,9 +138,11 @@ impl Forgetting {
         );
         let in_this = of_this.and_then(|vouched| latest_forgotten(vouched, shown));
         let in_last = of_last.filter(|_| last != folder).map(|(promised, _)| promised);
+        // A folder from before the launch has vouched for nothing since, and shows its age only by its record.
+        let is_back = last != folder && (of_this.is_some() || shown.1.is_some());
         let kinds = [
             in_last.map(|_| LossKind::WipedWorker),
-            of_this.filter(|_| last != folder || in_this.is_some()).map(|_| LossKind::OutdatedWorker),
+            (is_back || in_this.is_some()).then_some(LossKind::OutdatedWorker),
         ];
         let is_converted = in_last == Some(BallotNumber::default());
         let latest = (!is_converted).then(|| in_this.max(in_last).unwrap_or_default());

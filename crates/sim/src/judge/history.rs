@@ -13,7 +13,7 @@ use reshuffle_wire::{
 
 use super::{
     Verdict, ensure,
-    forgetting::LossKind,
+    forgetting::{LossKind, reach_the_first_limit},
     quorum::Basis,
     records::{Entry, Records},
 };
@@ -96,11 +96,10 @@ fn check_releases(head: BallotNumber, records: &Records) -> Verdict {
 
 /// Whether these ballots, which all followed that record, may have missed each other.
 fn may_fork(ballots: &[&Entry], parted_at: BallotNumber, records: &Records) -> bool {
-    let losses = ballots.iter().flat_map(|entry| &entry.losses);
-    let has = |kind| losses.clone().any(|it| it.kind == kind && it.is_of_a_ballot_after(parted_at));
+    let losses =
+        ballots.iter().flat_map(|entry| &entry.losses).filter(|it| it.is_of_a_ballot_after(parted_at));
+    let has = |kind| losses.clone().any(|it| it.kind == kind);
     let ledger_forgot = has(LossKind::WipedLedger) || has(LossKind::OldLedger);
-    let is_within_first_limit = ledger_forgot && has(LossKind::OutdatedWorker)
-        || has(LossKind::OldLedger) && has(LossKind::WipedWorker);
     let both_were_wiped = ledger_forgot && has(LossKind::WipedWorker);
     let overrules_half = |removal: &Entry| {
         let leaves_out_half_of = |other: &Entry| {
@@ -109,7 +108,7 @@ fn may_fork(ballots: &[&Entry], parted_at: BallotNumber, records: &Records) -> b
         };
         ledger_forgot && ballots.iter().copied().chain(records.get(parted_at)).any(leaves_out_half_of)
     };
-    is_within_first_limit
+    reach_the_first_limit(losses.clone())
         || ballots.iter().any(|entry| match entry.basis {
             Basis::Quorum => false,
             Basis::Removal => overrules_half(entry),

@@ -161,7 +161,7 @@ impl Judge {
                 let response = read(body);
                 self.waits.answered(now, self.link.payload_bytes, from, &response)?;
                 if !self.is_stale(from.host) && !self.history.is_lost() {
-                    self.changes.answered(from, &response)?;
+                    self.changes.answered(from, &response, &self.forgetting)?;
                 }
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
@@ -196,6 +196,7 @@ impl Judge {
                 {
                     let entry = directive.record.as_ref().and_then(|patch| self.records.get(patch.number()));
                     let record = entry.map(|entry| &entry.record);
+                    record.inspect(|it| self.changes.obeys(host, it.number));
                     let may_have_forked = self.history.is_lost() || self.is_stale(host);
                     self.workers[worker].obeys(
                         message.term,
