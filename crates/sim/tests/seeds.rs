@@ -499,6 +499,13 @@ fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
 }
 
 #[test]
+fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
+    for seed in [13_410_000_213, 13_400_000_102] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_master_is_not_held_to_a_proposal_that_it_has_refused() {
     assert_eq!(run(5_890_047_512).err(), None);
 }
