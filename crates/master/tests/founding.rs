@@ -316,6 +316,27 @@ fn status_names_a_master_of_another_run_that_may_have_the_missing_workers() {
     assert!(job.advice(0).starts_with("1 is the master of another job, or of another run"));
 }
 
+/// The other master's ledger counts as blank only while the first follows the leftover.
+#[test]
+fn a_master_that_turns_from_a_leftover_founds_nothing_beside_the_master_that_has_the_job() {
+    let mut job = Job::new(config(2), 2).begun();
+    let run = job.status(0).run;
+    let leftover = JobRecord { run: RunId(99), ..job.workers[0].holder.record().cloned().unwrap() };
+    job.wipe(&[0, 1]);
+    job.route(&[1], None);
+    job.workers[0].holder = JobHolder::new(leftover.number, leftover);
+    job.wipe_master(0);
+    job.are_masters_cut_off = true;
+    job.run_for(1);
+    job.are_masters_cut_off = false;
+    job.route(&[1], Some(0));
+    job.run_for(6);
+    assert_eq!(job.status(0).run, Some(RunId(99)));
+    job.wipe(&[0]);
+    job.run_for(5);
+    assert_eq!(job.status(0).run, run);
+}
+
 #[test]
 fn a_named_record_that_never_arrived_turns_no_unnamed_job_away_for_good() {
     let named_elsewhere = Job::running(1, 1).workers[0].holder.record().cloned().unwrap();

@@ -477,6 +477,11 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
 }
 
 #[test]
+fn a_master_that_changes_its_run_needs_the_ledger_that_it_had_taken_for_foreign() {
+    assert_eq!(run(14_000_013_856).err(), None);
+}
+
+#[test]
 fn a_worker_whose_retries_have_no_room_tells_the_master() {
     assert_eq!(run(2_390_030_136).err(), None);
 }

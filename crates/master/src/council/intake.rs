@@ -397,6 +397,7 @@ impl Council {
                 .for_each(|it| (it.is_examined, it.is_present, it.is_in_reach) = Default::default());
             // Their next reports show whether they are of this run.
             self.remotes.retain(|_, remote| !remote.is_ledger());
+            self.peers.forget_who_is_foreign();
         }
         self.round = None;
         self.recount();

@@ -39,6 +39,8 @@ struct Peer {
     link: Option<LinkId>,
     /// When the question that is unanswered was sent.
     asked_at: Option<Time>,
+    /// That question named a run which this master has since left.
+    is_question_outdated: bool,
     ask_at: Time,
     answer: Option<Answer>,
     /// Until then it may be about to give its first answer.
@@ -85,8 +87,16 @@ impl Peers {
         let mut closed: Vec<_> = unlisted.filter_map(|(_, peer)| peer.link).collect();
         for address in listed {
             let expected_until = now + ANSWER_HOLDS_FOR;
-            let new = Peer { link: None, asked_at: None, ask_at: now, answer: None, expected_until };
+            let new = Peer {
+                link: None,
+                asked_at: None,
+                is_question_outdated: false,
+                ask_at: now,
+                answer: None,
+                expected_until,
+            };
             let peer = self.by_address.entry(address.clone()).or_insert(new);
+            peer.expected_until = peer.expected_until.min(expected_until);
             peer.answer.take_if(|answer| now >= answer.heard_at + ANSWER_HOLDS_FOR);
             if peer.asked_at.take_if(|at| now >= *at + GIVE_UP_AFTER).is_some() {
                 closed.extend(peer.link.take());
@@ -94,7 +104,7 @@ impl Peers {
             if peer.asked_at.is_none() && now >= peer.ask_at {
                 let link = *peer.link.get_or_insert_with(|| out.dial_master(address));
                 out.send(link, &question());
-                (peer.asked_at, peer.ask_at) = (Some(now), now + ASK_EVERY);
+                (peer.asked_at, peer.ask_at, peer.is_question_outdated) = (Some(now), now + ASK_EVERY, false);
             }
         }
         closed.iter().for_each(|&link| out.close(link));
@@ -116,9 +126,21 @@ impl Peers {
     pub fn note_answer(&mut self, now: Time, link: LinkId, master: MasterId, kind: PeerKind) {
         if let Some(peer) = self.on(link)
             && let Some(asked_at) = peer.asked_at.take()
+            && !(peer.is_question_outdated && kind == PeerKind::Foreign)
         {
             (peer.answer, peer.expected_until) =
                 (Some(Answer { kind, master, asked_at, heard_at: now }), now);
+        }
+    }
+
+    /// This master has changed its run. One that was foreign may have the new one, and must answer again.
+    pub fn forget_who_is_foreign(&mut self) {
+        for peer in self.by_address.values_mut() {
+            peer.is_question_outdated = true;
+            if peer.answer.take_if(|answer| answer.kind == PeerKind::Foreign).is_some() {
+                // The next poll sets the time.
+                peer.expected_until = Time::MAX;
+            }
         }
     }
 
