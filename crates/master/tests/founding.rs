@@ -332,7 +332,10 @@ fn a_master_that_turns_from_a_leftover_founds_nothing_beside_the_master_that_has
     job.route(&[1], Some(0));
     job.run_for(6);
     assert_eq!(job.status(0).run, Some(RunId(99)));
+    job.paused_master = Some(1);
     job.wipe(&[0]);
+    job.run_for(1);
+    job.paused_master = None;
     job.run_for(5);
     assert_eq!(job.status(0).run, run);
 }
