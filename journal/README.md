@@ -301,6 +301,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [New machines forgot a drop](bug-new-machines-forgot-a-drop.md)
 - [A worker that was cut off served dropped samples](bug-a-cut-off-worker-served-dropped-samples.md)
 - [A dropped sample's bytes stayed on a disk](bug-dropped-bytes-stayed.md)
+- [The samples of an overruled addition stayed](bug-samples-of-an-overruled-addition.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)

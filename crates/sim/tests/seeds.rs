@@ -123,6 +123,11 @@ fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
 }
 
 #[test]
+fn the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch() {
+    assert_eq!(run(401_890_080_699).err(), None);
+}
+
+#[test]
 fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
     assert_eq!(run(400_390_060_130).err(), None);
 }

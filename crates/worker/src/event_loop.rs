@@ -355,6 +355,9 @@ impl Worker {
             self.record.note_change();
         }
         let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
+        if cache.had_unknown_additions() {
+            self.record.note_lost_additions();
+        }
         let has_lost_additions = self.record.has_lost_additions();
         let record = |holder| WorkerRecord {
             term,

@@ -102,6 +102,10 @@ impl RecordKeeper {
         self.has_lost_additions
     }
 
+    pub fn note_lost_additions(&mut self) {
+        self.has_lost_additions = true;
+    }
+
     pub fn holder(&self) -> &JobHolder {
         &self.holder
     }

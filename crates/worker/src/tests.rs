@@ -7,7 +7,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 use reshuffle_node::{Action, Identity, LinkId, Machine, Memory, Outbox, Time, machine::ms};
 use reshuffle_plan::{
     DiskLimit, JobSpec, Label, Membership, Portion, SampleId, SchemeKind, SizeProfile, Stream,
-    grid::{CorpusChange, GridSpec},
+    grid::{Addition, CorpusChange, GridSpec, Weight},
 };
 use reshuffle_store::{BlockingStore, File, Header, MemoryDisk, OpenError};
 use reshuffle_wire::{
@@ -912,4 +912,26 @@ fn a_change_of_the_corpus_is_planned_for_with_the_next_goal_however_late_the_sto
         stage.wait(200);
         stage.is_stuck = holds_plans_back;
     }
+}
+
+#[test]
+fn a_sample_of_an_addition_that_no_record_tells_of_does_not_pass_for_one_of_the_next() {
+    let spec = JobSpec { scheme: SchemeKind::Grid, grid: Some(GridSpec::new(1, 0)), ..spec() };
+    let disk = disk_with_the_corpus_of(&spec);
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec.id(), "w0", 7).unwrap();
+    store.put(&Label::of(SAMPLES.into(), "overruled", &[2]), &[2]).unwrap();
+    let addition = CorpusChange::Add {
+        name: "next".into(),
+        weight: Weight::ONE,
+        sizes: SizeProfile::of(1, |_| 1),
+        addition: Addition { digest: [1; 32], samples: 1, flags: Vec::new(), extends: Vec::new() },
+        sources_before: 1,
+    };
+    let mut stage = Stage::start(&disk, |_| false).unwrap();
+    stage.record.payload.spec = spec.clone();
+    stage.welcome();
+    stage.record.payload.spec = spec.changed(&addition, None).unwrap();
+    stage.release_epoch_7(to_epoch_8());
+    stage.wait(1000);
+    assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
 }

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{
-    JobSpec, RecordId, SampleId,
+    JobSpec, RecordId, SampleId, VALIDATION_IDS_WITH_READERS,
     grid::{Addition, Removal},
 };
+use reshuffle_store::Store;
 
 use super::SampleCache;
 
@@ -27,6 +28,7 @@ pub struct Erasure {
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
     trusted_additions: Option<Vec<Addition>>,
+    had_unknown_additions: bool,
 }
 
 impl Erasure {
@@ -52,6 +54,17 @@ impl Erasure {
 }
 
 impl SampleCache {
+    /// For a store that has just been opened, and the settings of the record that was saved with it.
+    pub fn look_for_unknown_additions(&mut self, spec: &JobSpec) {
+        self.erasure.had_unknown_additions =
+            spec.grid.is_some() && records_beyond(spec.sizes.samples(), self.store()).next().is_some();
+    }
+
+    /// Whether the disk had samples of an addition that its record lacked, as after a save that failed.
+    pub fn had_unknown_additions(&self) -> bool {
+        self.erasure.had_unknown_additions
+    }
+
     /// From now on, added samples are kept only for as long as the job's additions stay the same.
     pub fn distrust_added_samples(&mut self) {
         self.erasure.trusted_additions.get_or_insert_default();
@@ -83,13 +96,14 @@ impl SampleCache {
         self.erasure.known_removals = spec.removals().into();
         let spec = spec.as_of(readable_serial.unwrap_or(1));
         let Some(grid) = &spec.grid else { return };
+        // Those of an addition that was overruled would take room that no plan allows for.
+        let mut trusted_samples = spec.sizes.samples();
         if let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|it| **it != grid.additions) {
             trusted.clone_from(&grid.additions);
-            let first_added =
-                spec.sizes.samples() - grid.added().map(|(source, _)| source.samples).sum::<u64>();
-            let held = self.store().samples().map(|(record, _)| record);
-            self.contents
-                .lose(&Vec::from_iter(held.filter(|record| record.greatest_sample().0 >= first_added)));
+            trusted_samples -= grid.added().map(|(source, _)| source.samples).sum::<u64>();
+        }
+        if self.erasure.trusted_additions.is_some() {
+            self.contents.lose(&Vec::from_iter(records_beyond(trusted_samples, self.store())));
         }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));
@@ -108,4 +122,10 @@ impl SampleCache {
     pub fn erase_xors_of_dropped_samples(&mut self) {
         self.erasure.is_due |= mem::take(&mut self.erasure.may_hold_their_xors);
     }
+}
+
+/// The records that have a training sample from this id on.
+fn records_beyond(first: u64, store: &Store) -> impl Iterator<Item = RecordId> {
+    let ids = first..VALIDATION_IDS_WITH_READERS;
+    (0..).map_while(|row| store.sample_in_row(row)).filter(move |it| ids.contains(&it.greatest_sample().0))
 }

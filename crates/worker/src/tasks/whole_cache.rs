@@ -21,7 +21,9 @@ impl OpenTask {
     pub(crate) fn run(self, disk: &dyn Disk) -> Result<SampleCache, OpenError> {
         let store =
             Store::open_with(self.read_errors, disk, self.spec.id(), &self.worker, self.fresh_identity)?;
-        Ok(SampleCache::new(store, self.spec.sizes, self.memory, self.trust_hashes_for))
+        let mut cache = SampleCache::new(store, self.spec.sizes.clone(), self.memory, self.trust_hashes_for);
+        cache.look_for_unknown_additions(&self.spec);
+        Ok(cache)
     }
 }
 
