@@ -36,4 +36,8 @@ The master peaked at 67 MB and a quarter of a core, a sender at 460 MB, and a wo
 - **A false alarm.** While it waited for that list, a trainer said that the job would hang because it had run out of batches. That is mended.
 - `--corpus synthetic:...` without `manifest=computed` begins to index all 2 billion, as documented. That was our first wrong start.
 
-Not run at this size: `grid`, whose first epoch sends three slices to each worker, and samples of a real size.
+## The same under `grid`
+
+The web-scale job that `plan` forecasts is coded, and the run above was not. Does the grid's coding work at 2 billion samples on 1,000 workers: do senders walk their share of its XORs in bounded memory,
+do relays keep up with a thousand receivers, and is a replaced worker repaired? One machine ran eight workers with slices of a million, at about 30 µs of CPU for a sample and epoch, and 560 MB a worker.
+It cannot hold more than a tenth of the job. So this takes the same 59 machines for the workers, with a relay on each, and twelve for senders, which now read every sample in every epoch.
