@@ -41,3 +41,21 @@ The master peaked at 67 MB and a quarter of a core, a sender at 460 MB, and a wo
 The web-scale job that `plan` forecasts is coded, and the run above was not. Does the grid's coding work at 2 billion samples on 1,000 workers: do senders walk their share of its XORs in bounded memory,
 do relays keep up with a thousand receivers, and is a replaced worker repaired? One machine ran eight workers with slices of a million, at about 30 µs of CPU for a sample and epoch, and 560 MB a worker.
 It cannot hold more than a tenth of the job. So this takes the same 59 machines for the workers, with a relay on each, and twelve for senders, which now read every sample in every epoch.
+
+It ran once, at b7fafaee, with 48 senders, 59 relays and the flags above.
+
+| epoch | period | on the link | of which repair |
+|---|---|---|---|
+| 0 | 256 s | 174 GB | 0.17 GB |
+| 1 | 237 s | 69 GB | 0.87 GB |
+| 2 | 305 s | 73 GB | not noted |
+
+Again 6,000,000,000 samples were read in 3,000 slices, with three workers replaced and no breach. Epoch 1 had 6.0 GB of payload, for a corpus of 32 GB. The rest is the hash that goes with each sample,
+which is twice the size of these; the master warned of that at its start. So this shows that the coding is right at that size, and says nothing of its gain.
+
+- The master peaked at 50 MB, a sender at 992 MB, and the workers that we looked at held 860 to 950 MB. The senders' machines were a fifth busy in later epochs, and the workers' 71%.
+- **Some node on each worker's machine peaked at 2.5 GB, and one at 4.5 GB.** The record does not say which. We presume the relay, which may queue 2 GiB for receivers that lag.
+- **The master gave a relay up 398 times,** each after 3 s of silence or a broken link. The relays shared machines with a load of 50 on 8 cores, where 1% of segments were sent again. Each came back by itself. Give relays cores of their own.
+- **`status` understated the progress.** It showed 24% of epoch 1 as sent when 67 of its 69 GB had been. We did not trace why.
+
+Not run at this size: multicast, and samples of a real size.
