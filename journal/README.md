@@ -78,6 +78,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [Making forks common](making-forks-common.md): why sweeps kept ending with a few new failures
 - [A blank master that is killed before it leads](a-blank-master-that-dies-twice.md): when a lost record counts as found
 - [The size of agreement](the-size-of-agreement.md): why it did not shrink
 - [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU

@@ -516,6 +516,13 @@ fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
 }
 
 #[test]
+fn after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_reached() {
+    for seed in [13_320_002_430, 13_020_002_538] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_master_is_not_held_to_a_proposal_that_it_has_refused() {
     assert_eq!(run(5_890_047_512).err(), None);
 }

@@ -88,6 +88,8 @@ struct Knowledge {
     knows_its_readers: bool,
     /// The release that it has handed over, for as long as trainers must be able to read it.
     handed_over: Option<Release>,
+    /// After a fork: the releases that led to the last record.
+    forked_line: Option<Vec<Release>>,
     /// The release of the answer that is being checked, and its samples.
     served: (Option<Release>, Rc<[SampleId]>),
     readable_bytes: u64,
@@ -160,13 +162,14 @@ impl WorkerWatch {
         self.process.acknowledged = false;
     }
 
-    /// `record` is the one that the directive carries, if any.
+    /// `record` is the one that the directive carries, if any. Once the history has forked, it comes with the releases of
+    /// its own line.
     pub fn obeys(
         &mut self,
         term: Term,
         directive: &Directive,
         record: Option<&JobRecord>,
-        may_have_forked: bool,
+        forked_line: Option<Vec<Release>>,
         slices: &mut Slices,
     ) -> Verdict {
         let (coming, goal, known) = (directive.coming(), directive.goal, &mut self.process);
@@ -187,9 +190,10 @@ impl WorkerWatch {
         known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
-        if may_have_forked && record.is_some() && release.is_none() {
+        if forked_line.is_some() && release.is_none() {
             (known.release, known.held_over, known.handed_over) = (None, None, None);
         }
+        known.forked_line = forked_line.or(known.forked_line.take());
         let mut is_new_release = false;
         if let Some(release) = release {
             slices.go_by(known.spec.as_ref(), release.serial);
@@ -509,8 +513,13 @@ impl WorkerWatch {
         let release = releases.find(|it| is_it(it)).cloned();
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
+        // A serial of another line says nothing of which release is the later.
+        let given = self
+            .last_given
+            .as_ref()
+            .filter(|it| known.forked_line.as_ref().is_none_or(|line| line.contains(it)));
         // Requests that were taken back can bring several releases before trainers are given any.
-        let is_between = self.last_given.as_ref().is_none_or(|given| given.serial < release.serial)
+        let is_between = given.is_none_or(|given| given.serial < release.serial)
             && known.release.as_ref().is_some_and(|last| release.serial < last.serial);
         ensure!(
             is_between || [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),

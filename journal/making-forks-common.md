@@ -1,0 +1,40 @@
+# Making forks common
+
+**The problem.** Three sweeps in a row ended with a handful of new failures, about 1 seed in 25,000. Each was patched, and the next sweep found its sibling.
+
+Most came after the history had forked, within [a stated limit](../docs/promises.md#where-that-ends). Only 14 of 400 seeds fork even in the family that is aimed at lost ledgers, and most families have no such faults.
+So all that follows a fork was barely tested, in the judges as in the product. Both took for granted that a higher number or serial descends from a lower one, which holds only within one line.
+
+## The generator
+
+| jobs of two to five workers, with one sample each | seeds that fork | failures |
+|---|---|---|
+| up to six kinds of single fault, of those hardest on agreement | not counted | 0 of 4,000 |
+| up to twelve kinds, twice as often | 30 of 399 | 0 of 3,200 |
+| **compound faults:** a partition with `--force` on any side, and many holders wiped or put back at once | 312 of 1,658 | 6 of about 1,700 |
+
+We had expected small jobs and more faults to be enough. They were not, since a fork needs several faults to fall together before the job has healed. The last row is kept as the seeds from 13000000000 on.
+From 13250000000 on they also vary the transport, ranks, early starts and validation.
+
+## In the product
+
+Seeds 10140049317 and 201390080129 had a master direct a worker by an earlier record than the worker's own. The master's open proposal outranked the other side's record, so it did not take that one, and went on by its last commit.
+[The first fix](one-kind-of-ballot.md#after-a-split-that-was-forced-on-both-sides) looked at the worker's label, which is overwritten as soon as the proposal is sent, and passed over a worker that held the other side's proposal.
+Now any holder that shows such a record stops the master from directing anybody, until its next commit. The rule for commits is unchanged.
+
+[Jobs that hung with two runs](a-job-founded-twice.md) have their own entry.
+
+## In the judges
+
+| seed | what the judge got wrong | now |
+|---|---|---|
+| 5890047512 | it held a master to a late proposal, which the master had refused | it sees the refusal, and no longer guesses from the next save |
+| 11890047340 | at an upgrade it merged ballots, and lost that one was forced | a converted record is a child of its original |
+| 13000002233 | a record of another line ended a lease only if it had a release | so does one with none, after a fork |
+| 13020002538 | it compared the serials of two lines | it compares them only within the worker's line |
+| 13410000213 | it took a disk from before the launch for a wiped one | a new folder that has a record is an old disk |
+| 413000000092 | it excused a forgotten drop only once a commit had shown the fork | it goes by the first limit's own condition, for the ballots after the worker's record |
+| 13400000102 | the operator never gave `init` again, though `status` rightly asked for it after an upgrade | it does, within the first limit |
+
+The first limit is now stated in one function. One slack is left: for a fork after an upgrade, a loss from before the upgrade counts whenever it happened.
+A seed stands for its case only until a node's timing changes, so the product's fix also has a test with no random choice.
