@@ -17,6 +17,18 @@ looks just the same. All workers then fetched their round plain, and the sender 
 At first it was sent after any 0.4 s without bytes. On a link of 350 kbit/s that is the normal gap between two blocks, so reads that used to fetch now waited for most of a first round:
 7 of 210 jobs waited over half of their limit. The master now first allows for what may be queued at the link, which leaves 4.
 
+## A stream that is only slow
+
+That allowance was a mistake. Seed 301005000912 missed its deadline with the link full: a worker that had got nothing for 1.5 s fetched, fetches slowed the stream, and so nearly every sample went twice.
+Any job would do that whose workers each get a sample less often than that. `SendersAreBusy` now goes out every 0.5 s for as long as senders have segments, until 10 s after their last bytes.
+
+| 186 long early starts with rounds, over relays and multicast | before | after |
+|---|---|---|
+| packets, in all | 919 MB | 741 MB |
+| the longest time to whole slices, as a share of its deadline | one failed, then 0.95 | 0.62 |
+| the longest wait of a read, as a share of its limit | 0.73 | 0.61 |
+| jobs with a wait of over half the limit | 4 | 16 |
+
 ## A release that another master began
 
 A master died during the ballot of a release, and the next completed it. No goal had followed that release, so the new master did not know which leg the disks had reached, and laid the layout again, plain.

@@ -445,6 +445,11 @@ fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
 }
 
 #[test]
+fn a_stream_that_is_only_slow_does_not_have_a_round_fetched_plain() {
+    assert_eq!(run(301_005_000_912).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }

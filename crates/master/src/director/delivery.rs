@@ -12,7 +12,7 @@ use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderRepo
 use super::{
     Director,
     callers::{NodeKind, WorkerSlot},
-    legs::SendersPause,
+    legs::BusySenders,
     segments::SegmentScheduler,
 };
 
@@ -50,7 +50,7 @@ pub struct Delivery {
     pub undecided: Stopwatch,
     /// Runs while trainers wait for a sender that is late.
     pub late: Stopwatch,
-    pub pause: SendersPause,
+    pub busy: BusySenders,
     /// Since when an exchange has stood still for want of room, and how many samples workers held then.
     pub stalled_since: Option<(Time, u64)>,
     /// Likewise, while every worker that lacks samples has next to no room.
@@ -89,7 +89,7 @@ impl Delivery {
             lagging,
             undecided,
             late,
-            pause: SendersPause::default(),
+            busy: BusySenders::default(),
             stalled_since,
             cramped_since: None,
         }

@@ -12,26 +12,32 @@ use reshuffle_wire::control::Order;
 use super::{Director, delivery::Stopwatch};
 
 /// Well within the time after which a worker takes a stream to stand still.
-const ANNOUNCE_PAUSE_EVERY: Duration = ms(400);
-/// After so many the senders may be stuck, and a fetch may find one that is not.
-const MOST_ANNOUNCEMENTS: u32 = 25;
-/// About what senders may have queued for a slow link.
-const QUEUED_BYTES: u64 = 96 << 10;
+const ANNOUNCE_EVERY: Duration = ms(500);
+/// After so many with no bytes sent the senders may be stuck, and a fetch may find one that is not.
+const MOST_ANNOUNCEMENTS: u32 = 20;
 
-/// A time in which senders have segments in hand and send nothing, as while they plan or wait for a store.
+/// When to tell workers that senders have segments in hand, and so that no full disk holds the stream up.
 #[derive(Default)]
-pub struct SendersPause {
-    lasts: Stopwatch,
+pub struct BusySenders {
+    unannounced: Stopwatch,
+    /// Since they last sent anything.
     announcements: u32,
 }
 
-impl SendersPause {
-    /// For the first `queued` of it, senders may only be waiting for what they have sent to cross the link.
-    fn announce_if_due(&mut self, now: Time, senders_have_work: bool, queued: Duration) -> bool {
-        self.lasts.run_while(now, senders_have_work);
-        let is_due = self.announcements < MOST_ANNOUNCEMENTS
-            && self.lasts.has_run_for(now, queued + ANNOUNCE_PAUSE_EVERY * (self.announcements + 1));
-        self.announcements = if senders_have_work { self.announcements + u32::from(is_due) } else { 0 };
+impl BusySenders {
+    pub fn note_progress(&mut self) {
+        self.announcements = 0;
+    }
+
+    fn announce_if_due(&mut self, now: Time, have_work: bool) -> bool {
+        self.unannounced.run_while(now, have_work);
+        let is_due =
+            self.announcements < MOST_ANNOUNCEMENTS && self.unannounced.has_run_for(now, ANNOUNCE_EVERY);
+        if is_due {
+            self.unannounced = Stopwatch::default();
+            self.unannounced.run_while(now, true);
+        }
+        self.announcements = if have_work { self.announcements + u32::from(is_due) } else { 0 };
         is_due
     }
 }
@@ -76,14 +82,13 @@ impl Director {
         self.delivery.as_ref()?.next_leg
     }
 
-    /// Reads fetch when the stream stands still, in case a full disk holds it up. If its senders do, that would only
-    /// have a round sent plain.
+    /// Reads fetch when the stream stands still, in case a full disk holds it up. If it is only slow, that would
+    /// have a round sent twice, and make it slower still.
     pub(super) fn tell_of_busy_senders(&mut self, now: Time, out: &mut Outbox) {
         let is_being_read = self.state.is_filling && self.has_rounds();
         let Some(delivery) = self.delivery.as_mut().filter(|_| is_being_read) else { return };
-        let queued = ms(self.log.link.bits_per_second.map_or(0, |cap| 8000 * QUEUED_BYTES / cap.max(1)));
         let have_work = delivery.segments.senders().any(|link| delivery.segments.has_work_for(link));
-        if delivery.pause.announce_if_due(now, have_work && delivery.over_at.is_none(), queued) {
+        if delivery.busy.announce_if_due(now, have_work && delivery.over_at.is_none()) {
             let welcomed = self.members().filter_map(|(_, slot)| slot.link.filter(|_| slot.told.welcome));
             self.send_orders(Vec::from_iter(welcomed.map(|link| (link, Order::SendersAreBusy))), out);
         }
@@ -122,9 +127,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pause_is_announced_for_ten_seconds_and_only_while_senders_have_work() {
-        let mut pause = SendersPause::default();
-        let due = (0..200).filter(|&tenths| pause.announce_if_due(ms(100 * tenths), tenths >= 19, ms(100)));
-        assert!(due.eq((24..=120).step_by(4)));
+    fn senders_count_as_busy_while_they_have_work_until_ten_seconds_after_their_last_bytes() {
+        let mut busy = BusySenders::default();
+        let due = (0..300).filter(|&tenths| {
+            if tenths <= 100 {
+                busy.note_progress();
+            }
+            busy.announce_if_due(ms(100 * tenths), tenths >= 19)
+        });
+        assert!(due.eq((24..200).step_by(5)));
     }
 }

@@ -200,7 +200,7 @@ impl Director {
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
                     delivery.segments.set_planning(link, report.waits_for_a_plan && last.waits_for_a_plan);
                     if report.stream_bytes > last.stream_bytes {
-                        delivery.pause = Default::default();
+                        delivery.busy.note_progress();
                     }
                 }
                 *last = SenderReport { problem, address: report.address.map(clipped), ..report };
