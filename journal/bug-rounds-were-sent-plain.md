@@ -29,6 +29,11 @@ Any job would do that whose workers each get a sample less often than that. `Sen
 | the longest wait of a read, as a share of its limit | 0.73 | 0.61 |
 | jobs with a wait of over half the limit | 4 | 16 |
 
+## A round of several legs
+
+A round that reads a source more than once has several legs. Workers took all of it to have begun with the first, so a read of a later leg's sample fetched it at once, as if it had gone by.
+In seed 300140082054, which has no fault, fetches added 10%, 0%, 9% and 37% to four epochs. Such a read now waits for its leg, and that job fetches nothing.
+
 ## A release that another master began
 
 A master died during the ballot of a release, and the next completed it. No goal had followed that release, so the new master did not know which leg the disks had reached, and laid the layout again, plain.

@@ -450,6 +450,11 @@ fn a_stream_that_is_only_slow_does_not_have_a_round_fetched_plain() {
 }
 
 #[test]
+fn a_read_waits_for_a_later_leg_of_its_round() {
+    assert_eq!(run(300_140_082_054).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }

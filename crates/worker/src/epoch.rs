@@ -308,7 +308,8 @@ impl EpochState {
         let samples = self.released_samples().filter(|_| self.spec.rounds() > 1)?;
         let (begun, early) =
             self.begun.as_ref().map_or((samples.len(), &[][..]), |it| (it.all_before, &it.others));
-        Some(ArrivingSlice { samples, begun, early })
+        let open_round_start = self.begun.as_ref().and_then(|it| it.open_round_start);
+        Some(ArrivingSlice { samples, begun, early, open_round_start })
     }
 
     /// The same, while a stream in reading order brings that slice.

@@ -97,6 +97,8 @@ pub struct Begun {
     pub all_before: usize,
     /// A mixture has a few more.
     pub others: Vec<usize>,
+    /// The first position of the round that is arriving, if later legs have yet to bring some of it.
+    pub open_round_start: Option<usize>,
 }
 
 /// This worker's part of the validation split under one membership.
@@ -287,9 +289,13 @@ impl PlanTask {
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {
         let (portion, _) = self.target.goal.as_ref().filter(|_| self.target.is_filling)?;
         let (steps, round) = (released?.steps.as_ref()?, self.target.leg.round);
-        let all_before = steps.positions_before(Itinerary::new(&self.spec, portion.epoch).step_after(round)?);
+        let itinerary = Itinerary::new(&self.spec, portion.epoch);
+        let end_of = |round| Some(steps.positions_before(itinerary.step_after(round)?));
+        let is_open = self.spec.rounds() > 1 && self.target.leg < itinerary.end_of(round);
+        let open_round_start = is_open.then(|| round.checked_sub(1).and_then(end_of).unwrap_or(0));
+        let all_before = end_of(round).or(is_open.then_some(released?.samples.len()))?;
         let others = steps.early.iter().filter(|&&(position, of)| position >= all_before && of <= round);
-        Some(Begun { all_before, others: others.map(|&(position, _)| position).collect() })
+        Some(Begun { all_before, others: others.map(|&(position, _)| position).collect(), open_round_start })
     }
 
     fn validation(&self) -> Vec<ValidationPart> {

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{DiskPlan, SampleId};
 
 use super::discards::Discards;
 use crate::cache::SampleCache;
@@ -65,6 +65,17 @@ pub struct ArrivingSlice<'a> {
     pub begun: usize,
     /// So are these later ones.
     pub early: &'a [usize],
+    /// The first position of the round that is arriving, if later legs have yet to bring some of it.
+    pub open_round_start: Option<usize>,
+}
+
+impl ArrivingSlice<'_> {
+    /// A leg's plan wants all that the round has brought so far, so what it neither holds nor wants comes later.
+    fn is_of_a_later_leg(&self, position: usize, discards: &Discards, plan: &DiskPlan) -> bool {
+        let sample = self.samples[position];
+        self.open_round_start.is_some_and(|start| position >= start)
+            && !(plan.holds(sample) || plan.wants(sample) || discards.contains(position))
+    }
 }
 
 pub enum Admission {
@@ -145,7 +156,9 @@ impl Rounds {
         if cache.plan().is_pinned(sample) {
             return make_room_for(position, slice, discards, &mut self.cramped_reads, cache);
         }
-        let is_to_come = position >= slice.begun || cache.plan().is_on_its_way(sample);
+        let is_to_come = position >= slice.begun
+            || cache.plan().is_on_its_way(sample)
+            || slice.is_of_a_later_leg(position, discards, cache.plan());
         if is_to_come {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
@@ -159,6 +172,9 @@ impl Rounds {
         let (most, mut bytes) = (1 + cache.plan().slice_progress().1 as usize / AHEAD_ROUND_DIVISOR, 0);
         for ahead in (position..end).take(most).filter(|&it| it == position || !discards.contains(it)) {
             let (next, plan) = (slice.samples[ahead], cache.plan());
+            if !is_to_come && slice.is_of_a_later_leg(ahead, discards, plan) {
+                continue;
+            }
             let size = cache.sizes().bounds(next).1;
             bytes += size;
             if ahead > position && (bytes > AHEAD_BYTES || !plan.has_room_to_pin(size)) {
@@ -220,8 +236,12 @@ mod tests {
         let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
         rounds.set_first_read(Some(70));
         for arrival in 0..=20 {
-            let slice =
-                ArrivingSlice { samples: &samples, begun: (arrival as usize / 20 + 1) * 20, early: &[] };
+            let slice = ArrivingSlice {
+                samples: &samples,
+                begun: (arrival as usize / 20 + 1) * 20,
+                early: &[],
+                open_round_start: None,
+            };
             if arrival % 20 == 0 {
                 let round = layout((arrival..arrival + 20).map(|sample| (sample, 0)));
                 rig.follow(Share { has_rounds: true, ..round }, 8000, &[]);
@@ -239,7 +259,7 @@ mod tests {
     fn a_read_of_the_next_round_waits_however_much_passes_it() {
         let (mut rig, samples) = (Rig::new(MemoryDisk::new(), 2, 100), [0, 1].map(SampleId));
         let mut rounds = Rounds { first_read: Some(1), passing_records: 1000, ..Rounds::default() };
-        let slice = ArrivingSlice { samples: &samples, begun: 1, early: &[] };
+        let slice = ArrivingSlice { samples: &samples, begun: 1, early: &[], open_round_start: None };
         let admission = rounds.admit(1, slice, &Discards::restored(Default::default()), &mut rig.cache);
         assert!(matches!(admission, Admission::Wait));
     }
@@ -249,7 +269,8 @@ mod tests {
         let mut rig = Rig::new(MemoryDisk::new(), 3, 100);
         rig.follow(Share { has_rounds: true, ..Share::NONE }, 100, &[]);
         rig.settle();
-        let slice = ArrivingSlice { samples: &[0, 1, 2].map(SampleId), begun: 3, early: &[] };
+        let slice =
+            ArrivingSlice { samples: &[0, 1, 2].map(SampleId), begun: 3, early: &[], open_round_start: None };
         let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
         let mut wait_for = |positions: &[usize], rig: &mut Rig| {
             rig.cache.set_awaited_by_reads(positions.iter().map(|&it| slice.samples[it]).collect());
