@@ -11,8 +11,9 @@ use crate::{Master, director::clipped};
 
 /// With all members there, it is no cause for alarm until then that they are no quorum.
 const SETTLES_WITHIN: Duration = ms(3000);
-/// A master that may soon hand etcd's lease on gives its advice before that.
-const ADVISE_UNDER_ETCD_WITHIN: Duration = ms(7000);
+/// A master that may soon hand etcd's lease on gives its advice before that. So does one whose missing workers may
+/// stay with another run's master.
+const ADVISE_EARLY_WITHIN: Duration = ms(7000);
 
 impl Master {
     pub(crate) fn has_quorum(&self, now: Time) -> bool {
@@ -122,7 +123,8 @@ impl Master {
                 "superseded by a master of term {term}; if that is gone for good: {advice}"
             ));
         }
-        let most = if self.council.has_etcd() { ADVISE_UNDER_ETCD_WITHIN } else { Duration::MAX };
+        let is_urgent = self.council.has_etcd() || self.council.foreign_master().is_some();
+        let most = if is_urgent { ADVISE_EARLY_WITHIN } else { Duration::MAX };
         let is_stuck = self.director.has_missed_a_member_for(now, self.config.evict_after.min(most))
             || self.director.has_had_all_members_for(now, SETTLES_WITHIN);
         (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))

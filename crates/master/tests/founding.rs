@@ -312,7 +312,7 @@ fn status_names_a_master_of_another_run_that_may_have_the_missing_workers() {
     job.ledgers[1].0.borrow_mut().saved.as_mut().unwrap().holder = JobHolder::new(record.number, record);
     job.restart_master(1);
     job.route(&[1], None);
-    assert!(job.run_until(job.config.evict_after.as_secs() + 5, |job| !job.advice(0).is_empty()));
+    assert!(job.run_until(10, |job| !job.advice(0).is_empty()));
     assert!(job.advice(0).starts_with("1 is the master of another job, or of another run"));
 }
 

@@ -476,6 +476,7 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
         11_890_048_271,
         13_000_002_780,
         14_000_007_139,
+        14_000_019_302,
     ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
