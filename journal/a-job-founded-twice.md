@@ -20,6 +20,7 @@ One fault now wipes them all.
 | **a cold ballot was proposed without one ledger** | a master turned from a leftover run to the job's, and for up to 250 ms still took that job's other master for a foreign one, which counts as blank. In the same way it could found the job again | it asks again |
 | no release | blank workers stayed divided between two masters with different runs | after 10 s with no quorum, a blank node goes by rank alone. Our first version also made it wait 10 s to end a trial of a lower master, so others took it for settled there, and trials never ended |
 | no release | each run's workers stayed with its own master, so nobody was turned away | `status` names a listed master that has another run |
+| no release | a named founding that was cut short gave way to an unnamed run on an old disk, and then waited for `init` | it gives way only to a run of its name |
 | a release was said to be unasked for | after an upgrade, records of two runs had one number, by which the judges know them | the simulation gives them different counts |
 | a rightful ballot was said to lack a quorum | under etcd, the judge counted a deposed master's copy of another run as a ledger | it counts only etcd |
 

@@ -482,6 +482,7 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
         13_000_002_780,
         14_000_007_139,
         14_000_019_302,
+        14_000_023_822,
     ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }

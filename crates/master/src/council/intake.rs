@@ -125,8 +125,10 @@ impl Council {
     /// Whether the ledger leaves the master free to follow that run. A founding that an earlier master left unfinished
     /// does, since the job may have been founded without it.
     fn may_change_to(&self, theirs: &RecordLabel) -> bool {
-        let is_left =
-            |founding: &JobRecord| founding.run == theirs.run || founding.number.master != self.config.id;
+        let is_left = |founding: &JobRecord| {
+            let keeps_the_name = founding.payload.name.is_none() || founding.payload.name == theirs.name;
+            founding.run == theirs.run || keeps_the_name && founding.number.master != self.config.id
+        };
         !self.has_own_record() || self.ledger.unfinished_founding().is_some_and(is_left)
     }
 
