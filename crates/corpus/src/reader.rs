@@ -45,6 +45,7 @@ pub struct FileSample<'a> {
     sample: SampleId,
     file: File,
     range: Range<u64>,
+    original_size: u64,
     /// Of the file as it was indexed. Any other will do, if the hash is right.
     version: Vec<u8>,
     /// If the sample is the whole file.
@@ -68,7 +69,7 @@ impl FileCorpus {
 
     /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
     pub fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
-        let Entry { size, hash, key, place, .. } = self.manifest.entry(sample)?;
+        let Entry { size, hash, key, place, uncompressed_size, .. } = self.manifest.entry(sample)?;
         let place = place.ok_or_else(|| self.manifest.damaged_at(sample))?;
         let file =
             File { path: key[..place.path_bytes].into(), stamp: Stamp::of_any_version(place.stamp.bytes) };
@@ -80,6 +81,7 @@ impl FileCorpus {
                 sample,
                 file,
                 range,
+                original_size: uncompressed_size.unwrap_or(size),
                 version: place.stamp.version,
                 own_file: OnceCell::new(),
             },
@@ -281,6 +283,10 @@ impl SampleReader for FileSample<'_> {
         }
         self.corpus.open_files.forget(&self.file.path);
         Ok(self.read_by_name(offset, into)?)
+    }
+
+    fn original_size(&self) -> Option<u64> {
+        Some(self.original_size)
     }
 
     fn prefetch(&self, bytes: Range<u64>) {

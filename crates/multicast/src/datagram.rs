@@ -11,7 +11,7 @@
 //! same reason nothing here refuses a replay: one worker could push a window of counters past all that the
 //! true sender will ever use. What a datagram carries must be harmless when it is repeated.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::{BufMut, Bytes};
@@ -23,6 +23,9 @@ pub const RECEIVER_COUNT_AT: usize = 1;
 pub const RECEIVERS_AT: usize = 2;
 /// Bounds the socket filter's length.
 pub const MAX_RECEIVERS: usize = 32;
+/// What one system call can send (GSO). Older kernels take no more datagrams.
+pub const MAX_BURST_BYTES: usize = 65_507;
+pub const MAX_BURST_DATAGRAMS: usize = 64;
 const KEY_ID_BYTES: usize = 4;
 const COUNTER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
@@ -103,18 +106,27 @@ impl Cipher {
 pub struct Sealer {
     key: Key,
     cipher: Cipher,
-    next_counter: u64,
+    unused_counters: Range<u64>,
 }
 
 impl Sealer {
     /// `random` must be secret and never used again.
     pub fn new(random: [u8; 20]) -> Self {
         let key = Key::from_bytes(random);
-        Self { cipher: key.cipher_for(0), key, next_counter: 0 }
+        Self { cipher: key.cipher_for(0), key, unused_counters: 0..u64::MAX }
     }
 
     pub fn key(&self) -> &Key {
         &self.key
+    }
+
+    /// A sealer for another thread, with the nonces of so many datagrams.
+    pub fn split_off(&mut self, datagrams: u64) -> Self {
+        let first = self.unused_counters.start;
+        assert!(datagrams <= self.unused_counters.end - first, "the sealer has run out of nonces");
+        self.unused_counters.start += datagrams;
+        self.cipher.at(first, &self.key);
+        Self { key: self.key.clone(), cipher: self.cipher.clone(), unused_counters: first..first + datagrams }
     }
 
     /// Sets nonces aside for `plaintexts`, which lie end to end: all of `plaintext_bytes` but for a shorter last one.
@@ -124,10 +136,9 @@ impl Sealer {
         plaintexts: Bytes,
         plaintext_bytes: usize,
     ) -> UnsealedBurst {
-        let (key, first_counter) = (self.key.clone(), self.next_counter);
-        self.next_counter += plaintexts.len().div_ceil(plaintext_bytes) as u64;
-        self.cipher.at(first_counter, &key);
-        let cipher = self.cipher.clone();
+        let Self { key, cipher, unused_counters } =
+            self.split_off(plaintexts.len().div_ceil(plaintext_bytes) as u64);
+        let first_counter = unused_counters.start;
         UnsealedBurst { key, cipher, first_counter, receivers: receivers.into(), plaintexts, plaintext_bytes }
     }
 
@@ -138,10 +149,10 @@ impl Sealer {
         self.seal_into(receivers, plaintext, &mut out[start..]);
     }
 
-    fn seal_into(&mut self, receivers: &[ReceiverId], plaintext: &[u8], datagram: &mut [u8]) {
+    /// `datagram` is longer than `plaintext` by [`overhead_bytes`].
+    pub fn seal_into(&mut self, receivers: &[ReceiverId], plaintext: &[u8], datagram: &mut [u8]) {
         assert!(receivers.len() <= MAX_RECEIVERS, "so many receivers must be addressed as everybody");
-        let counter = self.next_counter;
-        self.next_counter += 1;
+        let counter = self.unused_counters.next().expect("the sealer has run out of nonces");
         let (header, body) = datagram.split_at_mut(header_bytes(receivers.len()));
         let mut fields = &mut *header;
         fields.put_slice(&[VERSION, receivers.len() as u8]);
@@ -189,8 +200,8 @@ impl UnsealedBurst {
 
     /// Replaces what `out` holds by the datagrams, end to end.
     pub fn seal(&self, out: &mut Vec<u8>) {
-        let (key, next_counter) = (self.key.clone(), self.first_counter);
-        let mut sealer = Sealer { cipher: self.cipher.clone(), key, next_counter };
+        let unused_counters = self.first_counter..self.first_counter + self.datagrams() as u64;
+        let mut sealer = Sealer { cipher: self.cipher.clone(), key: self.key.clone(), unused_counters };
         out.resize(self.sealed_bytes(), 0);
         for (plaintext, datagram) in
             self.plaintexts.chunks(self.plaintext_bytes).zip(out.chunks_mut(self.datagram_bytes()))
@@ -326,7 +337,7 @@ mod tests {
     #[test]
     fn the_cipher_changes_as_the_counter_runs_and_late_datagrams_still_open() {
         let mut sealer = Sealer::new([1; 20]);
-        sealer.next_counter = DATAGRAMS_A_CIPHER - 1;
+        sealer.unused_counters.start = DATAGRAMS_A_CIPHER - 1;
         let [before, after] = [(); 2].map(|()| sealed(&mut sealer, &[]));
         let (old, start) = (sealer.key().cipher_for(0).key, header_bytes(0));
         let aad = Aad::from(&after[..start]);
@@ -351,6 +362,13 @@ mod tests {
             counters.extend(each.map(|datagram| opener.open(datagram, &mut Vec::new()).unwrap().counter));
         }
         assert_eq!(counters, [6, 3, 4, 5, 0, 1, 2]);
+    }
+
+    #[test]
+    #[should_panic = "run out of nonces"]
+    fn a_sealer_that_was_split_off_takes_none_of_the_others_nonces() {
+        let mut sealer = Sealer::new([1; 20]).split_off(1);
+        (0..2).for_each(|_| drop(sealed(&mut sealer, &[])));
     }
 
     #[test]

@@ -51,6 +51,11 @@ pub trait SampleReader {
 
     /// Starts to bring these bytes from the disk, and does not wait for them.
     fn prefetch(&self, _bytes: Range<u64>) {}
+
+    /// As [`Corpus::original_size`], if that came with the label.
+    fn original_size(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// [`Corpus::open`] for a corpus that has no quicker way.

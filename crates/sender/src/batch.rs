@@ -9,7 +9,10 @@ use reshuffle_wire::{
 };
 use smallvec::SmallVec;
 
-use super::transport::{Burst, ChunkId, FetchId};
+use super::{
+    one_pass::OnePass,
+    transport::{Burst, ChunkId, FetchId},
+};
 
 /// The most that is read ahead for one batch at a time, unless its first item is more.
 pub(super) const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
@@ -40,6 +43,14 @@ pub(super) struct Item {
     pub span: Option<Range<u64>>,
 }
 
+impl Item {
+    /// At most, in its next block.
+    pub fn payload_bytes(&self, sizes: &SizeProfile) -> u64 {
+        let longest = self.samples.iter().map(|&sample| sizes.bounds(sample).1).max().unwrap_or(0);
+        longest.saturating_mul(self.packets.len() as u64).min(MAX_PAYLOAD_BYTES)
+    }
+}
+
 /// Items that go to and fro between the event loop and the encoders, a few megabytes a turn, until all are done.
 pub struct Batch {
     pub(super) kind: BatchKind,
@@ -60,6 +71,8 @@ pub struct Batch {
     pub(super) partial: Option<PartialItem>,
     /// The samples of the first few items, one after another, if they have been read ahead.
     pub(super) ahead: VecDeque<Result<Vec<u8>, ReadError>>,
+    /// Present during a turn in which the encoder also sends the frames.
+    pub(super) one_pass: Option<OnePass>,
 }
 
 pub(super) struct EncodedBlock {
@@ -102,6 +115,7 @@ impl Batch {
             partial: None,
             ahead: VecDeque::new(),
             weight_bytes: 0,
+            one_pass: None,
         }
     }
 

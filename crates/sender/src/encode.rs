@@ -18,7 +18,10 @@ use reshuffle_wire::{
 };
 use smallvec::SmallVec;
 
-use super::batch::{AHEAD_BYTES, Batch, BatchKind, EncodedBlock, Item, PartialItem};
+use super::{
+    batch::{AHEAD_BYTES, Batch, BatchKind, EncodedBlock, Item, PartialItem},
+    one_pass::{BurstWriter, MOST_DATAGRAMS, Outlet},
+};
 
 /// A batch goes back to the event loop once it has made so much, so that a huge sample never sits in memory whole.
 const TURN_BYTES: usize = MAX_PAYLOAD_BYTES as usize / 2;
@@ -42,12 +45,53 @@ pub struct Encoder {
     reads_made: Arc<AtomicU64>,
     buffers: Pool,
     pieces: PieceBuffer,
+    outlet: Option<Arc<dyn Outlet>>,
+    burst: Vec<u8>,
 }
 
 /// A block whose samples have been looked up, and not yet read.
 struct OpenBlock<'a> {
     layout: FramedBlock,
-    readers: SmallVec<[Box<dyn SampleReader + 'a>; 4]>,
+    readers: Readers<'a>,
+}
+
+type Readers<'a> = SmallVec<[Box<dyn SampleReader + 'a>; 4]>;
+
+/// Where a block's frames go.
+struct Destination<'a, 'w> {
+    /// Empty if they are only sent.
+    message: &'a mut [u8],
+    bursts: Option<&'a mut BurstWriter<'w>>,
+}
+
+impl OpenBlock<'_> {
+    fn announcement(&self, id: BlockId) -> Announcement {
+        Announcement {
+            number: id.number,
+            block_bytes: self.layout.sharding.block_bytes as u32,
+            shard_limit: self.layout.sharding.shard_limit,
+            header_digest: header_digest(self.layout.written_header()),
+        }
+    }
+
+    fn payload_bytes(&self) -> u32 {
+        (self.layout.sharding.block_bytes - self.layout.written_header().len()) as u32
+    }
+
+    /// `read` is as for [`FramedBlock::encode`].
+    fn frame(
+        &self,
+        id: BlockId,
+        Destination { message, bursts }: Destination,
+        pieces: &mut PieceBuffer,
+        read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        let Some(bursts) = bursts else { return self.layout.encode(id, message, pieces, read) };
+        let (sharding, message) = (self.layout.sharding, bursts.keeps_frames().then_some(message));
+        self.layout.stream(id, message, pieces, read, |frames| bursts.write(frames, sharding))?;
+        bursts.end_block(sharding, self.announcement(id), self.payload_bytes());
+        Ok(())
+    }
 }
 
 impl Encoder {
@@ -55,7 +99,26 @@ impl Encoder {
         let (blocks_made, reads_made) = Default::default();
         let pieces =
             PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
-        Self { corpus, sender, blocks_made, reads_made, buffers: Pool::keeping(BUFFER_POOL_BYTES), pieces }
+        Self {
+            corpus,
+            sender,
+            blocks_made,
+            reads_made,
+            buffers: Pool::keeping(BUFFER_POOL_BYTES),
+            pieces,
+            outlet: None,
+            burst: Vec::new(),
+        }
+    }
+
+    /// Lets it multicast what it encodes, in one pass.
+    pub fn sending_through(self, outlet: Arc<dyn Outlet>) -> Self {
+        Self { outlet: Some(outlet), ..self }
+    }
+
+    /// A remote corpus answers so late that batches would not leave at the pace at which they were handed out.
+    pub fn can_send(&self) -> bool {
+        self.outlet.is_some() && self.corpus.is_on_disk() && !self.reads_ahead()
     }
 
     /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
@@ -101,8 +164,15 @@ impl Encoder {
 
     /// Encodes a few megabytes at most. After an error the batch can be tried again from where it stopped.
     pub fn advance(&mut self, batch: &mut Batch) {
-        let corpus = self.corpus.clone();
-        if let Err(error) = open_next_blocks(&*corpus, batch).and_then(|blocks| self.encode(&blocks, batch)) {
+        let (corpus, outlet) = (self.corpus.clone(), self.outlet.clone());
+        let (mut pass, mut burst) = (batch.one_pass.take(), std::mem::take(&mut self.burst));
+        let bursts = pass.as_mut().map(|pass| {
+            BurstWriter::new(pass, outlet.as_deref().expect("the pool has said that it can send"), &mut burst)
+        });
+        let outcome =
+            open_next_blocks(&*corpus, batch).and_then(|blocks| self.encode(&blocks, batch, bursts));
+        (batch.one_pass, self.burst) = (pass, burst);
+        if let Err(error) = outcome {
             batch.has_failed_midway = batch.partial.as_ref().is_some_and(|it| it.next_stripe > 0);
             // Begin the item again, since the stripes hashed so far may be the ones that changed.
             if !error.is_transient() {
@@ -114,7 +184,12 @@ impl Encoder {
     }
 
     /// Adds the blocks to the batch, up to the first that fails. They share one buffer.
-    fn encode(&mut self, blocks: &[OpenBlock], batch: &mut Batch) -> Result<(), ReadError> {
+    fn encode(
+        &mut self,
+        blocks: &[OpenBlock],
+        batch: &mut Batch,
+        mut bursts: Option<BurstWriter>,
+    ) -> Result<(), ReadError> {
         // The disk then has all of the turn's reads in its queue at once.
         for OpenBlock { layout, readers } in blocks {
             for sample in bits(layout.summed) {
@@ -122,48 +197,42 @@ impl Encoder {
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
         }
-        let mut buffer = self.buffers.take(blocks.iter().map(|it| it.layout.message_bytes()).sum());
+        let keeps_frames = bursts.as_ref().is_none_or(BurstWriter::keeps_frames);
+        let kept_bytes = |block: &OpenBlock| if keeps_frames { block.layout.message_bytes() } else { 0 };
+        let mut buffer = self.buffers.take(blocks.iter().map(kept_bytes).sum());
         let (mut rest, mut made) = (&mut buffer[..], Vec::with_capacity(blocks.len()));
         let outcome = blocks.chunks(BLOCKS_HASHED_TOGETHER).try_for_each(|blocks| {
             let checked = if batch.has_read_ahead() { None } else { self.read_small_samples(blocks) };
             let mut checked = checked.as_deref();
             for block in blocks {
-                let message =
-                    rest.split_off_mut(..block.layout.message_bytes()).expect("the buffer has room for all");
+                let message = rest.split_off_mut(..kept_bytes(block)).expect("the buffer has room for all");
+                let to = Destination { message, bursts: bursts.as_mut() };
                 let number = match batch.kind {
                     BatchKind::Reencode { number, .. } => number,
                     _ => self.blocks_made.fetch_add(1, Ordering::Relaxed),
                 };
                 let id = BlockId { sender: self.sender, number };
                 match &mut checked {
-                    Some(checked) => {
-                        block.layout.encode(id, message, &mut self.pieces, |_, offset, into| {
-                            assert_eq!(offset, 0, "a small sample is one piece");
-                            into.copy_from_slice(checked.split_off(..into.len()).expect("all were read"));
-                            Ok(())
-                        })?
-                    }
-                    None => self.fill(message, id, block, batch)?,
+                    Some(checked) => block.frame(id, to, &mut self.pieces, |_, offset, into| {
+                        assert_eq!(offset, 0, "a small sample is one piece");
+                        into.copy_from_slice(checked.split_off(..into.len()).expect("all were read"));
+                        Ok(())
+                    })?,
+                    None => self.fill(to, id, block, batch)?,
                 }
                 made.push((id, pass_stripe(batch, &block.layout.header)));
             }
             Ok(())
         });
         let mut messages = self.buffers.share(buffer);
-        for (OpenBlock { layout, .. }, (id, item)) in blocks.iter().zip(made) {
-            let FramedBlock { header, sharding, .. } = layout;
+        for (block, (id, item)) in blocks.iter().zip(made) {
             batch.encoded.push(EncodedBlock {
-                block: SentBlock::framed(id, *sharding, messages.split_to(layout.message_bytes())),
+                block: SentBlock::framed(id, block.layout.sharding, messages.split_to(kept_bytes(block))),
                 item,
-                stripe: header.stripe,
+                stripe: block.layout.header.stripe,
                 mtu: batch.mtu,
-                payload_bytes: (sharding.block_bytes - layout.written_header().len()) as u32,
-                announcement: batch.mtu.map(|_| Announcement {
-                    number: id.number,
-                    block_bytes: sharding.block_bytes as u32,
-                    shard_limit: sharding.shard_limit,
-                    header_digest: header_digest(layout.written_header()),
-                }),
+                payload_bytes: block.payload_bytes(),
+                announcement: batch.mtu.filter(|_| bursts.is_none()).map(|_| block.announcement(id)),
             });
         }
         outcome
@@ -195,7 +264,7 @@ impl Encoder {
     /// Reads, checks and frames the next block of the batch's first item.
     fn fill(
         &mut self,
-        message: &mut [u8],
+        to: Destination,
         id: BlockId,
         block: &OpenBlock,
         batch: &mut Batch,
@@ -205,7 +274,7 @@ impl Encoder {
         let ahead = ahead.collect::<Result<Vec<_>, _>>()?;
         // The batch gets the hashers back only with a whole stripe, so what is read again is hashed again.
         let mut hashers = batch.partial.as_ref().map(|it| it.hashers.clone()).unwrap_or_default();
-        block.layout.encode(id, message, &mut self.pieces, |sample, offset, into| {
+        block.frame(id, to, &mut self.pieces, |sample, offset, into| {
             match bits(block.layout.summed).zip(&ahead).find(|(it, _)| *it == sample) {
                 Some((_, bytes)) => into.copy_from_slice(&bytes[offset as usize..][..into.len()]),
                 None => block.readers[sample].read_at(offset, into)?,
@@ -228,7 +297,7 @@ impl Encoder {
 /// The blocks of a batch's next turn: whole items, and at most one stripe of a longer one. An item that cannot be looked up
 /// fails only once it is the first.
 fn open_next_blocks<'a>(corpus: &'a dyn Corpus, batch: &Batch) -> Result<Vec<OpenBlock<'a>>, ReadError> {
-    let (mut blocks, mut bytes, mut samples) = (Vec::new(), 0, 0);
+    let (mut blocks, mut bytes, mut samples, mut frames) = (Vec::new(), 0, 0, 0);
     let mut stripe = match batch.kind {
         BatchKind::Reencode { stripe, .. } => stripe,
         _ => batch.partial.as_ref().map_or(0, |it| it.next_stripe),
@@ -238,6 +307,10 @@ fn open_next_blocks<'a>(corpus: &'a dyn Corpus, batch: &Batch) -> Result<Vec<Ope
             Err(_) if !blocks.is_empty() => break,
             outcome => outcome?,
         };
+        frames += u64::from(block.layout.sharding.originals);
+        if frames > MOST_DATAGRAMS {
+            break;
+        }
         bytes += block.layout.message_bytes();
         samples += block.layout.summed.count_ones() as usize;
         let is_full = if batch.has_read_ahead() { samples >= batch.ahead.len() } else { bytes >= TURN_BYTES };
@@ -257,11 +330,11 @@ fn open_block<'a>(
     stripe: u32,
     batch: &Batch,
 ) -> Result<OpenBlock<'a>, ReadError> {
-    let (labels, readers) =
+    let (labels, readers): (_, Readers) =
         item.samples.iter().map(|&sample| corpus.open(sample)).collect::<Result<_, _>>()?;
     let mut header = Header::new(labels, item.packets.clone(), stripe);
-    for (size, &sample) in header.original_sizes.iter_mut().zip(&item.samples) {
-        *size = corpus.original_size(sample)?;
+    for ((size, &sample), reader) in header.original_sizes.iter_mut().zip(&item.samples).zip(&readers) {
+        *size = reader.original_size().map_or_else(|| corpus.original_size(sample), Ok)?;
     }
     let start = item.span.as_ref().map_or(0, |span| span.start);
     while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {

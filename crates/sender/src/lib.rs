@@ -18,6 +18,7 @@ mod fetches;
 mod kept_frames;
 mod label_checks;
 mod multicast;
+mod one_pass;
 mod planner;
 mod pool;
 mod queue;
@@ -25,6 +26,7 @@ mod read_errors;
 mod recent;
 mod relay_transport;
 mod repair;
+mod route;
 mod stream;
 mod throughput;
 mod transport;
@@ -53,6 +55,7 @@ use reshuffle_wire::{
 pub use self::{
     batch::Batch,
     encode::Encoder,
+    one_pass::Outlet,
     planner::PlanTask,
     pool::{Task, TaskPool},
 };
@@ -312,7 +315,10 @@ impl Sender {
             return out.fail(error);
         }
         match batch.kind {
-            BatchKind::Stream(chunk) => self.stream.encoded(chunk, *batch, &mut self.repairs),
+            BatchKind::Stream(chunk) => {
+                self.stream_bytes +=
+                    self.stream.encoded(now, chunk, *batch, &mut self.repairs, &mut *self.transport, out);
+            }
             BatchKind::Fetch(id) => self.fetches.encoded(id, *batch, &mut self.repairs, &*self.transport),
             BatchKind::Reencode { number, .. } => {
                 self.repairs.reencoded(number, *batch, &mut *self.transport, out)
@@ -377,7 +383,7 @@ impl Sender {
                 || self.read_errors.withholds(sample)
         });
         if !self.read_errors.holds_stream() {
-            self.stream.submit(pool, &self.sizes);
+            self.stream.submit(now, pool, &self.sizes, &mut *self.transport, !self.fetches.is_idle());
         }
     }
 

@@ -57,6 +57,11 @@ pub trait TaskPool {
         None
     }
 
+    /// As [`Encoder::can_send`].
+    fn can_send(&self) -> bool {
+        false
+    }
+
     fn submit(&mut self, task: Task);
 
     fn finished(&mut self) -> Option<Task>;

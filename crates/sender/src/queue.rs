@@ -81,8 +81,18 @@ impl<T> SendQueue<T> {
 
     /// Gives the pool as many of the waiting batches as there is room for.
     pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
+        self.submit_while(pool, sizes, |_, _| true);
+    }
+
+    /// The same, until `may_go` refuses one. That is also told how many the pool has.
+    pub fn submit_while(
+        &mut self,
+        pool: &mut dyn TaskPool,
+        sizes: &SizeProfile,
+        mut may_go: impl FnMut(&mut Batch, usize) -> bool,
+    ) {
         while self.has_room(pool)
-            && let Some(mut batch) = self.waiting.pop_front()
+            && let Some(mut batch) = self.waiting.pop_front_if(|batch| may_go(batch, self.encoding))
         {
             batch.weigh(sizes);
             self.encoding += 1;
@@ -96,6 +106,11 @@ impl<T> SendQueue<T> {
         assert!(self.encoding > 0, "a batch came back that had not been submitted");
         self.encoding -= 1;
         self.encoding_bytes -= batch.weight_bytes;
+    }
+
+    /// Counts bytes that left without having been ready here.
+    pub fn count_sent(&mut self, now: Time, bytes: u64) {
+        self.sent.count(now, bytes);
     }
 
     /// Adds something to send. It counts for more than its frames, so that empty answers cannot pile up.

@@ -72,7 +72,9 @@ impl RepairCache {
         }
         let (number, bytes) = (encoded.block.id.number, encoded.block.message().len());
         self.blocks.insert(number, (encoded, self.now));
-        self.count_frames(number, bytes);
+        if bytes > 0 {
+            self.count_frames(number, bytes);
+        }
     }
 
     /// Counts a block's frames against the limit, and drops the oldest blocks' frames to keep it.

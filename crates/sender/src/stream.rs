@@ -11,15 +11,19 @@ use super::{
     assignment::Assignment,
     batch::Batch,
     fair_queue::FairQueue,
+    one_pass::OnePass,
     planner::{PlanTask, PlannedSegment, Planner},
     pool::{Task, TaskPool},
     queue::SendQueue,
     repair::RepairCache,
-    transport::{Burst, ChunkId, Transport},
+    transport::{Burst, ChunkId, Departure, Transport},
 };
 
 /// A chunk is urgent if reads waited for it when it was assigned. They may have come to wait for any other since.
 const URGENT_IN_A_ROW: usize = 2;
+
+/// Batches that encoders send cannot be held back once the pool has them. So it has only so many times its width.
+const ONE_PASS_WIDTHS: usize = 2;
 
 pub struct StreamSender {
     /// Absent until the master names its first goal.
@@ -80,8 +84,34 @@ impl StreamSender {
     }
 
     /// Gives the pool batches to encode, and has more planned before those run out.
-    pub fn submit(&mut self, pool: &mut dyn TaskPool, sizes: &SizeProfile) {
-        self.queue.submit(pool, sizes);
+    /// They leave in one pass only while nothing needs to overtake them or to take turns with them.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        pool: &mut dyn TaskPool,
+        sizes: &SizeProfile,
+        transport: &mut dyn Transport,
+        has_fetches: bool,
+    ) {
+        let may_send = pool.can_send() && !has_fetches && !self.is_in_reading_order();
+        let serial = self.assignment.as_ref().filter(|_| may_send).map(|it| it.serial);
+        let most_batches = ONE_PASS_WIDTHS * pool.width();
+        self.queue.submit_while(pool, sizes, |batch, encoding| {
+            let Some((serial, first)) = serial.zip(batch.items.front()).filter(|_| batch.mtu.is_some())
+            else {
+                return true;
+            };
+            match transport.departure_for(now, &first.to) {
+                Departure::Queued => true,
+                Departure::InOnePass if encoding < most_batches => {
+                    let blocks =
+                        Vec::from_iter(batch.items.iter().map(|it| (&it.to, it.payload_bytes(sizes))));
+                    batch.one_pass = transport.begin_one_pass(now, &blocks, serial);
+                    true
+                }
+                Departure::InOnePass | Departure::Later => false,
+            }
+        });
         if self.queue.is_running_low(pool)
             && let Some(assignment) = &self.assignment
             && let Some(task) = self.planner.start(assignment, self.queue.appetite())
@@ -103,21 +133,54 @@ impl StreamSender {
         }
     }
 
-    /// Queues the bursts of a batch that is back from the pool, and the batch again if it has more.
-    pub fn encoded(&mut self, chunk: ChunkId, mut batch: Batch, repairs: &mut RepairCache) {
+    /// Returns the bytes that the encoder has sent. Its blocks are announced unless their chunk has been abandoned.
+    fn end_one_pass(
+        &mut self,
+        now: Time,
+        chunk: ChunkId,
+        mut pass: OnePass,
+        transport: &mut dyn Transport,
+        out: &mut Outbox,
+    ) -> u64 {
+        if self.assignment_with(chunk).is_none() {
+            pass.checked.clear();
+        }
+        let bytes = pass.sealed_bytes;
+        self.queue.count_sent(now, bytes);
+        transport.end_one_pass(now, pass, out);
+        bytes
+    }
+
+    /// Queues the bursts of a batch that is back from the pool, and the batch again if it has more. Returns the bytes
+    /// that its encoder has sent itself.
+    pub fn encoded(
+        &mut self,
+        now: Time,
+        chunk: ChunkId,
+        mut batch: Batch,
+        repairs: &mut RepairCache,
+        transport: &mut dyn Transport,
+        out: &mut Outbox,
+    ) -> u64 {
         self.queue.take_back(&batch);
-        let Some(assignment) = self.assignment_with(chunk) else { return };
-        assignment.add_pieces(chunk, batch.encoded.len());
+        let has_left = batch.one_pass.is_some();
+        let sent_bytes =
+            batch.one_pass.take().map_or(0, |pass| self.end_one_pass(now, chunk, pass, transport, out));
+        let Some(assignment) = self.assignment_with(chunk) else { return sent_bytes };
+        assignment.add_pieces(chunk, if has_left { 0 } else { batch.encoded.len() });
         if batch.is_done() {
             assignment.finish_piece(chunk);
         }
         for block in batch.encoded.drain(..) {
-            self.push_ready(chunk, block.burst());
+            if !has_left {
+                self.push_ready(chunk, block.burst());
+            }
             repairs.keep(block);
         }
         if !batch.is_done() {
             self.queue.resume(batch);
         }
+        sent_bytes
     }
 
     pub fn is_in_reading_order(&self) -> bool {

@@ -15,6 +15,8 @@ use reshuffle_wire::{
     voucher::{Claim, Verdict},
 };
 
+use super::one_pass::OnePass;
+
 /// Frames of one block, and the workers that should hear them.
 pub struct Burst {
     pub to: Receivers,
@@ -67,6 +69,17 @@ pub enum Room {
     Full,
     /// Its link has gone, and the worker will ask again.
     Closed,
+}
+
+/// How the stream's next batch is to leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// As bursts, through [`Transport::send_stream`].
+    Queued,
+    /// Its encoder sends it.
+    InOnePass,
+    /// The same, but not yet.
+    Later,
 }
 
 pub trait Transport {
@@ -123,6 +136,19 @@ pub trait Transport {
     /// Sends a burst for which there is room, and counts it towards the release with this `serial`.
     /// It ends in one [`Event::Crossed`] or [`Event::Returned`], unless it is withdrawn.
     fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, out: &mut Outbox);
+
+    /// For a batch whose blocks have receivers like these.
+    fn departure_for(&mut self, _now: Time, _to: &Receivers) -> Departure {
+        Departure::Queued
+    }
+
+    /// After [`Departure::InOnePass`]. Takes each block's receivers and likely bytes, and `serial` as [`Self::send_stream`] does.
+    fn begin_one_pass(&mut self, _now: Time, _blocks: &[(&Receivers, u64)], _serial: u64) -> Option<OnePass> {
+        None
+    }
+
+    /// Counts what the encoder has sent, and announces the blocks that it has checked. Those have then crossed the link.
+    fn end_one_pass(&mut self, _now: Time, _pass: OnePass, _out: &mut Outbox) {}
 
     /// Drops the bursts of the stream that have yet to cross.
     fn withdraw_stream(&mut self, out: &mut Outbox);

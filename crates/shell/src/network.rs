@@ -13,6 +13,7 @@ use std::{
 
 use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
 use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
+use reshuffle_sender::Outlet;
 use reshuffle_wire::{
     access::Role,
     message::{self, LENGTH_BYTES},
@@ -24,7 +25,7 @@ use reshuffle_wire::{
 use crate::{
     inspector::{Inspector, Snapshot, Traffic},
     links::Links,
-    multicast::{Interface, MulticastLink, address_towards},
+    multicast::{Interface, MulticastLink, MulticastOutlet, address_towards},
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
     socket::{self, Listener},
@@ -73,6 +74,7 @@ pub struct Network {
     multicast: Option<MulticastLink>,
     /// What that was opened as.
     multicast_socket: Option<MulticastSocket>,
+    outlet: Arc<MulticastOutlet>,
     interface_options: InterfaceOptions,
     /// Of the master that the node follows. By default, workers are reached the same way.
     master_host: Option<IpAddr>,
@@ -116,6 +118,7 @@ impl Network {
             links: Links::new(waker.clone()),
             multicast: None,
             multicast_socket: None,
+            outlet: Arc::default(),
             interface_options: InterfaceOptions::default(),
             master_host: None,
             followed: None,
@@ -171,6 +174,11 @@ impl Network {
     /// Lets another thread make the loop poll its machine.
     pub fn waker(&self) -> Arc<Waker> {
         self.waker.clone()
+    }
+
+    /// Lets other threads send through the machine's multicast sockets, whenever it has any.
+    pub fn outlet(&self) -> Arc<dyn Outlet> {
+        self.outlet.clone()
     }
 
     pub fn inspector(&self) -> Inspector {
@@ -486,6 +494,7 @@ impl Network {
                     &interface,
                     (group, port, ttl),
                     address.to_string(),
+                    &self.outlet,
                     self.waker(),
                 )
             }

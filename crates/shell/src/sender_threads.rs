@@ -151,6 +151,10 @@ impl TaskPool for SenderThreads {
         self.encoder.reads_made()
     }
 
+    fn can_send(&self) -> bool {
+        self.encoder.can_send()
+    }
+
     fn submit(&mut self, task: Task) {
         match task {
             Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 use crate::{
     block::Header,
     frame::{BlockId, Frame, Sharding},
+    frame_runs::FrameRuns,
     relay::frames_head,
-    xor::UncachedWriter,
+    xor::{LINE_BYTES, UncachedWriter},
 };
 
 /// The layout of the message that carries all of a block's original frames.
@@ -30,11 +31,20 @@ pub struct FramedBlock {
 pub struct PieceBuffer {
     bytes: Vec<u8>,
     max_bytes: usize,
+    /// For [`FrameRuns`].
+    frames: Vec<u8>,
 }
 
 impl PieceBuffer {
     pub fn of_at_most(max_bytes: usize) -> Self {
-        Self { bytes: Vec::new(), max_bytes }
+        Self { bytes: Vec::new(), max_bytes, frames: Vec::new() }
+    }
+
+    /// Vectors that straddle two of the cache's lines take twice as long to load.
+    fn aligned(&mut self, bytes: usize) -> &mut [u8] {
+        self.bytes.resize(self.bytes.len().max(bytes + LINE_BYTES), 0);
+        let start = self.bytes.as_ptr().addr().wrapping_neg() % LINE_BYTES;
+        &mut self.bytes[start..][..bytes]
     }
 }
 
@@ -68,36 +78,78 @@ impl FramedBlock {
         let (head, bytes) = message.split_at_mut(self.message_head.len());
         head.copy_from_slice(&self.message_head);
         let mut frames = Frames { bytes, sharding: self.sharding };
+        if (self.summed.count_ones(), self.header.packets.len(), self.sharding.originals) == (1, 1, 1) {
+            let (sample, payload_at) = (self.summed.trailing_zeros() as usize, self.written_header.len());
+            frames.set(0..payload_at, &[&self.written_header]);
+            let payload = &mut frames.bytes[self.sharding.header_bytes() + payload_at..];
+            read(sample, self.header.span(sample).start, payload)?;
+        } else {
+            self.sum_pieces(buffer, read, |range, terms| frames.set(range, terms))?;
+        }
+        frames.finish(id);
+        Ok(())
+    }
+
+    /// As [`Self::encode`], but hands each frame to `take` while it is in the core's cache. They come a few at a time, end
+    /// to end, and in no fixed order.
+    pub fn stream<E>(
+        &self,
+        id: BlockId,
+        message: Option<&mut [u8]>,
+        buffer: &mut PieceBuffer,
+        read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), E>,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), E> {
+        let mut kept = message.map(|message| {
+            let (head, frames) = message.split_at_mut(self.message_head.len());
+            head.copy_from_slice(&self.message_head);
+            frames
+        });
+        let mut room = std::mem::take(&mut buffer.frames);
+        let mut runs = FrameRuns::new(id, self.sharding, &mut room, |offset, frames: &[u8]| {
+            take(frames);
+            if let Some(kept) = &mut kept {
+                UncachedWriter::new(&mut kept[offset..]).write_xor(frames.len(), &[frames]);
+            }
+        });
+        let outcome = self.sum_pieces(buffer, read, |range, terms| runs.set(range, terms));
+        drop(runs);
+        buffer.frames = room;
+        outcome
+    }
+
+    /// Calls `set(range, terms)` so that each byte of the block is in one range. It is the XOR of the terms, padded with zeros.
+    fn sum_pieces<E>(
+        &self,
+        buffer: &mut PieceBuffer,
+        mut read: impl FnMut(usize, u64, &mut [u8]) -> Result<(), E>,
+        mut set: impl FnMut(Range<usize>, &[&[u8]]),
+    ) -> Result<(), E> {
         let payload_at = self.written_header.len();
-        frames.set(0..payload_at, &[&self.written_header]);
+        set(0..payload_at, &[&self.written_header]);
 
         let (header, packets) = (&self.header, self.header.packet_ranges());
         let spans: SmallVec<[_; 8]> = bits(self.summed).map(|sample| (sample, header.span(sample))).collect();
         let longest = spans.iter().map(|(_, span)| (span.end - span.start) as usize).max().unwrap_or(0);
-        if let ([(sample, span)], 1, 1) = (&spans[..], packets.len(), self.sharding.originals) {
-            read(*sample, span.start, &mut frames.bytes[self.sharding.header_bytes() + payload_at..])?;
-        } else {
-            // BLAKE3 is fastest on powers of two.
-            let piece_bytes = longest.clamp(1, 1 << (buffer.max_bytes / spans.len().max(1)).ilog2());
-            buffer.bytes.resize(buffer.bytes.len().max(spans.len() * piece_bytes), 0);
-            for from in (0..longest.max(1)).step_by(piece_bytes) {
-                let piece_of = |bytes: usize| bytes.saturating_sub(from).min(piece_bytes);
-                let mut pieces = SmallVec::<[&[u8]; 8]>::from_elem(&[], header.labels.len());
-                for (&(sample, ref span), room) in spans.iter().zip(buffer.bytes.chunks_mut(piece_bytes)) {
-                    let piece = &mut room[..piece_of((span.end - span.start) as usize)];
-                    if from == 0 || !piece.is_empty() {
-                        read(sample, span.start + from as u64, piece)?;
-                    }
-                    pieces[sample] = piece;
+        // BLAKE3 is fastest on powers of two.
+        let piece_bytes = longest.clamp(1, 1 << (buffer.max_bytes / spans.len().max(1)).ilog2());
+        let rooms = buffer.aligned(spans.len() * piece_bytes);
+        for from in (0..longest.max(1)).step_by(piece_bytes) {
+            let piece_of = |bytes: usize| bytes.saturating_sub(from).min(piece_bytes);
+            let mut pieces = SmallVec::<[&[u8]; 8]>::from_elem(&[], header.labels.len());
+            for (&(sample, ref span), room) in spans.iter().zip(rooms.chunks_mut(piece_bytes)) {
+                let piece = &mut room[..piece_of((span.end - span.start) as usize)];
+                if from == 0 || !piece.is_empty() {
+                    read(sample, span.start + from as u64, piece)?;
                 }
-                for (&packet, range) in header.packets.iter().zip(&packets) {
-                    let terms: SmallVec<[_; 8]> = bits(packet).map(|sample| pieces[sample]).collect();
-                    let start = payload_at + range.start + from;
-                    frames.set(start..start + piece_of(range.len()), &terms);
-                }
+                pieces[sample] = piece;
+            }
+            for (&packet, range) in header.packets.iter().zip(&packets) {
+                let terms: SmallVec<[_; 8]> = bits(packet).map(|sample| pieces[sample]).collect();
+                let start = payload_at + range.start + from;
+                set(start..start + piece_of(range.len()), &terms);
             }
         }
-        frames.finish(id);
         Ok(())
     }
 }
@@ -146,7 +198,7 @@ mod tests {
     use reshuffle_plan::Label;
 
     use super::*;
-    use crate::{block, pool::Pool, repair::SentBlock};
+    use crate::{block, frame::frames, pool::Pool, repair::SentBlock};
 
     fn content(sample: usize, offset: u64, into: &mut [u8]) -> Result<(), Infallible> {
         into.iter_mut().zip(offset..).for_each(|(byte, at)| *byte = (at * (sample as u64 + 3) % 251) as u8);
@@ -172,6 +224,13 @@ mod tests {
 
             let plain = block::encode(&header, &mut vec![], &mut vec![], content).unwrap().to_vec();
             prop_assert!(message == SentBlock::sharded(id, &plain, framed.sharding, &Pool::default()).message()[..]);
+
+            let (mut kept, mut streamed) = (vec![0xaa; framed.message_bytes()], Vec::new());
+            let take = |run: &[u8]| streamed.extend(frames(run).map(Result::unwrap).map(|it| (it.shard, it.bytes.to_vec())));
+            framed.stream(id, Some(&mut kept), &mut PieceBuffer::of_at_most(buffer_bytes), content, take).unwrap();
+            streamed.sort();
+            prop_assert!(kept == message);
+            prop_assert!(streamed.iter().flat_map(|(_, frame)| frame).eq(&message[framed.message_head.len()..]));
         }
     }
 }

@@ -15,6 +15,7 @@ pub mod block;
 pub mod cadence;
 pub mod control;
 pub mod frame;
+mod frame_runs;
 pub mod framed_block;
 mod job_state;
 pub mod key;

@@ -34,7 +34,7 @@ pub fn xor_of(target: &mut [u8], first: &[u8], second: &[u8]) {
 }
 
 /// Sets `target` to the XOR of any strings, each cut to its length or padded with zeros.
-fn xor_of_all(target: &mut [u8], terms: &[&[u8]]) {
+pub(crate) fn xor_of_all(target: &mut [u8], terms: &[&[u8]]) {
     xor_of(target, terms.first().unwrap_or(&&[][..]), terms.get(1).unwrap_or(&&[][..]));
     terms.iter().skip(2).for_each(|term| xor(target, term));
 }
@@ -43,7 +43,7 @@ fn xor_of_all(target: &mut [u8], terms: &[&[u8]]) {
 /// from memory that an ordinary store begins with. Other threads see them once this is dropped.
 pub struct UncachedWriter<'a>(&'a mut [u8]);
 
-const LINE_BYTES: usize = 64;
+pub(crate) const LINE_BYTES: usize = 64;
 /// The partial lines at the ends of a shorter run cost more than the whole ones save.
 const LEAST_UNCACHED_BYTES: usize = 512;
 

@@ -92,8 +92,8 @@ pub fn run(args: Args) -> Result<()> {
         memory: host::memory(),
         identity,
     };
-    let pool =
-        SenderThreads::start(&Encoder::new(reader, config.identity.incarnation), threads, &network.waker());
+    let encoder = Encoder::new(reader, config.identity.incarnation).sending_through(network.outlet());
+    let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(Box::new(on_goal));

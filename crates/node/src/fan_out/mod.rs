@@ -4,4 +4,8 @@ mod counters;
 mod loss;
 mod workers;
 
-pub use self::{counters::Counters, loss::LossyPath, workers::Workers};
+pub use self::{
+    counters::Counters,
+    loss::LossyPath,
+    workers::{Links, Workers},
+};

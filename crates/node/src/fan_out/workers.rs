@@ -41,6 +41,9 @@ const FULL_PER_LONG: u64 = 8;
 const BATCHES_UNDER_WAY: u64 = 3;
 const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
 
+/// Those of one block's receivers.
+pub type Links = SmallVec<[LinkId; 8]>;
+
 pub struct Workers {
     queues: FxHashMap<LinkId, WorkerQueue>,
     /// Under each of their aliases.
@@ -54,6 +57,7 @@ pub struct Workers {
     batch_bytes: u64,
     /// As of the last check.
     is_congested: bool,
+    active: usize,
     check_at: Time,
     unchecked_bytes: u64,
 }
@@ -100,6 +104,7 @@ impl Workers {
             max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
             batch_bytes: 0,
             is_congested: false,
+            active: 0,
             check_at: Time::ZERO,
             unchecked_bytes: 0,
         }
@@ -238,21 +243,24 @@ impl Workers {
         overflows
     }
 
-    fn links_of(&self, to: &Receivers) -> Vec<LinkId> {
+    fn links_of(&self, to: &Receivers) -> Links {
         match to {
-            Receivers::Everybody => self.links(),
-            Receivers::These(addresses) => {
-                let mut links = Vec::with_capacity(addresses.len());
-                links.extend(addresses.iter().filter_map(|address| self.by_address.get(address)).flatten());
-                links
-            }
+            Receivers::Everybody => self.links().into(),
+            Receivers::These(addresses) => addresses
+                .iter()
+                .filter_map(|address| self.by_address.get(address))
+                .flatten()
+                .copied()
+                .collect(),
         }
     }
 
     /// The receivers whose queues have room, and how many others there are.
-    pub fn with_room(&self, to: &Receivers) -> (Vec<LinkId>, u64) {
+    pub fn with_room(&self, to: &Receivers) -> (Links, u64) {
         let (full_bytes, mut links) = (self.full_queue_bytes(), self.links_of(to));
-        let overflows = links.extract_if(.., |link| self.queues[link].queued_bytes() >= full_bytes).count();
+        let receivers = links.len();
+        links.retain(|link| self.queues[link].queued_bytes() < full_bytes);
+        let overflows = receivers - links.len();
         (links, overflows as u64)
     }
 
@@ -278,9 +286,14 @@ impl Workers {
             if is_congested != self.is_congested {
                 tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
             }
-            self.is_congested = is_congested;
+            (self.is_congested, self.active) = (is_congested, active);
         }
         self.is_congested
+    }
+
+    /// How many were taking part in the stream, at the last check for congestion.
+    pub fn active(&self) -> usize {
+        self.active
     }
 
     /// Whether queues that wait for disks are about to drop. As the master does, it leaves one worker in 32 behind.

@@ -1,17 +1,19 @@
 //! Addresses frames as datagrams, to the smallest group that holds their receivers.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, rc::Rc};
+use std::{collections::BTreeMap, net::Ipv4Addr};
 
 use bytes::Bytes;
 use reshuffle_multicast::{
-    datagram::{MAX_RECEIVERS, ReceiverId, Sealer, UnsealedBurst, overhead_bytes},
+    datagram::{ReceiverId, Sealer, UnsealedBurst},
     framing::receiver_id,
     groups::{EVERYBODY, GroupTable, Groups},
 };
-use reshuffle_node::LinkId;
-use reshuffle_wire::multicast::{IP_UDP_HEADER_BYTES, SHORT_DATAGRAM};
+use reshuffle_node::{LinkId, fan_out::Links};
+use reshuffle_wire::multicast::SHORT_DATAGRAM;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
+
+use crate::route::Route;
 
 pub struct DatagramSender {
     groups: Groups,
@@ -28,13 +30,6 @@ struct Directory {
     workers: FxHashMap<LinkId, (u16, ReceiverId)>,
 }
 
-/// How a block reaches its receivers.
-pub struct Route {
-    pub links: Vec<LinkId>,
-    ids: SmallVec<[ReceiverId; 16]>,
-    group: Ipv4Addr,
-}
-
 impl DatagramSender {
     pub fn new(groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
         Self { groups, mtu, sealer: Sealer::new(secret), names: BTreeMap::new(), directory: None }
@@ -46,6 +41,10 @@ impl DatagramSender {
 
     pub fn key(&self) -> [u8; 20] {
         self.sealer.key().to_bytes()
+    }
+
+    pub fn sealer_for(&mut self, datagrams: u64) -> Sealer {
+        self.sealer.split_off(datagrams)
     }
 
     pub fn add_worker(&mut self, link: LinkId, name: String) {
@@ -60,7 +59,7 @@ impl DatagramSender {
     }
 
     /// The `links` are those of workers that were added.
-    pub fn route(&mut self, links: Vec<LinkId>) -> Rc<Route> {
+    pub fn route(&mut self, links: Links) -> Route {
         let Directory { table, workers } = self.directory.get_or_insert_with(|| Directory {
             table: GroupTable::new(&self.groups, self.names.values().map(String::as_str)),
             workers: (0..=u16::MAX)
@@ -69,22 +68,20 @@ impl DatagramSender {
                 .collect(),
         });
         let (places, ids): (SmallVec<[_; 16]>, _) = links.iter().map(|link| workers[link]).unzip();
-        Rc::new(Route { links, ids, group: self.groups.address(table.smallest_with(&places)) })
+        Route { links, ids, group: self.groups.address(table.smallest_with(&places)), mtu: self.mtu }
     }
 
     /// A [`SHORT_DATAGRAM`] for one worker, with its group.
     pub fn short(&mut self, link: LinkId) -> (Ipv4Addr, UnsealedBurst) {
         let ids = SmallVec::from_iter(self.names.get(&link).map(|name| receiver_id(name)));
-        let route = Route { links: vec![link], ids, group: self.groups.address(EVERYBODY) };
+        let route =
+            Route { links: smallvec![link], ids, group: self.groups.address(EVERYBODY), mtu: self.mtu };
         self.address(&route, SHORT_DATAGRAM.into(), SHORT_DATAGRAM.len())
     }
 
     /// The frames are of one block. They lie end to end, and all but the last have `frame_bytes`.
     pub fn address(&mut self, route: &Route, frames: Bytes, frame_bytes: usize) -> (Ipv4Addr, UnsealedBurst) {
         let frame_bytes = frame_bytes.min(frames.len());
-        // A datagram that lists nobody is for the whole group.
-        let fits = IP_UDP_HEADER_BYTES + overhead_bytes(route.ids.len()) + frame_bytes <= self.mtu.into();
-        let listed = if fits && route.ids.len() <= MAX_RECEIVERS { &route.ids[..] } else { &[] };
-        (route.group, self.sealer.prepare(listed, frames, frame_bytes))
+        (route.group, self.sealer.prepare(route.listed(frame_bytes), frames, frame_bytes))
     }
 }

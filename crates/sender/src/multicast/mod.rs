@@ -13,6 +13,7 @@
 //! | `departures` | which datagrams the shell's threads have yet to seal and send |
 //! | `announcer` | the announcements that wait to share a packet |
 //! | `queue` | what goes next, and when |
+//! | `one_pass_pace` | when an encoder may send a batch itself, past that queue |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
 //! | `descent` | whether a rate that keeps sinking has to |
 //! | `receiver_pace` | how fast one worker may be sent to |
@@ -22,6 +23,7 @@ mod announcer;
 mod datagrams;
 mod departures;
 mod descent;
+mod one_pass_pace;
 mod queue;
 mod rate;
 mod receiver_pace;
@@ -40,23 +42,27 @@ use reshuffle_wire::{
     frame::{BlockId, Incarnation},
     message,
     multicast::{
-        Announcement, MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes, datagram_wire_bytes,
+        Announcement, BLOCKS_TAKING_TURNS, MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes,
+        datagram_wire_bytes,
     },
     relay::{FromRelay, Purpose, Receivers},
 };
 
 use self::{
     announcer::Announcer,
-    datagrams::{DatagramSender, Route},
+    datagrams::DatagramSender,
     departures::Departures,
+    one_pass_pace::OnePassPace,
     queue::{Content, LinkQueue, Transmission},
     rate::RateController,
     receiver_pace::ReceiverPace,
     share::{ShareUsage, WaitsFor},
 };
 use super::{
+    one_pass::{MOST_DATAGRAMS, OnePass},
+    route::Route,
     throughput::Throughput,
-    transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport},
+    transport::{Asker, Burst, ChunkId, Departure, Event, FetchId, Room, Transport},
     worker_links::{Heard, RECHECK_PAUSE_AFTER, WorkerLinks},
 };
 
@@ -77,6 +83,11 @@ pub struct MulticastTransport {
     announcer: Announcer,
     queue: LinkQueue,
     departures: Departures<Sequel>,
+    one_pass: OnePassPace,
+    /// Present if a batch was held back since the last poll.
+    one_pass_wait: Option<(Time, WaitsFor)>,
+    /// Short messages' bytes on the wire, until `one_pass` is charged for them.
+    message_bytes: u64,
     throughput: Throughput,
     receiver_pace: ReceiverPace,
     rate: RateController,
@@ -118,6 +129,9 @@ impl MulticastTransport {
             announcer: Announcer::default(),
             queue: LinkQueue::default(),
             departures: Departures::new(socket_link),
+            one_pass: OnePassPace::default(),
+            one_pass_wait: None,
+            message_bytes: 0,
             throughput: Throughput::default(),
             receiver_pace: ReceiverPace::default(),
             rate: RateController::default(),
@@ -174,6 +188,7 @@ impl MulticastTransport {
         let wire_bytes = connection_wire_bytes(bytes, self.mtu().unwrap_or(MIN_MTU));
         self.links.counters.tally().link_bytes += wire_bytes;
         self.queue.charge(wire_bytes);
+        self.message_bytes += wire_bytes;
         self.share.count_sent(wire_bytes);
     }
 
@@ -185,11 +200,14 @@ impl MulticastTransport {
     fn measure_share(&mut self, now: Time) {
         let (share, rate) =
             (self.links.assignment.and_then(|it| it.bits_per_second), self.rate.bits_per_second());
+        let one_pass_wait = self.one_pass_wait.take();
         let waits_for = match self.mtu().and_then(|mtu| self.queue.due_at(rate, mtu)) {
             Some(_) if rate != share || self.is_paused(now) => WaitsFor::SomethingElse,
             Some(at) if at > now => WaitsFor::ItsShare,
             Some(_) => WaitsFor::Nothing,
-            None => WaitsFor::SomethingElse,
+            None => {
+                one_pass_wait.filter(|_| rate == share).map_or(WaitsFor::SomethingElse, |(_, cause)| cause)
+            }
         };
         self.share.measure(now, share, waits_for);
     }
@@ -200,11 +218,35 @@ impl MulticastTransport {
             let (paused, rate) = (self.is_paused(now), self.rate.bits_per_second());
             let Some((content, wire_bytes)) = self.queue.pop_due(now, rate, mtu, paused) else { break };
             let sent_bytes = self.send(now, content, wire_bytes, out);
-            self.rate.count_sent(now, sent_bytes);
-            self.share.count_sent(sent_bytes);
-            self.throughput.count(now, sent_bytes);
+            self.one_pass.charge(now, sent_bytes);
+            self.count_sent(now, sent_bytes);
         }
         self.departures.flush_unless_busy(&self.throughput, out);
+    }
+
+    fn count_sent(&mut self, now: Time, wire_bytes: u64) {
+        self.rate.count_sent(now, wire_bytes);
+        self.share.count_sent(wire_bytes);
+        self.throughput.count(now, wire_bytes);
+    }
+
+    fn datagrams(&mut self) -> &mut DatagramSender {
+        &mut self.open.as_mut().expect("nothing is sent before the sockets are open").datagrams
+    }
+
+    /// To those of the receivers that have room.
+    fn route(&mut self, to: &Receivers) -> Route {
+        let (links, overflows) = self.links.workers.with_room(to);
+        self.links.counters.tally().overflows += overflows;
+        self.datagrams().route(links)
+    }
+
+    /// A block counts as queued only once all of it has gone. A worker cannot take in one that a pause has cut short.
+    fn count_whole_block(&mut self, now: Time, route: &Route, block: Announcement, payload_bytes: u32) {
+        self.links.counters.tally().payload_bytes += u64::from(payload_bytes);
+        for &link in &route.links {
+            self.links.workers.count_sent(now, link, block.block_bytes.into());
+        }
     }
 
     /// Returns the bytes on the wire.
@@ -243,14 +285,8 @@ impl MulticastTransport {
 
     /// Sends the next few frames. The rest go back into the queue, or else the block is announced.
     fn multicast_some(&mut self, now: Time, mut transmission: Box<Transmission>, out: &mut Outbox) -> u64 {
-        let datagrams =
-            &mut self.open.as_mut().expect("nothing is sent before the sockets are open").datagrams;
         let Transmission { burst, chunk, route, .. } = &mut *transmission;
-        let route = route.get_or_insert_with(|| {
-            let (links, overflows) = self.links.workers.with_room(&burst.to);
-            self.links.counters.tally().overflows += overflows;
-            datagrams.route(links)
-        });
+        let route = route.get_or_insert_with(|| Rc::new(self.route(&burst.to)));
         let (route, chunk) = (route.clone(), *chunk);
         if route.links.is_empty() {
             self.events.extend(chunk.map(Event::Crossed));
@@ -258,18 +294,14 @@ impl MulticastTransport {
         }
 
         let frames = transmission.take_frames(self.rate.bits_per_second());
-        let burst = datagrams.address(&route, frames, transmission.frame_bytes);
+        let burst = self.datagrams().address(&route, frames, transmission.frame_bytes);
         let wire_bytes =
             self.depart(burst, if chunk.is_some() { Purpose::Stream } else { Purpose::Repair }, out);
         self.receiver_pace.charge(now, &route.links, wire_bytes);
         if !transmission.is_done() {
             self.queue.resume(transmission, self.links.workers.len(), self.rate.bits_per_second());
         } else if let Some((chunk, block)) = chunk.zip(transmission.burst.announcement) {
-            self.links.counters.tally().payload_bytes += u64::from(transmission.burst.payload_bytes);
-            // Only now does it count as queued. A worker cannot take in a block that a pause has cut short.
-            for &link in &route.links {
-                self.links.workers.count_sent(now, link, block.block_bytes.into());
-            }
+            self.count_whole_block(now, &route, block, transmission.burst.payload_bytes);
             self.departures.add_sequel(Sequel::Announce { chunk, block, route });
         }
         wire_bytes
@@ -354,6 +386,7 @@ impl Transport for MulticastTransport {
             Heard::Request(event) => {
                 if let Event::Repair { request, .. } = &event {
                     self.rate.count_lost(link, request.block.number, request.missing.len());
+                    self.one_pass.count_repair_request();
                 }
                 self.events.push_back(event);
             }
@@ -378,6 +411,8 @@ impl Transport for MulticastTransport {
         let senders = self.links.assignment.map_or(1, |it| it.relays);
         self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len(), senders);
         self.links.workers.allow_for_batches(self.announcer.extra_batch_bytes());
+        self.one_pass.set_link(now, self.rate.bits_per_second(), &self.throughput);
+        self.one_pass.charge(now, std::mem::take(&mut self.message_bytes));
         self.send_due(now, out);
         self.announce_and_answer(now, out);
         self.measure_share(now);
@@ -389,11 +424,14 @@ impl Transport for MulticastTransport {
         let due_at = due_at.map(|at| at.max(self.receiver_pace.due_at()));
         let waits = self.is_paused(now) && !self.queue.has_repairs();
         let due_at = due_at.map(|at| if waits { now + RECHECK_PAUSE_AFTER } else { at });
-        [due_at, self.announcer.due_at(), self.links.report_at()].into_iter().flatten().min()
+        [due_at, self.one_pass_wait.map(|(until, _)| until), self.announcer.due_at(), self.links.report_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn take_report(&mut self, now: Time) -> Option<ToMaster> {
-        self.links.take_report(now, self.queue.take_fell_idle())
+        self.links.take_report(now, self.queue.take_fell_idle() | self.one_pass.take_fell_idle())
     }
 
     fn shut_down(&mut self, out: &mut Outbox) {
@@ -433,6 +471,51 @@ impl Transport for MulticastTransport {
         }
         self.links.counters.follow_sender(serial);
         self.queue.push(now, Content::multicast(burst, Some(chunk)));
+    }
+
+    /// Many blocks are under way at once in one pass, so no worker may be a receiver of more than a few.
+    fn departure_for(&mut self, now: Time, to: &Receivers) -> Departure {
+        let is_spread = (1..=self.links.workers.active() / BLOCKS_TAKING_TURNS).contains(&to.listed());
+        let Some(free_at) = self.one_pass.free_at().filter(|_| is_spread && self.is_connected()) else {
+            return Departure::Queued;
+        };
+        let paused_until =
+            if self.is_paused(now) { now + RECHECK_PAUSE_AFTER } else { self.receiver_pace.due_at() };
+        let waits = [(paused_until, WaitsFor::SomethingElse), (free_at, WaitsFor::ItsShare)];
+        self.one_pass_wait = waits.into_iter().find(|&(until, _)| until > now);
+        if self.one_pass_wait.is_some() { Departure::Later } else { Departure::InOnePass }
+    }
+
+    fn begin_one_pass(&mut self, now: Time, blocks: &[(&Receivers, u64)], serial: u64) -> Option<OnePass> {
+        self.links.counters.follow_sender(serial);
+        let routes = Vec::from_iter(blocks.iter().map(|&(to, bytes)| {
+            let route = self.route(to);
+            self.receiver_pace.charge(now, &route.links, bytes);
+            route
+        }));
+        let charged_bytes = blocks.iter().map(|(_, bytes)| bytes).sum();
+        Some(OnePass {
+            sealer: self.datagrams().sealer_for(MOST_DATAGRAMS),
+            routes,
+            keeps_frames: self.one_pass.begin(now, blocks.len(), charged_bytes),
+            charged_bytes,
+            datagrams: 0,
+            sealed_bytes: 0,
+            checked: Vec::with_capacity(blocks.len()),
+        })
+    }
+
+    fn end_one_pass(&mut self, now: Time, pass: OnePass, out: &mut Outbox) {
+        let wire_bytes = pass.sealed_bytes + pass.datagrams * datagram_wire_bytes(0);
+        self.one_pass.end(now, pass.charged_bytes, wire_bytes);
+        self.links.counters.count(Purpose::Stream, 0, wire_bytes);
+        self.count_sent(now, wire_bytes);
+        for (route, (block, payload_bytes)) in pass.routes.iter().zip(pass.checked) {
+            if !route.links.is_empty() {
+                self.count_whole_block(now, route, block, payload_bytes);
+                self.announce(now, block, &route.links, out);
+            }
+        }
     }
 
     fn withdraw_stream(&mut self, _: &mut Outbox) {

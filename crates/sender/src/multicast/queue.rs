@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_multicast::datagram::overhead_bytes;
+use reshuffle_multicast::datagram::{MAX_BURST_DATAGRAMS, overhead_bytes};
 use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_wire::{
     frame::frames,
@@ -15,15 +15,14 @@ use reshuffle_wire::{
     relay::{FromRelay, Purpose},
 };
 
-use super::datagrams::Route;
 use crate::{
+    route::Route,
     throughput::Throughput,
     transport::{Burst, ChunkId},
 };
 
-/// What one system call can send: 64 KiB with the seals, in 64 datagrams.
+/// What one system call can send: 64 KiB with the seals.
 const MAX_TURN_BYTES: usize = 63_000;
-const MAX_TURN_DATAGRAMS: usize = 64;
 /// On a slow link a turn is shorter, so that a repair need not wait long.
 const MAX_TURN_TAKES: Duration = ms(5);
 /// A block counts against a worker's window only once all of it has gone. Until then its socket must have room for it.
@@ -71,7 +70,7 @@ impl Transmission {
         let frames =
             bytes_in(MAX_TURN_TAKES, bits_per_second).min(u32::MAX.into()) as usize / self.frame_bytes;
         let most = MAX_TURN_BYTES / (self.frame_bytes + overhead_bytes(self.listed()));
-        (frames.min(most).clamp(1, MAX_TURN_DATAGRAMS) * self.frame_bytes).min(self.unsent.len())
+        (frames.min(most).clamp(1, MAX_BURST_DATAGRAMS) * self.frame_bytes).min(self.unsent.len())
     }
 
     fn listed(&self) -> usize {

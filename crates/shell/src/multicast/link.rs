@@ -20,6 +20,7 @@ use super::{
     Interface, MulticastReceiver, MulticastSender,
     intake::Intake,
     lanes::{Bursts, SendingLanes},
+    outlet::MulticastOutlet,
 };
 
 pub struct MulticastLink {
@@ -48,6 +49,7 @@ impl MulticastLink {
         interface: &Interface,
         (group, port, ttl): (Ipv4Addr, u16, u8),
         address: String,
+        outlet: &Arc<MulticastOutlet>,
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
         let mut secret = [0; 20];
@@ -55,7 +57,11 @@ impl MulticastLink {
         let report = SocketReport::Sending { address, mtu: mtu_of(interface, group)?, secret };
         Ok(Self {
             id,
-            state: State::Sending(SendingLanes::start(MulticastSender::new(interface, port, ttl)?, &waker)),
+            state: State::Sending(SendingLanes::start(
+                MulticastSender::new(interface, port, ttl)?,
+                outlet,
+                &waker,
+            )),
             report: Some(report),
         })
     }

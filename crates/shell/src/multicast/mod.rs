@@ -5,6 +5,7 @@ mod intake;
 mod interface;
 mod lanes;
 mod link;
+mod outlet;
 mod receiver;
 mod sender;
 
@@ -13,13 +14,13 @@ use std::{io, os::fd::AsFd, time::Duration};
 pub use reshuffle_wire::multicast::{ETHERNET_HEADER_BYTES, IP_UDP_HEADER_BYTES};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-pub(crate) use self::link::MulticastLink;
 pub use self::link::address_towards;
 pub use self::{
     interface::Interface,
     receiver::{MulticastReceiver, receive_buffer_overflows},
     sender::MulticastSender,
 };
+pub(crate) use self::{link::MulticastLink, outlet::MulticastOutlet};
 
 /// Returns false if the socket is still not ready after `timeout`.
 fn await_ready(socket: impl AsFd, ready: PollFlags, timeout: Duration) -> io::Result<bool> {

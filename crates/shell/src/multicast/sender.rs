@@ -8,6 +8,7 @@ use std::{
 };
 
 use quinn_udp::{Transmit, UdpSocketState};
+use reshuffle_multicast::datagram::{MAX_BURST_BYTES, MAX_BURST_DATAGRAMS};
 use rustix::event::PollFlags;
 use socket2::{Domain, Socket, Type};
 
@@ -20,9 +21,6 @@ const SOURCE_PORTS: usize = 32;
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// Before a burst waits for room. Otherwise one slow queue of the interface would stop every thread in turn.
 const SOCKETS_TRIED: usize = 4;
-const MAX_BURST_BYTES: usize = 65_507;
-/// Older kernels take no more in one call.
-const MAX_BURST_DATAGRAMS: usize = 64;
 const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 pub struct MulticastSender {
