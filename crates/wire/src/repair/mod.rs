@@ -4,6 +4,8 @@
 //! stands in for any lost one, so parity pays only for the worst receiver's.
 
 mod assembler;
+#[cfg(target_arch = "x86_64")]
+mod gfni;
 mod parity;
 mod sent;
 #[cfg(test)]

@@ -8,7 +8,7 @@
 //! The library's field has a Cantor basis. There the product of a point's distances from an aligned run of 2^n points is its
 //! distance from the first, shifted right by n. The distance between two points is their XOR.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use reed_solomon_simd::engine::{DefaultEngine, Engine, GF_MODULUS, ShardsRefMut, tables::get_exp_log};
 
@@ -25,7 +25,7 @@ pub type Parity = BTreeMap<u16, Vec<u8>>;
 
 /// Works out the `wanted` parity shards, which are in order. A short original counts as padded with zeros.
 pub fn encode<'a>(sharding: Sharding, original: impl Fn(u16) -> &'a [u8], wanted: &[u16]) -> Parity {
-    let (engine, shard_bytes) = (DefaultEngine::new(), sharding.shard_bytes);
+    let (engine, shard_bytes) = (engine(), sharding.shard_bytes);
     let runs_of = |width: u16| wanted.chunk_by(move |a, b| a / width == b / width);
     let widths = (0..=LONGEST_RUN.ilog2()).map(|log| 1 << log);
     let width = widths.min_by_key(|&it| runs_of(it).count() as u32 * (2 + it.ilog2())).unwrap_or(1);
@@ -34,7 +34,7 @@ pub fn encode<'a>(sharding: Sharding, original: impl Fn(u16) -> &'a [u8], wanted
     for wanted in runs_of(width) {
         let target = original_runs + wanted[0] / width;
         let (mut sum, log_all) =
-            (WeightedSum::new(&engine, wide.len()), log_distances_below(original_runs, target));
+            (WeightedSum::new(engine, wide.len()), log_distances_below(original_runs, target));
         for run in 0..sharding.originals.div_ceil(width) {
             for (shard, into) in (run * width..).zip(wide.chunks_mut(shard_bytes)) {
                 xor_of(into, if shard < sharding.originals { original(shard) } else { &[] }, &[]);
@@ -69,15 +69,26 @@ pub fn decode(sharding: Sharding, block: &mut [u8], present: &[bool], received: 
         log_distances_below(first_parity_point(sharding), point) - log_distances(&lost)
             + log_distances(&points)
     };
-    let (engine, log_spreads) =
-        (DefaultEngine::new(), Vec::from_iter(points.iter().copied().map(log_spread)));
+    let (engine, log_spreads) = (engine(), Vec::from_iter(points.iter().copied().map(log_spread)));
     for &shard in &lost {
-        let (mut sum, log_all) = (WeightedSum::new(&engine, sharding.shard_bytes), log_spread(shard));
+        let (mut sum, log_all) = (WeightedSum::new(engine, sharding.shard_bytes), log_spread(shard));
         for ((point, log_spread), remainder) in points.iter().zip(&log_spreads).zip(remainders.values()) {
             sum.add(remainder, log_all - log(shard ^ point) - log_spread);
         }
         block[place(shard)].copy_from_slice(&sum.finish());
     }
+}
+
+/// The fastest for this processor.
+fn engine() -> &'static dyn Engine {
+    static ENGINE: LazyLock<Box<dyn Engine + Send + Sync>> = LazyLock::new(|| {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(gfni) = super::gfni::Gfni::detect() {
+            return Box::new(gfni);
+        }
+        Box::new(DefaultEngine::new())
+    });
+    &**ENGINE
 }
 
 fn first_parity_point(sharding: Sharding) -> u16 {
@@ -91,13 +102,13 @@ fn as_shards(bytes: &mut [u8], count: usize) -> ShardsRefMut<'_> {
 
 /// Horner's rule, since the library multiplies only in place: the sum is kept divided by the weight of its last term.
 struct WeightedSum<'a> {
-    engine: &'a DefaultEngine,
+    engine: &'a dyn Engine,
     bytes: Vec<u8>,
     log_last_weight: i64,
 }
 
 impl<'a> WeightedSum<'a> {
-    fn new(engine: &'a DefaultEngine, bytes: usize) -> Self {
+    fn new(engine: &'a dyn Engine, bytes: usize) -> Self {
         Self { engine, bytes: vec![0; bytes], log_last_weight: 0 }
     }
 
