@@ -170,7 +170,7 @@ mod tests {
             let mut units = [[0; SHARD_UNIT_BYTES]; 64];
             blake3::Hasher::new().finalize_xof().fill(units.as_flattened_mut());
             for (size, run) in
-                [1, 2, 8, 32].into_iter().flat_map(|size| [0, 1, 5, 700].map(|run| (size, run)))
+                [1, 2, 8, 32].into_iter().flat_map(|size| [0, 1, 5, 600].map(|run| (size, run)))
             {
                 engine.ifft(&mut ShardsRefMut::new(32, 2, &mut units), 0, size, size, run * size);
                 engine.fft(&mut ShardsRefMut::new(32, 2, &mut units), 0, size, size, 3 * run * size);
