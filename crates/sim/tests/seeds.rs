@@ -123,6 +123,11 @@ fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
 }
 
 #[test]
+fn the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch() {
+    assert_eq!(run(401_890_080_699).err(), None);
+}
+
+#[test]
 fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
     assert_eq!(run(400_390_060_130).err(), None);
 }
@@ -251,6 +256,11 @@ fn announcements_to_many_workers_leave_room_on_a_slow_link() {
     for seed in [1_007_030_435, 1_007_141_159] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn repairs_for_workers_that_have_left_do_not_hold_up_the_members() {
+    assert_eq!(run(201_640_080_421).err(), None);
 }
 
 #[test]
@@ -474,6 +484,11 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
     ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_master_that_changes_its_run_needs_the_ledger_that_it_had_taken_for_foreign() {
+    assert_eq!(run(14_000_013_856).err(), None);
 }
 
 #[test]
