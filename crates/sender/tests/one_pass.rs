@@ -33,7 +33,7 @@ use reshuffle_wire::{
 
 const MASTER: LinkId = LinkId(1);
 const SOCKETS: LinkId = LinkId(2);
-const WORKERS: u32 = 64;
+const WORKERS: u32 = 128;
 const SAMPLE_BYTES: u64 = 300_000;
 const BITS_PER_SECOND: u64 = 18_000_000_000;
 const SECRET: [u8; 20] = [7; 20];
