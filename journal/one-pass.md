@@ -1,0 +1,61 @@
+# Reading, hashing and sending in one pass
+
+**The problem.** [One multicast sender](one-multicast-sender.md) made 61 Gbit/s, or 0.47 of a bare loop, where we aim at 100 and 0.6. Encoders wrote frames to main memory, and other threads read them back to seal them.
+In a profile, AES-GCM took 0.27 s a GB on those cold frames, and 0.11 on hot ones.
+
+## The design
+
+    the loop: route, pace -> an encoder: read, hash, XOR, seal, send -> the loop: announce
+
+We had three reasons not to build this.
+
+| objection | answer |
+|---|---|
+| A batch must be paced before it is read | It is charged by the size profile's estimate, and that is put right afterwards. That is coarse, so it is done only from 16 Gbit/s on, and never for an object store. Below that, cores are to spare |
+| Blocks could not take turns, which slow ports need | One thread makes 5 Gbit/s, and sixteen interleave by themselves. A block takes this way only if at most one active worker in eight receives it |
+| Repair needs a copy | A block can already be made again from the corpus. Each request has the next 16 blocks also written to memory, so under steady loss all are |
+
+Most of a block leaves before its hashes are known. That is safe, since workers use only what is announced. A batch that fails comes back through the same code as before.
+
+Fetches and early starts need an order among blocks, so during those the stream takes the queue. The two ways share one cap, and can be mixed.
+The simulation never reaches such rates. So `sender/tests/one_pass.rs` drives this way on a clock of its own, and `make roofline` checks it with real workers. No fault run has reached it.
+
+Options that we did not build:
+
+- **Sealing in the encoder, and only sending elsewhere.** That moves the cold read from the cipher to the kernel's copy. Reading the corpus shows that to cost as much, 0.2 s a GB.
+- **Sending a whole block just after it is encoded.** Its 2 MB do not fit a core's cache.
+- **`vmsplice` and `splice`,** which would spare the kernel's fresh pages even on a veth. Nothing tells when such a page is free again, so a slow receiver's datagrams would be overwritten. `MSG_ZEROCOPY` does tell, but copies for a local receiver, so we could not have measured it.
+
+## What each change gave
+
+The trials are commit `6a59633a`, chosen by variables. One run of 2 s each, on a quiet 32-core EPYC without GFNI. In Gbit/s, and CPU seconds a GB:
+
+| | 1 MB | 16 KB | MTU 1500, 1% lost |
+|---|---|---|---|
+| two passes, and trainers that keep their slices | 60.2, 1.85 | | |
+| one pass, with those trainers | 67.1, 1.65 | | |
+| two passes, and trainers that discard | 63.0, 1.88 | 34.0, 2.83 | 48.8, 2.27 |
+| one pass, with those | 75.5, 1.61 | 37.7, 2.97 | 49.4, 2.40 |
+| and one look-up in the manifest for a sample, where there were two | | 39.6, 2.82 | |
+| the bare loop | 122 to 133 | 91 to 94 | 116 |
+| the bare loop, if it is heard | 79 to 94 | 66 to 70 | 79 to 82 |
+
+**The trainers are a change of the benchmark, and no gain of the sender's.** They kept their slices, so in each epoch of under 2 s the stream waited 160 ms for room. They now discard as the PyTorch dataset does.
+Under loss that is all of the rise from 42 Gbit/s: one pass gains nothing there, since the frames go to memory anyway, and parity reads them back cold.
+
+**Parity with GFNI.** The library's widest engine is AVX2. With two affine instructions for 64 bytes, the transform and the products fell from 1.12 to 0.55 times the time in BLAKE3, which is 5% of a lossy sender's CPU.
+That is one profile each on a busy EPYC that has GFNI. The quiet machine had none.
+
+These changed nothing beyond the noise, and were dropped:
+
+| trial | 1 MB | 16 KB | to relays |
+|---|---|---|---|
+| none | 75.5 | 39.6 | 62.3 |
+| pieces of a half, and of a quarter the size | 76.8, 75.3 | | 60.5 at a quarter |
+| no pace for each receiver | 76.9 | | |
+| twice the batches under way | 78.8, but the same share | | |
+| both, and announcements held three times as long | | 39.3 | |
+| eight bursts in a row from one port, so that fewer far cores are woken | 77.0 | | |
+| no advice to the kernel before reads | | 38.7 | |
+| encoders at the lowest priority | | | 59.6 |
+| huge pages for the heap | | | 60.6 |
