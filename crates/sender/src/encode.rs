@@ -98,7 +98,7 @@ impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
         let (blocks_made, reads_made) = Default::default();
         let pieces =
-            PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
+            PieceBuffer::of_at_most(if corpus.is_on_disk() { ({ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("PIECE").map_or(PIECE_BUFFER_BYTES >> 10, |it| it.parse().unwrap())); *V }) << 10 } else { REMOTE_ITEM_BYTES });
         Self {
             corpus,
             sender,
@@ -118,7 +118,7 @@ impl Encoder {
 
     /// A remote corpus answers so late that batches would not leave at the pace at which they were handed out.
     pub fn can_send(&self) -> bool {
-        self.outlet.is_some() && self.corpus.is_on_disk() && !self.reads_ahead()
+        self.outlet.is_some() && 0 == { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TWO").map_or(0, |it| it.parse().unwrap())); *V } && self.corpus.is_on_disk() && !self.reads_ahead()
     }
 
     /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
@@ -193,7 +193,7 @@ impl Encoder {
         // The disk then has all of the turn's reads in its queue at once.
         for OpenBlock { layout, readers } in blocks {
             for sample in bits(layout.summed) {
-                readers[sample].prefetch(layout.header.span(sample));
+                if 0 == { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("NOADVICE").map_or(0, |it| it.parse().unwrap())); *V } { readers[sample].prefetch(layout.header.span(sample)); }
             }
             self.reads_made.fetch_add(1, Ordering::Relaxed);
         }
@@ -334,7 +334,7 @@ fn open_block<'a>(
         item.samples.iter().map(|&sample| corpus.open(sample)).collect::<Result<_, _>>()?;
     let mut header = Header::new(labels, item.packets.clone(), stripe);
     for ((size, &sample), reader) in header.original_sizes.iter_mut().zip(&item.samples).zip(&readers) {
-        *size = reader.original_size().map_or_else(|| corpus.original_size(sample), Ok)?;
+        *size = reader.original_size().filter(|_| 0 == { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("LOOKUP").map_or(0, |it| it.parse().unwrap())); *V }).map_or_else(|| corpus.original_size(sample), Ok)?;
     }
     let start = item.span.as_ref().map_or(0, |span| span.start);
     while start > 0 && header.span(0).end <= start && header.stripe + 1 < header.stripes() {

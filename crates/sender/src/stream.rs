@@ -95,7 +95,7 @@ impl StreamSender {
     ) {
         let may_send = pool.can_send() && !has_fetches && !self.is_in_reading_order();
         let serial = self.assignment.as_ref().filter(|_| may_send).map(|it| it.serial);
-        let most_batches = ONE_PASS_WIDTHS * pool.width();
+        let most_batches = pool.width() * { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WIDTHS").map_or(ONE_PASS_WIDTHS, |it| it.parse().unwrap())); *V };
         self.queue.submit_while(pool, sizes, |batch, encoding| {
             let Some((serial, first)) = serial.zip(batch.items.front()).filter(|_| batch.mtu.is_some())
             else {

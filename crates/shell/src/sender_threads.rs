@@ -122,7 +122,7 @@ impl Load {
         self.worked += began.elapsed().min(LONGEST_COUNTED_TASK);
         if self.worked >= BUSY_FOR && !std::mem::replace(&mut self.has_yielded, true) {
             // On Linux that is this thread's alone. A refusal costs only speed.
-            _ = rustix::process::nice(BUSY_THREADS_NICENESS);
+            _ = rustix::process::nice(std::env::var("NICE").map_or(BUSY_THREADS_NICENESS, |it| it.parse().unwrap()));
         }
     }
 }

@@ -40,7 +40,7 @@ impl Announcer {
         let round_bits = 8 * workers as u64 * connection_wire_bytes(size_of::<Announcement>(), MIN_MTU);
         let seconds = bits_per_second.map_or(0.0, |rate| round_bits as f64 / rate.max(1) as f64);
         self.round_takes = Duration::from_secs_f64(seconds);
-        let bytes = self.announced.bytes_in(BATCH_EVERY);
+        let bytes = self.announced.bytes_in(BATCH_EVERY * { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ANNOUNCE").map_or(1, |it| it.parse().unwrap())); *V } as u32);
         self.batch_bytes = bytes.min(MAX_BATCH_BYTES / u64::from(senders.max(1)));
     }
 

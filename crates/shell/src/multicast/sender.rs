@@ -70,7 +70,7 @@ impl MulticastSender {
         longest_wait: Duration,
     ) -> io::Result<()> {
         let next_socket =
-            || &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) % self.sockets.len()];
+            || &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) / { static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("STICK").map_or(1, |it| it.parse().unwrap())); *V } % self.sockets.len()];
         let (mut socket, mut tries) = (next_socket(), 1);
         while !burst.is_empty() {
             let segments = self.offload.max_gso_segments();

@@ -83,7 +83,7 @@ pub fn decode(sharding: Sharding, block: &mut [u8], present: &[bool], received: 
 fn engine() -> &'static dyn Engine {
     static ENGINE: LazyLock<Box<dyn Engine + Send + Sync>> = LazyLock::new(|| {
         #[cfg(target_arch = "x86_64")]
-        if let Some(gfni) = super::gfni::Gfni::detect() {
+        if let Some(gfni) = super::gfni::Gfni::detect().filter(|_| std::env::var("NOGFNI").is_err()) {
             return Box::new(gfni);
         }
         Box::new(DefaultEngine::new())

@@ -5,7 +5,7 @@ use std::{
     fmt,
     io::{ErrorKind, IoSliceMut},
     mem,
-    net::{Ipv4Addr, SocketAddrV4},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     sync::{
         Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -32,7 +32,7 @@ use reshuffle_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use crate::{bench::Bench, corpus::CorpusReader};
+use crate::{bare::Cipher, bench::Bench, corpus::CorpusReader};
 
 const RANGE: &str = "239.192.0.0/16";
 const MAX_GROUPS: u32 = 2048;
@@ -46,6 +46,7 @@ const BURSTS_A_CALL: usize = 8;
 const MAX_BURST_BYTES: usize = 64 << 10;
 
 pub struct Auditor {
+    pub destinations: Vec<SocketAddr>,
     /// Each hears a part of the groups.
     sockets: Vec<Socket>,
     _members: Vec<Socket>,
@@ -80,7 +81,8 @@ impl Auditor {
             let sockets = (0..THREADS).map(listen).collect::<Result<_>>()?;
             let _members = addresses.chunks(GROUPS_A_SOCKET).map(join).collect::<Result<_>>()?;
             let (sender, expects_blocks, announced) = Default::default();
-            Ok(Self { sockets, _members, sender, expects_blocks, announced })
+            let destinations = addresses.iter().map(|&address| (address, PORT).into()).collect();
+            Ok(Self { destinations, sockets, _members, sender, expects_blocks, announced })
         })
     }
 
@@ -104,17 +106,12 @@ impl Auditor {
     pub fn run(&self, bench: &Bench, stop: &AtomicBool) -> Result<Audit> {
         let hear = |socket| {
             let mut blocks = Blocks::new(bench.corpus.reader(0)?);
-            self.hear(socket, &mut blocks, stop).inspect_err(|_| stop.store(true, Ordering::Relaxed))?;
+            self.audit(socket, &mut blocks, stop).inspect_err(|_| stop.store(true, Ordering::Relaxed))?;
             Ok(blocks)
         };
         let overflows = || bench.far.run(|| Ok(receive_buffer_overflows()?));
         let overflows_before = overflows()?;
-        let parts: Vec<Blocks> = bench.far.run(|| {
-            thread::scope(|scope| {
-                let all = Vec::from_iter(self.sockets.iter().map(|socket| scope.spawn(move || hear(socket))));
-                all.into_iter().map(|it| it.join().expect("the auditor does not panic")).collect()
-            })
-        })?;
+        let parts = self.on_each_socket(bench, hear)?;
         let announced = self.announced.lock().expect("no holder panics");
         let with_gaps =
             announced.iter().filter(|it| !parts.iter().any(|part| part.whole.contains(it))).count();
@@ -126,40 +123,67 @@ impl Auditor {
         })
     }
 
-    fn hear(&self, socket: &Socket, blocks: &mut Blocks, stop: &AtomicBool) -> Result<()> {
-        let offload = UdpSocketState::new(socket.into())?;
-        let (mut memory, mut openers) = (vec![0; BURSTS_A_CALL * MAX_BURST_BYTES], FxHashMap::default());
-        let mut opened = Vec::new();
-        // What was sent before the stop may still wait in the socket.
-        let mut bytes_since_stop = 0;
-        while bytes_since_stop < 2 * BUFFER_BYTES {
-            let is_stopped = stop.load(Ordering::Relaxed);
-            let mut bursts = Vec::from_iter(memory.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new));
-            let mut lengths = [RecvMeta::default(); BURSTS_A_CALL];
-            let count = match offload.recv(socket.into(), &mut bursts, &mut lengths) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock && is_stopped => break,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-                outcome => outcome?,
-            };
-            for (burst, RecvMeta { len, stride, .. }) in bursts.iter_mut().zip(lengths).take(count) {
-                bytes_since_stop += if is_stopped { len } else { 0 };
-                let Some((_, key)) = self.sender.get() else { continue };
-                for datagram in burst[..len].chunks(stride.max(1)) {
-                    let listed = datagram.get(RECEIVERS_AT..).and_then(<[u8]>::first_chunk);
-                    let receiver = ReceiverId::from_be_bytes(*listed.context("a datagram is cut short")?);
-                    let opener = openers.entry(receiver).or_insert_with(|| Opener::new(key, receiver));
-                    let plaintext = opener.open(datagram, &mut opened)?.plaintext;
-                    if plaintext != SHORT_DATAGRAM {
-                        blocks.accept(frames(plaintext).next().context("a datagram is empty")??)?;
-                    }
-                }
-            }
-            if count < BURSTS_A_CALL {
-                thread::sleep(Duration::from_micros(300));
-            }
-        }
-        Ok(())
+    /// Takes datagrams through a cipher and drops them, until `stop` is set.
+    pub fn drain(&self, bench: &Bench, stop: &AtomicBool) -> Result<()> {
+        let cipher = Cipher::new();
+        let take = |datagram: &mut [u8]| {
+            cipher.seal(datagram);
+            Ok(())
+        };
+        self.on_each_socket(bench, |socket| hear(socket, stop, take)).map(drop)
     }
+
+    fn on_each_socket<'a, T: Send>(
+        &'a self,
+        bench: &Bench,
+        work: impl Fn(&'a Socket) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        bench.far.run(|| {
+            thread::scope(|scope| {
+                let all = Vec::from_iter(self.sockets.iter().map(|socket| scope.spawn(|| work(socket))));
+                all.into_iter().map(|it| it.join().expect("the auditor does not panic")).collect()
+            })
+        })
+    }
+
+    fn audit(&self, socket: &Socket, blocks: &mut Blocks, stop: &AtomicBool) -> Result<()> {
+        let (mut openers, mut opened) = (FxHashMap::default(), Vec::new());
+        hear(socket, stop, |datagram| {
+            let Some((_, key)) = self.sender.get() else { return Ok(()) };
+            let listed = datagram.get(RECEIVERS_AT..).and_then(<[u8]>::first_chunk);
+            let receiver = ReceiverId::from_be_bytes(*listed.context("a datagram is cut short")?);
+            let opener = openers.entry(receiver).or_insert_with(|| Opener::new(key, receiver));
+            match opener.open(datagram, &mut opened)?.plaintext {
+                SHORT_DATAGRAM => Ok(()),
+                plaintext => blocks.accept(frames(plaintext).next().context("a datagram is empty")??),
+            }
+        })
+    }
+}
+
+fn hear(socket: &Socket, stop: &AtomicBool, mut take: impl FnMut(&mut [u8]) -> Result<()>) -> Result<()> {
+    let offload = UdpSocketState::new(socket.into())?;
+    let mut memory = vec![0; BURSTS_A_CALL * MAX_BURST_BYTES];
+    // What was sent before the stop may still wait in the socket.
+    let mut bytes_since_stop = 0;
+    while bytes_since_stop < 2 * BUFFER_BYTES {
+        let is_stopped = stop.load(Ordering::Relaxed);
+        let mut bursts = Vec::from_iter(memory.chunks_mut(MAX_BURST_BYTES).map(IoSliceMut::new));
+        let mut lengths = [RecvMeta::default(); BURSTS_A_CALL];
+        let count = match offload.recv(socket.into(), &mut bursts, &mut lengths) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && is_stopped => break,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            outcome => outcome?,
+        };
+        for (burst, RecvMeta { len, stride, .. }) in bursts.iter_mut().zip(lengths).take(count) {
+            bytes_since_stop += if is_stopped { len } else { 0 };
+            burst[..len].chunks_mut(stride.max(1)).try_for_each(&mut take)?;
+        }
+        if count < BURSTS_A_CALL {
+            thread::sleep(Duration::from_micros(300));
+        }
+    }
+    Ok(())
 }
 
 impl fmt::Display for Audit {

@@ -99,11 +99,13 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
         nodes[0].peak_memory_bytes()? / 1_000_000,
         100.0 * timing.repair_share,
     );
-    drop((nodes, auditor));
+    drop(nodes);
+    let heard = bare::rate_when_heard(bench, sample_bytes, network.mtu, &auditor)?;
+    drop(auditor);
     Ok(Figure {
         real_bytes_per_s: timing.link_bytes * (1.0 - timing.repair_share) / timing.seconds,
         bare_bytes_per_s: bare::rate(bench, sample_bytes, network.mtu)?,
-        remarks,
+        remarks: format!("bare {:.1} if heard; {remarks}", heard * 8e-9),
     })
 }
 
