@@ -31,7 +31,7 @@ Now any holder that shows such a record stops the master from directing anybody,
 | 5890047512 | it held a master to a late proposal, which the master had refused | it sees the refusal, and no longer guesses from the next save |
 | 11890047340 | at an upgrade it merged ballots, and lost that one was forced | a converted record is a child of its original |
 | 13000002233 | a record of another line ended a lease only if it had a release | so does one with none, after a fork |
-| 13020002538 | it compared the serials of two lines | it compares them only within the worker's line |
+| 13020002538, 413020004166 | it compared the serials of two lines | it compares them only within the worker's line. Our first fix knew a release by its contents, but both lines can make the same one |
 | 13410000213 | it took a disk from before the launch for a wiped one | a new folder that has a record is an old disk |
 | 413000000092 | it excused a forgotten drop only once a commit had shown the fork | it goes by the first limit's own condition, for the ballots after the worker's record |
 | 13400000102 | the operator never gave `init` again, though `status` rightly asked for it after an upgrade | it does, within the first limit |

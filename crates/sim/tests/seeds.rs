@@ -529,7 +529,7 @@ fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
 
 #[test]
 fn after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_reached() {
-    for seed in [13_320_002_430, 13_020_002_538] {
+    for seed in [13_320_002_430, 13_020_002_538, 413_020_004_166] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

@@ -198,13 +198,11 @@ impl Judge {
                     let record = entry.map(|entry| &entry.record);
                     record.inspect(|it| self.changes.obeys(host, it.number));
                     let may_have_forked = self.history.is_lost() || self.is_stale(host);
-                    let forked_line =
-                        record.filter(|_| may_have_forked).map(|it| self.records.releases_up_to(it.number));
                     self.workers[worker].obeys(
                         message.term,
                         directive,
                         record,
-                        forked_line,
+                        (&self.records, may_have_forked),
                         &mut self.slices,
                     )?;
                 }

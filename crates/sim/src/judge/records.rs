@@ -5,10 +5,7 @@ use std::{
     iter::successors,
 };
 
-use reshuffle_wire::{
-    control::{BallotNumber, Release},
-    record::JobRecord,
-};
+use reshuffle_wire::{control::BallotNumber, record::JobRecord};
 
 use super::{forgetting::Loss, quorum::Basis};
 
@@ -50,10 +47,6 @@ impl Records {
     /// The record and then its ancestors, the latest first.
     pub fn line(&self, number: BallotNumber) -> impl Iterator<Item = &Entry> {
         successors(self.get(number), |entry| self.get(entry.base?))
-    }
-
-    pub fn releases_up_to(&self, number: BallotNumber) -> Vec<Release> {
-        self.line(number).filter_map(|entry| entry.record.payload.release.clone()).collect()
     }
 
     /// The records in the line of one that the line of the other lacks.

@@ -28,7 +28,8 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Verdict, course::CourseWatch, disk::DiskWatch, ensure, slices::Slices, validation::ValidationWatch,
+    Verdict, course::CourseWatch, disk::DiskWatch, ensure, records::Records, slices::Slices,
+    validation::ValidationWatch,
 };
 use crate::{
     clients::Folder,
@@ -57,6 +58,7 @@ pub struct WorkerWatch {
     leases: BTreeMap<Lease, Release>,
     /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
     last_given: Option<Release>,
+    origin_of_last_given: Option<BallotNumber>,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -88,8 +90,10 @@ struct Knowledge {
     knows_its_readers: bool,
     /// The release that it has handed over, for as long as trainers must be able to read it.
     handed_over: Option<Release>,
-    /// After a fork: the releases that led to the last record.
-    forked_line: Option<Vec<Release>>,
+    /// The record that made each release. Another line may have made one that is just the same.
+    origins: Vec<(Release, BallotNumber)>,
+    /// After a fork: the last record and its ancestors.
+    forked_line: Option<Vec<BallotNumber>>,
     /// The release of the answer that is being checked, and its samples.
     served: (Option<Release>, Rc<[SampleId]>),
     readable_bytes: u64,
@@ -141,6 +145,7 @@ impl WorkerWatch {
             lease_file: folder.lease.clone(),
             leases,
             last_given: None,
+            origin_of_last_given: None,
             discarded,
             durable_term: Term(0),
             course: CourseWatch::default(),
@@ -162,14 +167,13 @@ impl WorkerWatch {
         self.process.acknowledged = false;
     }
 
-    /// `record` is the one that the directive carries, if any. Once the history has forked, it comes with the releases of
-    /// its own line.
+    /// `record` is the one that the directive carries, if any.
     pub fn obeys(
         &mut self,
         term: Term,
         directive: &Directive,
         record: Option<&JobRecord>,
-        forked_line: Option<Vec<Release>>,
+        (records, may_have_forked): (&Records, bool),
         slices: &mut Slices,
     ) -> Verdict {
         let (coming, goal, known) = (directive.coming(), directive.goal, &mut self.process);
@@ -190,10 +194,15 @@ impl WorkerWatch {
         known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
-        if forked_line.is_some() && release.is_none() {
+        if may_have_forked && record.is_some() && release.is_none() {
             (known.release, known.held_over, known.handed_over) = (None, None, None);
         }
-        known.forked_line = forked_line.or(known.forked_line.take());
+        if let Some(record) = record {
+            let line = || records.line(record.number).map(|entry| &entry.record);
+            let origin = line().take_while(|it| it.payload.release == release).last();
+            known.origins.extend(release.clone().zip(origin.map(|it| it.number)));
+            known.forked_line = may_have_forked.then(|| line().map(|it| it.number).collect());
+        }
         let mut is_new_release = false;
         if let Some(release) = release {
             slices.go_by(known.spec.as_ref(), release.serial);
@@ -514,10 +523,12 @@ impl WorkerWatch {
         let release = release
             .ok_or_else(|| format!("barrier: {name} serves a slice that is unreleased or given up"))?;
         // A serial of another line says nothing of which release is the later.
-        let given = self
-            .last_given
+        let is_in_line = known
+            .forked_line
             .as_ref()
-            .filter(|it| known.forked_line.as_ref().is_none_or(|line| line.contains(it)));
+            .zip(self.origin_of_last_given)
+            .is_none_or(|(line, origin)| line.contains(&origin));
+        let given = self.last_given.as_ref().filter(|_| is_in_line);
         // Requests that were taken back can bring several releases before trainers are given any.
         let is_between = given.is_none_or(|given| given.serial < release.serial)
             && known.release.as_ref().is_some_and(|last| release.serial < last.serial);
@@ -558,6 +569,8 @@ impl WorkerWatch {
                 self.process.reading_ranks.extend(self.process.waiting.remove(&from).map(|(rank, _)| rank));
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
+                let origin = self.process.origins.iter().rfind(|it| Some(&it.0) == self.last_given.as_ref());
+                self.origin_of_last_given = origin.map(|it| it.1);
             }
             (
                 Response::Listed(_) | Response::Located(_) | Response::Refused(Refusal::Dropped),
