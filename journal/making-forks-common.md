@@ -35,6 +35,7 @@ Now any holder that shows such a record stops the master from directing anybody,
 | 13410000213 | it took a disk from before the launch for a wiped one | a new folder that has a record is an old disk |
 | 413000000092 | it excused a forgotten drop only once a commit had shown the fork | it goes by the first limit's own condition, for the ballots after the worker's record |
 | 13400000102 | the operator never gave `init` again, though `status` rightly asked for it after an upgrade | it does, within the first limit |
+| 13430001203, 13430002492 | the job rightly waited over an unsealed old disk, or an unnamed run in too few folders, and the operator ignored `status` | it acts if the disks bear that out |
 
 The first limit is now stated in one function. One slack is left: for a fork after an upgrade, a loss from before the upgrade counts whenever it happened.
 A seed stands for its case only until a node's timing changes, so the product's fix also has a test with no random choice.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
-    control::ToMaster,
+    control::{RunId, Term, ToMaster},
+    record::JobRecord,
     status::{Presence, Status},
 };
 use reshuffle_worker::WorkerRecord;
@@ -93,6 +94,11 @@ impl World {
             let mut runs = self.ledger_stores.iter().map(|store| store.record().map(|record| record.run));
             match advice.filter(|line| line.contains("keep --force") && !line.contains("the master at")) {
                 Some(line) if line.contains("no seal") => self.injection.was_upgraded,
+                Some(line)
+                    if line.contains("may be left from another run") && self.looks_left_over(status.run) =>
+                {
+                    true
+                }
                 Some(_) => runs.any(|run| run != status.run) && self.judge.forgetting.has_lost_a_folder(),
                 None => false,
             }
@@ -104,6 +110,27 @@ impl World {
                 ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true },
             );
         }
+    }
+
+    fn record_in_folder(&self, worker: usize) -> Option<JobRecord> {
+        WorkerRecord::read(&self.folders[worker].disk).ok()??.holder.record().cloned()
+    }
+
+    /// Whether the run has no name, and is in no ledger and in under half as many folders as the job began with.
+    fn looks_left_over(&self, run: Option<RunId>) -> bool {
+        let held = (0..self.folders.len()).filter_map(|worker| self.record_in_folder(worker));
+        let held = Vec::from_iter(held.filter(|record| Some(record.run) == run));
+        self.ledger_stores.iter().all(|store| store.record().map(|record| record.run) != run)
+            && held.iter().all(|record| record.payload.name.is_none())
+            && 2 * held.len() < self.scenario.members
+    }
+
+    /// Whether `status` says to empty this worker's folder, which was put back from before an upgrade and so has no seal.
+    fn is_back_without_a_seal(&self, worker: usize) -> bool {
+        let mut advice = self.statuses().filter_map(|(_, status)| status.next?.blocked);
+        self.judge.forgetting.has_reached_the_first_limit()
+            && self.record_in_folder(worker).is_some_and(|record| record.number.term == Term(0))
+            && advice.any(|line| line.contains("no master with these credentials has made"))
     }
 
     /// A removal that was never confirmed may have to be asked for again.
@@ -146,7 +173,8 @@ impl World {
         let says = |words| problem.as_ref().is_some_and(|line| line.contains(words));
         let is_left_over = || {
             says("another run") && self.judge.history.is_lost()
-                || says("an empty --dir") && self.is_at_odds_with_a_backup(host)
+                || says("an empty --dir")
+                    && (self.is_at_odds_with_a_backup(host) || self.is_back_without_a_seal(worker))
         };
         if self.injection.is_over && is_left_over() {
             self.note(format_args!("{host} is given an empty folder"));

@@ -535,6 +535,13 @@ fn after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_re
 }
 
 #[test]
+fn after_an_upgrade_and_losses_the_job_goes_on_by_what_status_advises() {
+    for seed in [13_430_001_203, 13_430_002_492] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_master_is_not_held_to_a_proposal_that_it_has_refused() {
     assert_eq!(run(5_890_047_512).err(), None);
 }
