@@ -35,7 +35,7 @@ No checked block or sample was wrong. The auditor found gaps in up to 3.5% of th
 The loop touches no payload. It gives the lanes numbered batches, and announces a block once all batches before its end are reported as gone.
 
 We did not build lanes that do all of it in one pass, as the bare loop does. They would have to be paced before they read, so a slow read would become a gap and
-then a burst. Blocks could not take turns, which slow ports need, and repair would need a copy anyway. The price is the second pass through memory.
+then a burst. Blocks could not take turns, which slow ports need, and repair would need a copy anyway. The price is the second pass through memory. [It was built later](one-pass.md).
 
 ## What each change gave
 

@@ -59,3 +59,34 @@ These changed nothing beyond the noise, and were dropped:
 | no advice to the kernel before reads | | 38.7 | |
 | encoders at the lowest priority | | | 59.6 |
 | huge pages for the heap | | | 60.6 |
+
+## Under a cap and under faults
+
+One run each on a busy machine, with four real workers whose trainers checked every sample.
+
+- With `--rate 20Gbit` the kernel counted 19.7 Gbit/s over whole epochs, and mostly 18 to 22 in each 40 ms. No repair was needed.
+- A worker and then the sender were paused for 0.3 s, and again for 1.5 s. Repair came to 0.1%.
+- Samples of 50 MB, which take many stripes, also went in one pass.
+
+## What bounds the misses
+
+**100 Gbit/s cannot be shown on these 16 cores behind a veth.** A loop with no protocol at all misses it once it is heard. The listeners hold each datagram's pages, so the sender's kernel zeroes cold ones, and it interrupts a far core for each burst.
+In one profile on a busy machine, at 1.50 s a GB:
+
+| | share of the sender's CPU |
+|---|---|
+| the kernel zeroes pages | 22% |
+| reading the corpus | 18% |
+| BLAKE3 | 17% |
+| interrupts to other cores | 8% |
+| AES-GCM | 7% |
+| XOR | 5% |
+| the event loop | 3% |
+
+The rest is spread thinly, mostly over the kernel's network code. The far side is at its limit too: from about 65 Gbit/s on, its sockets overflow, and the auditor finds gaps in 4 to 7% of the blocks. The real workers needed no repair meanwhile.
+
+**At 16 KB** a block costs 90 µs, where the bare loop, if heard, takes 60. We have not measured the difference part by part. Each block has its own receivers, so it takes a system call and an interrupt for 32 KB, where the bare loop fills 63 KB.
+Each also takes three reads of the manifest, 3 µs of planning and 5 µs of the event loop. Two cores idle, perhaps for the one planner, which needs over half a core. With none idle the share would be 0.49.
+
+**Over TCP** the frames still pass through memory. A connection's records are numbered, so only one thread at a time can seal for it. With eight relays, one pass would leave all the work to eight threads.
+Those eight already take 46% of the CPU, or over six cores, and a third of that is AES-GCM on cold frames. Several connections to each relay would lift this, and are not built.

@@ -45,8 +45,8 @@ fn main() -> Result<()> {
     // The difference of two runs leaves out start-up and the first epoch.
     let (short, long) = (bench(memory.path(), &corpus, 2)?, bench(memory.path(), &corpus, 2 + EPOCHS)?);
     let bare = bare_pipeline(memory.path(), &corpus, |socket| socket)?;
-    // TLS is off, since it needs credentials, and gains no speed: a relay took 0.26 to 0.40 s for a GB,
-    // against 0.22 to 0.25 (docs/benchmarks.md). Turn it on to measure what TLS costs. See
+    // TLS is off, since it needs credentials, and gains no speed: it about doubles a relay's CPU
+    // for a GB (docs/benchmarks.md). Turn it on to measure what TLS costs. See
     // journal/a-cheap-data-path.md.
     let uses_tls = std::env::args().any(|flag| flag.starts_with("--credentials"));
     let sealed = uses_tls.then(|| bare_pipeline(memory.path(), &corpus, Sealed::new)).transpose()?;
