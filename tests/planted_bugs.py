@@ -39,6 +39,8 @@ FIRST_SEEDS = {
     "ledgers": 10_000_000_000,
     "upgrades": 11_000_000_000,
     "stalls": 12_000_000_000,
+    "forks": 13_000_000_000,
+    "backups": 14_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -308,7 +310,12 @@ BUGS = {
         ),
     ],
     "keep a release from before a launch": [
-        ("worker/src/epoch.rs", "if payload.roster.launch != self.job.roster.launch {", "if false {"),
+        ("worker/src/epoch.rs", "JobRecord { number, payload, .. }", "JobRecord { number, mut payload, .. }"),
+        (
+            "worker/src/epoch.rs",
+            "self.job.set_release(None);",
+            "if self.job.serial() > payload.serial() { payload.release = known.clone(); }",
+        ),
     ],
     "overrun the disk budget": [
         (
