@@ -1,6 +1,7 @@
 //! What travels with a sample's bytes.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{RecordId, SampleId};
 
@@ -21,12 +22,15 @@ pub struct RecordLabel {
     pub record: RecordId,
     pub size: u64,
     pub hash: [u8; 32],
-    pub key: Vec<u8>,
+    pub key: RecordKey,
 }
+
+/// Most keys fit inline. On the heap, each would cost a cache miss on every thread that its sample passes.
+pub type RecordKey = SmallVec<[u8; 40]>;
 
 impl From<Label> for RecordLabel {
     fn from(Label { sample, size, hash, key }: Label) -> Self {
-        Self { record: sample.into(), size, hash, key }
+        Self { record: sample.into(), size, hash, key: key.into() }
     }
 }
 
@@ -44,7 +48,7 @@ impl Label {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
+        let mut bytes = SmallVec::<[u8; 256]>::new();
         for field in [&self.sample.0.to_le_bytes()[..], &self.size.to_le_bytes(), &self.hash, &self.key] {
             bytes.extend_from_slice(field);
         }

@@ -37,7 +37,7 @@ pub use disk_plan::{Budget, Cohort, Departure, Discard, DiskLimit, DiskPlan, SLA
 use ids::NarrowId;
 pub use ids::{Place, RecordId, SAMPLE_ID_LIMIT, SampleId};
 pub use job::{Classes, JobId, JobSpec, SchemeKind};
-pub use label::{Fingerprint, Label, RecordLabel};
+pub use label::{Fingerprint, Label, RecordKey, RecordLabel};
 pub use layout::{Layout, Route, SendingOrder, layout};
 pub use leg::{Itinerary, Leg};
 pub use membership::{Membership, MembershipError};

@@ -11,7 +11,7 @@
 //! means that a misdirected write, or a key that spells out a record, does not pass for one.
 
 use postcard::ser_flavors::{Flavor, Size, Slice};
-use reshuffle_plan::{JobId, Label, RecordId};
+use reshuffle_plan::{JobId, Label, RecordId, RecordKey};
 use serde::{Serialize, Serializer};
 use twox_hash::XxHash3_64;
 
@@ -42,7 +42,7 @@ pub struct Description<Key = Vec<u8>> {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct IndexRecord<Key = Vec<u8>> {
+pub(crate) struct IndexRecord<Key = RecordKey> {
     pub job: JobTag,
     /// A crash can undo an erasure. Of two records that claim the same sample or bytes, the later wins.
     pub sequence: u64,
@@ -146,7 +146,7 @@ impl IndexRecord {
 impl<'a> IndexRecord<&'a [u8]> {
     pub fn into_owned(self) -> IndexRecord {
         let Self { job, sequence, sample, hash, key, extents, original_size } = self;
-        IndexRecord { job, sequence, sample, hash, key: key.to_vec(), extents, original_size }
+        IndexRecord { job, sequence, sample, hash, key: RecordKey::from_slice(key), extents, original_size }
     }
 
     /// Fails unless these are the bytes of an intact record that was written to this slot.

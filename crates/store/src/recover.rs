@@ -187,7 +187,7 @@ mod tests {
                     sequence,
                     sample,
                     hash,
-                    key: vec![],
+                    key: Default::default(),
                     extents: extents.into(),
                     original_size: Default::default(),
                 };
@@ -223,7 +223,7 @@ mod tests {
                 sample: sample.into(),
                 original_size: Default::default(),
                 hash,
-                key: vec![],
+                key: Default::default(),
                 extents,
             };
             files

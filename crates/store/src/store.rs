@@ -409,7 +409,7 @@ impl Store {
         extents: Extents,
         sequence: u64,
     ) -> IndexRecord {
-        let (job, hash, key) = (job_tag(self.header.job), [0; 32], vec![0; key_bytes.into()]);
+        let (job, hash, key) = (job_tag(self.header.job), [0; 32], smallvec::smallvec![0; key_bytes.into()]);
         let original_size = if self.has_noted_sizes { OriginalSize::LONGEST } else { OriginalSize::UNKNOWN };
         IndexRecord { job, sequence, sample, hash, key, extents, original_size }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reshuffle_plan::{
-    Label, RecordId, RecordLabel,
+    RecordId, RecordLabel,
     hash::{hash, hash_each},
 };
 
@@ -34,17 +34,17 @@ pub struct Verified {
 
 impl Verified {
     /// Gives the label back if the bytes are not what it says.
-    pub fn check(label: Label, bytes: impl Into<Hashed>) -> Result<Self, Label> {
-        let Hashed { bytes, hash } = bytes.into();
+    pub fn check(label: impl Into<RecordLabel>, bytes: impl Into<Hashed>) -> Result<Self, RecordLabel> {
+        let (label, Hashed { bytes, hash }) = (label.into(), bytes.into());
         let matches = (bytes.len() as u64, hash) == (label.size, label.hash);
-        if matches { Ok(Self { label: label.into(), bytes }) } else { Err(label) }
+        if matches { Ok(Self { label, bytes }) } else { Err(label) }
     }
 
     /// For an XOR that was just made. Nothing else can vouch for it, and no trainer is ever given one.
     pub fn xor(record: RecordId, bytes: impl Into<Hashed>) -> Self {
         assert!(record.is_xor(), "a sample is judged by its label");
         let Hashed { bytes, hash } = bytes.into();
-        Self { label: RecordLabel { record, size: bytes.len() as u64, hash, key: Vec::new() }, bytes }
+        Self { label: RecordLabel { record, size: bytes.len() as u64, hash, key: Default::default() }, bytes }
     }
 
     pub fn label(&self) -> &RecordLabel {

@@ -8,10 +8,10 @@ use std::{collections::VecDeque, time::Duration};
 use reshuffle_node::{Memory, Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::PREFETCHED;
-use reshuffle_wire::{message::Malformed, pool::Pool};
+use reshuffle_wire::pool::Pool;
 
 use super::contents::Contents;
-use crate::tasks::{ArrivedBlock, DecodeTask, Decoded, DecodedBlock};
+use crate::tasks::{Arrived, DecodeTask, Decoded, DecodedBlock};
 
 const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
@@ -25,7 +25,7 @@ const GATHER_BYTES: u64 = 128 << 10;
 const IDLE_BUFFER_BYTES: usize = 48 << 20;
 
 pub struct Backlog {
-    waiting: VecDeque<ArrivedBlock>,
+    waiting: VecDeque<Arrived>,
     waiting_bytes: u64,
     /// When those are decoded, however few they are.
     pub decode_at: Option<Time>,
@@ -33,6 +33,8 @@ pub struct Backlog {
     decoding: VecDeque<Option<Vec<DecodedBlock>>>,
     first_batch: u64,
     decoded: VecDeque<DecodedBlock>,
+    /// For so many of those, the plan has learnt the sizes.
+    announced: usize,
     /// Of the blocks that have yet to leave.
     bytes: u64,
     /// Of those that have left for the write that is under way.
@@ -55,6 +57,7 @@ impl Backlog {
             decoding: VecDeque::new(),
             first_batch: 0,
             decoded: VecDeque::new(),
+            announced: 0,
             bytes: 0,
             writing_bytes: 0,
             unrepaired_bytes: 0,
@@ -92,18 +95,11 @@ impl Backlog {
         &self.buffers
     }
 
-    pub fn accept(&mut self, block: ArrivedBlock, contents: &Contents) -> Result<(), Malformed> {
-        for label in &block.header.labels {
-            let (least, most) = contents.sizes.bounds(label.sample);
-            if !(least..=most).contains(&label.size) {
-                return Err(Malformed("label"));
-            }
-        }
+    pub fn accept(&mut self, block: Arrived) {
         self.bytes += block.memory_bytes();
         self.waiting_bytes += block.memory_bytes();
         self.accepted += 1;
         self.waiting.push_back(block);
-        Ok(())
     }
 
     /// Absent if too little waits, or enough is being decoded.
@@ -121,7 +117,9 @@ impl Backlog {
             && let Some(block) = self.waiting.get(count)
         {
             (count, bytes) = (count + 1, bytes + block.memory_bytes());
-            records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
+            if let Arrived::FromSender(block) = block {
+                records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
+            }
         }
         contents.prefetch(&records);
         let blocks = self.waiting.drain(..count).map(|block| contents.to_decode(block)).collect();
@@ -148,16 +146,32 @@ impl Backlog {
         (self.bytes, self.waiting_bytes, self.decode_at, self.taken) = (0, 0, None, self.accepted);
     }
 
-    pub fn peek_decoded(&self) -> Option<&DecodedBlock> {
+    pub fn has_decoded(&self) -> bool {
+        !self.decoded.is_empty()
+    }
+
+    /// The next block to place. The plan learns sizes only a little ahead of that, so that one prefetch serves for both.
+    pub fn next_decoded(&mut self, contents: &mut Contents) -> Option<&DecodedBlock> {
+        if self.announced == 0 {
+            let mut records = Vec::new();
+            while records.len() < PREFETCHED
+                && let Some(block) = self.decoded.get(self.announced)
+            {
+                records.extend(block.pieces.iter().map(|piece| piece.label().record));
+                self.announced += 1;
+            }
+            contents.prefetch(&records);
+            for piece in self.decoded.range(..self.announced).flat_map(|block| &block.pieces) {
+                contents.plan.learn_size(piece.label().record, piece.label().size);
+            }
+        }
         self.decoded.front()
     }
 
-    pub fn take_decoded(&mut self, contents: &Contents) -> Option<DecodedBlock> {
-        if self.taken.is_multiple_of(PREFETCHED as u64) {
-            let pieces = self.decoded.iter().take(PREFETCHED).flat_map(|block| &block.pieces);
-            contents.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
-        }
+    /// The block that [`Self::next_decoded`] has shown.
+    pub fn take_decoded(&mut self) -> Option<DecodedBlock> {
         let block = self.decoded.pop_front()?;
+        self.announced -= 1;
         self.bytes -= block.memory_bytes;
         self.writing_bytes += block.memory_bytes;
         self.taken += 1;

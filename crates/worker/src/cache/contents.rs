@@ -7,7 +7,7 @@ use reshuffle_plan::{
 use reshuffle_store::{Round, Store};
 use smallvec::SmallVec;
 
-use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
+use crate::tasks::{Arrived, ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
 
 pub struct Contents {
     pub store: Store,
@@ -85,7 +85,11 @@ impl Contents {
     }
 
     /// What is wanted of a block, and how to read the side information for that.
-    pub fn to_decode(&self, block: ArrivedBlock) -> BlockToDecode {
+    pub fn to_decode(&self, block: Arrived) -> BlockToDecode {
+        let block = match block {
+            Arrived::FromSender(block) => block,
+            Arrived::FromPeer(samples) => return BlockToDecode::Plain(samples),
+        };
         let labels = &block.header.labels;
         let is_braid = (2..=MAX_BRAID_SAMPLES).contains(&labels.len()) && block.header.has_hashes();
         if is_braid && self.plan.has_fixed_packets() {

@@ -47,7 +47,7 @@ use self::{
     backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
     syncs::Syncs,
 };
-use super::tasks::{ArrivedBlock, BlockBytes};
+use super::tasks::{Arrived, ArrivedBlock, PlainSamples};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
 const COMPLAIN_FOR: Duration = ms(3000);
@@ -144,7 +144,7 @@ impl SampleCache {
     pub fn is_drained(&self) -> bool {
         let store = self.store();
         let is_busy = self.backlog.is_decoding() || store.is_writing() || store.is_syncing();
-        !is_busy && self.backlog.peek_decoded().is_none() && store.is_all_durable()
+        !is_busy && !self.backlog.has_decoded() && store.is_all_durable()
     }
 
     /// Drops the blocks that are left over once the cache is drained.
@@ -218,17 +218,28 @@ impl SampleCache {
     /// Takes a block that is the end of a message.
     pub fn accept_from(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
         let (header, header_bytes) = Header::parse(&message[start..])?;
-        let payload_start = start + header_bytes;
-        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(message), payload_start })
-    }
-
-    pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
-        if block.header.packets.is_empty() {
-            self.labels.extend(block.header.labels.into_iter().zip(block.header.original_sizes));
+        if header.packets.is_empty() {
+            self.labels.extend(header.labels.into_iter().zip(header.original_sizes));
             self.labels.truncate(MAX_FETCH_SAMPLES);
             return Ok(());
         }
-        self.backlog.accept(block, &self.contents)
+        if !header.labels.iter().all(|label| self.may_be_of_the_corpus(label)) {
+            return Err(Malformed("label"));
+        }
+        let block = ArrivedBlock { header, bytes: message, payload_start: start + header_bytes };
+        self.backlog.accept(Arrived::FromSender(block));
+        Ok(())
+    }
+
+    /// Whether the manifest could have this size for the sample.
+    pub fn may_be_of_the_corpus(&self, label: &Label) -> bool {
+        let (least, most) = self.sizes().bounds(label.sample);
+        (least..=most).contains(&label.size)
+    }
+
+    /// A sender must have checked their labels.
+    pub fn accept_from_peer(&mut self, samples: PlainSamples) {
+        self.backlog.accept(Arrived::FromPeer(samples));
     }
 
     /// Each has its sample's length before compression.

@@ -3,7 +3,7 @@
 use reshuffle_node::Time;
 
 use super::{COMPLAIN_FOR, Mode, SampleCache, reservation::is_out_of_room};
-use crate::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
+use crate::tasks::{CacheDone, DiskPool, Priority, Task};
 
 /// The most that one write takes out of the backlog.
 const WRITE_BYTES: u64 = 16 << 20;
@@ -63,15 +63,8 @@ impl SampleCache {
         let contents = &mut self.contents;
         let outcome = match done {
             CacheDone::Decode(decoded) => {
-                let pieces = decoded.blocks.iter().flat_map(|block| &block.pieces);
-                contents.plan.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
-                for block in &decoded.blocks {
-                    for &suspect in &block.suspects {
-                        self.checks.check_urgently(suspect);
-                    }
-                    for label in block.pieces.iter().map(Piece::label) {
-                        contents.plan.learn_size(label.record, label.size);
-                    }
+                for &suspect in decoded.blocks.iter().flat_map(|block| &block.suspects) {
+                    self.checks.check_urgently(suspect);
                 }
                 self.backlog.finish_decode(decoded);
                 Ok(())
@@ -143,7 +136,7 @@ impl SampleCache {
     fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
         let mut bytes = 0;
         while bytes < WRITE_BYTES
-            && let Some(block) = self.backlog.peek_decoded()
+            && let Some(block) = self.backlog.next_decoded(&mut self.contents)
         {
             let contents = &mut self.contents;
             let segment =
@@ -173,7 +166,7 @@ impl SampleCache {
                     self.syncs.free_early(contents);
                 }
             }
-            let block = self.backlog.take_decoded(contents).expect("it was just seen");
+            let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
             for completed in contents.place(block, self.checks.trust.round()) {

@@ -109,7 +109,7 @@ impl BraidToDecode {
             };
             match packets.get(term) {
                 _ if takers.clone().next().is_none() => {}
-                Some(packet) => take(0, &bytes.as_slice()[*payload_start..][packet.clone()], packet.len()),
+                Some(packet) => take(0, &bytes[*payload_start..][packet.clone()], packet.len()),
                 None => {
                     let ((record, read), span) =
                         (&self.side_information[term - packets.len()], header.span_of_xor(mask));
@@ -139,7 +139,7 @@ fn output(
         return Output::Xor(record);
     }
     let (size, offset) = (header.longest(mask), header.span_of_xor(mask).start);
-    let label = RecordLabel { record, size, hash: [0; 32], key: Vec::new() };
+    let label = RecordLabel { record, size, hash: [0; 32], key: Default::default() };
     Output::Other(Box::new(Piece::Stripe { label, offset, hash: PartHash::of(size, offset, &bytes), bytes }))
 }
 

@@ -3,7 +3,7 @@
 use std::{io, mem, ops::Range};
 
 use bytes::Bytes;
-use reshuffle_plan::{Label, Mask, RecordId, RecordLabel, bits};
+use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
 use reshuffle_store::{Disk, Hashed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header, SCRATCH_BYTES},
@@ -11,7 +11,7 @@ use reshuffle_wire::{
 };
 use smallvec::SmallVec;
 
-use super::braid::BraidToDecode;
+use super::{braid::BraidToDecode, plain::PlainSamples};
 
 /// So much is still in the core's cache when it is hashed.
 const HASHED_TOGETHER_BYTES: u64 = 128 << 10;
@@ -23,31 +23,23 @@ pub struct DecodeTask {
     pub buffers: Pool,
 }
 
+/// What the cache counts as one block.
+pub enum Arrived {
+    FromSender(ArrivedBlock),
+    FromPeer(PlainSamples),
+}
+
+/// It is decoded in place.
 pub struct ArrivedBlock {
     pub header: Header,
-    pub bytes: BlockBytes,
+    pub bytes: Buffer,
     pub payload_start: usize,
-}
-
-pub enum BlockBytes {
-    /// Any block. It is decoded in place.
-    Own(Buffer),
-    /// A block of one sample, which needs no decoding, and so can stay in the message that brought it.
-    Plain(Bytes),
-}
-
-impl BlockBytes {
-    pub fn as_slice(&self) -> &[u8] {
-        match self {
-            Self::Own(bytes) => bytes,
-            Self::Plain(bytes) => bytes,
-        }
-    }
 }
 
 pub enum BlockToDecode {
     Group(GroupToDecode),
     Braid(BraidToDecode),
+    Plain(PlainSamples),
 }
 
 /// A block that yields only samples, and needs only samples.
@@ -107,7 +99,7 @@ pub(super) struct Yield {
 
 /// The bytes of whole records wait apart, in the same order, so that those of a batch are hashed side by side.
 pub(super) enum Output {
-    Sample(Label),
+    Sample(RecordLabel),
     Xor(RecordId),
     Other(Box<Piece>),
 }
@@ -115,11 +107,22 @@ pub(super) enum Output {
 impl Output {
     /// From what a block has yielded of one of its samples. It takes the key out of the header.
     pub fn of(header: &mut Header, index: usize, bytes: Bytes, to_hash: &mut Vec<Bytes>) -> Self {
-        let label = Label { key: mem::take(&mut header.labels[index].key), ..header.labels[index] };
-        if header.stripes() > 1 {
-            let offset = header.span(index).start;
+        let stripe_offset = (header.stripes() > 1).then(|| header.span(index).start);
+        let label = &mut header.labels[index];
+        let key = mem::take(&mut label.key).into();
+        let label = RecordLabel { record: label.sample.into(), size: label.size, hash: label.hash, key };
+        Self::new(label, stripe_offset, bytes, to_hash)
+    }
+
+    pub fn new(
+        label: RecordLabel,
+        stripe_offset: Option<u64>,
+        bytes: Bytes,
+        to_hash: &mut Vec<Bytes>,
+    ) -> Self {
+        if let Some(offset) = stripe_offset {
             let hash = PartHash::of(label.size, offset, &bytes);
-            return Self::Other(Box::new(Piece::Stripe { hash, label: label.into(), offset, bytes }));
+            return Self::Other(Box::new(Piece::Stripe { hash, label, offset, bytes }));
         }
         to_hash.push(bytes);
         Self::Sample(label)
@@ -132,7 +135,7 @@ impl Yield {
         let mut next = || hashed.next().expect("each whole record was hashed");
         let piece = |output| match output {
             Output::Sample(label) => {
-                Verified::check(label, next()).map_or_else(|it| Piece::WrongHash(it.into()), Piece::Whole)
+                Verified::check(label, next()).map_or_else(Piece::WrongHash, Piece::Whole)
             }
             Output::Xor(record) => Piece::Whole(Verified::xor(record, next())),
             Output::Other(piece) => *piece,
@@ -154,28 +157,34 @@ impl Piece {
     }
 }
 
-impl ArrivedBlock {
+impl Arrived {
     /// What it counts for in the bound on the backlog.
     pub fn memory_bytes(&self) -> u64 {
-        let bytes = match &self.bytes {
-            BlockBytes::Own(bytes) => bytes.capacity(),
-            BlockBytes::Plain(bytes) => bytes.len(),
-        };
-        (bytes + size_of::<DecodedBlock>()) as u64
+        match self {
+            Self::FromSender(block) => block.memory_bytes(),
+            Self::FromPeer(samples) => samples.memory_bytes(),
+        }
+    }
+}
+
+impl ArrivedBlock {
+    pub(super) fn memory_bytes(&self) -> u64 {
+        (self.bytes.capacity() + size_of::<DecodedBlock>()) as u64
     }
 }
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        let longest = self.blocks.iter().map(|it| it.arrived().bytes.as_slice().len()).max().unwrap_or(0);
+        let longest = self.blocks.iter().map(BlockToDecode::coded_bytes).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest.min(SCRATCH_BYTES));
         let (mut blocks, mut yields, mut to_hash) =
             (Vec::with_capacity(self.blocks.len()), Vec::new(), Vec::new());
         let mut unhashed_bytes = 0;
         let mut to_decode = self.blocks.into_iter().peekable();
         while let Some(block) = to_decode.next() {
-            unhashed_bytes += block.arrived().memory_bytes();
-            yields.push(block.decode(disk, &mut scratch, &self.buffers, &mut to_hash));
+            let yielded = block.decode(disk, &mut scratch, &self.buffers, &mut to_hash);
+            unhashed_bytes += yielded.memory_bytes;
+            yields.push(yielded);
             if unhashed_bytes >= HASHED_TOGETHER_BYTES || to_decode.peek().is_none() {
                 let mut hashed = Hashed::each(mem::take(&mut to_hash));
                 blocks.extend(yields.drain(..).map(|it| it.judge(&mut hashed)));
@@ -188,9 +197,12 @@ impl DecodeTask {
 }
 
 impl BlockToDecode {
-    fn arrived(&self) -> &ArrivedBlock {
+    fn coded_bytes(&self) -> usize {
         match self {
-            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => block,
+            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => {
+                block.bytes.len()
+            }
+            Self::Plain(_) => 0,
         }
     }
 
@@ -204,6 +216,7 @@ impl BlockToDecode {
         match self {
             Self::Group(group) => group.decode(disk, scratch, to_hash),
             Self::Braid(braid) => braid.decode(disk, scratch, buffers, to_hash),
+            Self::Plain(samples) => samples.split(to_hash),
         }
     }
 }
@@ -211,16 +224,8 @@ impl BlockToDecode {
 impl GroupToDecode {
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, to_hash: &mut Vec<Bytes>) -> Yield {
         let memory_bytes = self.block.memory_bytes();
-        let Self { block: ArrivedBlock { mut header, bytes, payload_start }, wants, side_information } = self;
+        let Self { block: ArrivedBlock { header, mut bytes, payload_start }, wants, side_information } = self;
         let is_stripe = header.stripes() > 1;
-        let mut bytes = match bytes {
-            BlockBytes::Own(bytes) => bytes,
-            BlockBytes::Plain(bytes) => {
-                let output = |index| Output::of(&mut header, index, bytes.slice(payload_start..), to_hash);
-                let (outputs, used) = (bits(wants).map(output).collect(), SmallVec::new());
-                return Yield { outputs, is_stripe, used, has_read_error: false, memory_bytes };
-            }
-        };
         let samples: SmallVec<[_; 3]> = header.labels.iter().map(|label| label.sample).collect();
         let holds = side_information.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(it.is_some()));
 

@@ -15,6 +15,7 @@ mod braid;
 mod decode;
 mod keepers;
 mod list;
+mod plain;
 mod plan;
 mod serve;
 mod task;
@@ -23,10 +24,9 @@ mod whole_cache;
 
 pub use self::{
     braid::BraidToDecode,
-    decode::{
-        ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
-    },
+    decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
     list::{ListCause, ListTask, Listed},
+    plain::PlainSamples,
     plan::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,

@@ -1,7 +1,7 @@
 //! Holds what peers have sent until a sender has [checked its labels](reshuffle_wire::voucher), and then gives it to the
 //! cache, which holds the bytes against those. Answers leave in the order in which they came.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::SampleId;
@@ -10,7 +10,7 @@ use reshuffle_wire::voucher::{Claim, MAX_CLAIMS, Verdict};
 use crate::{
     cache::{Mark, SampleCache},
     receive::upstream::{RequestId, Upstream},
-    tasks::ArrivedBlock,
+    tasks::PlainSamples,
 };
 
 /// Copying goes on while a verdict is awaited, up to this much memory. That is 200 MB/s with senders 150 ms away.
@@ -22,8 +22,10 @@ const ASK_AGAIN_AFTER: Duration = ms(100);
 
 /// What an owner has sent for one request.
 pub struct Answer {
-    pub blocks: Vec<(Claim, ArrivedBlock)>,
-    /// Of these samples no more will come, whether or not they came whole.
+    pub blocks: Vec<PlainSamples>,
+    /// One for each sample of those.
+    pub claims: Vec<Claim>,
+    /// Of these samples no more will come, and the cache cannot tell, since they are not among those as a whole.
     pub ended: Vec<SampleId>,
     /// Those of them that the owner does not have.
     pub lacked: Vec<SampleId>,
@@ -57,7 +59,8 @@ pub struct Quarantine {
 
 impl Answer {
     fn memory_bytes(&self) -> u64 {
-        self.message_bytes + (self.blocks.capacity() * size_of::<(Claim, ArrivedBlock)>()) as u64
+        let overhead_bytes: u64 = self.blocks.iter().map(PlainSamples::overhead_bytes).sum();
+        self.message_bytes + overhead_bytes + (self.claims.capacity() * size_of::<Claim>()) as u64
     }
 }
 
@@ -105,13 +108,10 @@ impl Quarantine {
             let mut answer = self.answers.pop_front().expect("it has been judged");
             (self.judged, self.first.0) = (self.judged - 1, self.first.0 + 1);
             self.bytes -= answer.memory_bytes();
-            for (claim, _) in &answer.blocks {
+            for claim in mem::take(&mut answer.claims) {
                 senders.vouchers.keep(claim.sample, claim.voucher, cache.plan());
             }
-            for (_, block) in std::mem::take(&mut answer.blocks) {
-                // It refuses only a size that the manifest does not have.
-                _ = cache.accept_parsed(block);
-            }
+            mem::take(&mut answer.blocks).into_iter().for_each(|block| cache.accept_from_peer(block));
             self.unwritten.push_back((cache.mark(), answer));
         }
         while let Some((_, answer)) = self.unwritten.pop_front_if(|(mark, _)| cache.has_written(*mark)) {
@@ -126,7 +126,8 @@ impl Quarantine {
         let (mut wrong, mut new) = (wrong_labels.into_iter().peekable(), new_vouchers.into_iter().peekable());
         let mut places = 0..;
         for answer in self.answers.range_mut(self.judged..self.judged + answers) {
-            answer.blocks.retain_mut(|(claim, _)| {
+            let mut are_true = Vec::with_capacity(answer.claims.len());
+            answer.claims.retain_mut(|claim| {
                 let place = places.next();
                 if let Some((_, voucher)) = new.next_if(|&(at, _)| Some(at) == place) {
                     claim.voucher = voucher;
@@ -135,8 +136,13 @@ impl Quarantine {
                 if is_wrong {
                     tracing::debug!(sample = claim.sample.0, "a peer sent a wrong label");
                 }
+                are_true.push(!is_wrong);
                 !is_wrong
             });
+            let mut are_true = are_true.into_iter();
+            for block in &mut answer.blocks {
+                answer.ended.extend(block.retain(|| are_true.next() == Some(true)));
+            }
         }
         self.judged += answers;
     }
@@ -161,10 +167,10 @@ impl Quarantine {
         }
         let (mut claims, mut answers) = (Vec::new(), 0);
         for answer in waiting {
-            if claims.len() + answer.blocks.len() > MAX_CLAIMS {
+            if claims.len() + answer.claims.len() > MAX_CLAIMS {
                 break;
             }
-            claims.extend(answer.blocks.iter().map(|&(claim, _)| claim));
+            claims.extend_from_slice(&answer.claims);
             answers += 1;
         }
         (self.asked, self.ask_at) = (Some((senders.check_labels(claims, out), answers)), None);

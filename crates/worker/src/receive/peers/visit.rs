@@ -15,11 +15,7 @@ use super::{
     owner::{Owner, Part, Receipt},
     quarantine::{Answer, AnswerNumber, Quarantine},
 };
-use crate::{
-    cache::SampleCache,
-    serve::IDLE_CALLER_STAYS,
-    tasks::{ArrivedBlock, BlockBytes},
-};
+use crate::{cache::SampleCache, serve::IDLE_CALLER_STAYS, tasks::PlainSamples};
 
 /// An owner that is known to be slow is asked only for what senders have not taken over by then.
 const SENDERS_HEAD_START: Duration = Duration::from_secs(1);
@@ -202,10 +198,7 @@ impl Visit {
                 if listed.iter().map(|&(length, _)| length as usize).sum::<usize>() == tail.len() =>
             {
                 let request = self.requests.pop_front().ok_or(Malformed("answer"))?;
-                let mut tail = body.slice_ref(tail);
-                let blocks =
-                    listed.into_iter().map(|(length, voucher)| (tail.split_to(length as usize), voucher));
-                let answer = self.take_blocks(request, blocks, number, cache);
+                let answer = self.take_blocks(request, &body.slice_ref(tail), &listed, number, cache);
                 Ok(Heard::Answer(Answer { message_bytes: body.len() as u64, ..answer }))
             }
             _ => Err(Malformed("message from a peer")),
@@ -216,23 +209,33 @@ impl Visit {
     fn take_blocks(
         &mut self,
         request: Request,
-        blocks: impl Iterator<Item = (Bytes, Voucher)>,
+        blocks: &Bytes,
+        listed: &[(u32, Voucher)],
         number: AnswerNumber,
         cache: &SampleCache,
     ) -> Answer {
         let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
         parts.sort_unstable_by_key(|part| part.sample);
         let (mut has_come, mut block_bytes) = (vec![false; parts.len()], 0);
-        let mut kept = Vec::with_capacity(parts.len());
-        for (bytes, voucher) in blocks {
-            let Ok((header, payload_start)) = Header::parse(&bytes) else { continue };
+        let (mut kept, mut claims) = (Vec::new(), Vec::with_capacity(parts.len()));
+        let mut is_whole = vec![false; parts.len()];
+        let places = listed.iter().scan(0, |end, &(length, voucher)| {
+            *end += length as usize;
+            Some((*end - length as usize..*end, voucher))
+        });
+        // Brings the headers into the processor's cache, many at once.
+        std::hint::black_box(
+            places.clone().filter_map(|(place, _)| blocks.get(place.start)).fold(0, |a, b| a ^ b),
+        );
+        for (place, voucher) in places {
+            let Ok(parsed) = Header::parse(&blocks[place.clone()]) else { continue };
+            let header = &parsed.0;
             let ([label], [1]) = (&header.labels[..], &header.packets[..]) else { continue };
             let Ok(at) = parts.binary_search_by_key(&label.sample, |part| part.sample) else {
                 continue;
             };
             let (part, stripes) = (&mut parts[at], header.stripes());
-            let (least, most) = cache.sizes().bounds(label.sample);
-            if has_come[at] || header.stripe != part.stripe || !(least..=most).contains(&label.size) {
+            if has_come[at] || header.stripe != part.stripe || !cache.may_be_of_the_corpus(label) {
                 tracing::debug!(
                     owner = self.owner.name,
                     sample = label.sample.0,
@@ -249,22 +252,25 @@ impl Visit {
                     is_last: stripe + 1 == stripes,
                 }));
             }
-            (has_come[at], block_bytes) = (true, block_bytes + bytes.len() as u64);
-            let claim = Claim::new(label, voucher);
-            kept.push((claim, ArrivedBlock { header, bytes: BlockBytes::Plain(bytes), payload_start }));
+            (has_come[at], is_whole[at], block_bytes) =
+                (true, stripes == 1, block_bytes + place.len() as u64);
+            claims.push(Claim::new(label, voucher));
+            PlainSamples::add_to(&mut kept, blocks, place, parsed);
         }
-        let ended: Vec<_> = parts.iter().filter(|part| part.is_last).map(|it| it.sample).collect();
-        if !ended.is_empty() {
+        let samples: Vec<_> = parts.iter().filter(|part| part.is_last).map(|it| it.sample).collect();
+        if !samples.is_empty() {
             self.owner.receipts.push_back(Receipt {
                 in_quarantine: Some(number),
                 mark: cache.mark(),
-                samples: ended.clone(),
+                samples,
                 bytes: block_bytes,
             });
         }
         let lacked = parts.iter().zip(has_come).filter(|(part, has_come)| part.stripe == 0 && !has_come);
         let lacked = lacked.map(|(part, _)| part.sample).collect();
-        Answer { blocks: kept, ended, lacked, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
+        let ended = parts.iter().zip(is_whole).filter(|(part, is_whole)| part.is_last && !is_whole);
+        let ended = ended.map(|(part, _)| part.sample).collect();
+        Answer { blocks: kept, claims, ended, lacked, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
     }
 
     /// Sends the receipts for all that is durable, and the waivers.
