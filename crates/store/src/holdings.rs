@@ -59,6 +59,7 @@ pub(crate) struct Holdings {
     keys_by_remainder: [u64; CELL_BYTES as usize],
     extents: u64,
     unverified: usize,
+    latest_removed: CopyId,
     watchers: Vec<mpsc::Sender<RecordId>>,
 }
 
@@ -103,6 +104,11 @@ impl Holdings {
 
     pub fn has_unverified(&self) -> bool {
         self.unverified > 0
+    }
+
+    /// Whether this copy or a later one has been removed.
+    pub fn has_removed_any_from(&self, first: CopyId) -> bool {
+        self.latest_removed >= first
     }
 
     pub fn mean_key_bytes(&self) -> f64 {
@@ -267,6 +273,7 @@ impl Holdings {
             self.irregular.remove(&sample);
         }
         self.unverified -= usize::from(held.verified_in.is_none());
+        self.latest_removed = self.latest_removed.max(held.copy);
         self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
         self.keys_by_remainder[usize::from(held.key_bytes) % CELL_BYTES as usize] -= 1;

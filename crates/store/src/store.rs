@@ -304,6 +304,23 @@ impl Store {
         self.index.free_all(&slots);
     }
 
+    /// The samples that the next write completes, and where each begins in the data file. Some may have gone since.
+    pub fn placed(&self) -> impl ExactSizeIterator<Item = (RecordId, u64)> {
+        self.placed_from(0)
+    }
+
+    /// The same, without the first so many.
+    pub fn placed_from(&self, first: usize) -> impl ExactSizeIterator<Item = (RecordId, u64)> {
+        let records = self.batch.records[first..].iter();
+        records.map(|(_, it)| (it.sample, it.extents.first().map_or(0, |&(offset, _)| offset)))
+    }
+
+    /// About so many more samples will be placed in the next write.
+    pub fn expect_in_write(&mut self, samples: usize) {
+        self.batch.chunks.reserve(samples);
+        self.batch.records.reserve(samples);
+    }
+
     /// Absent if nothing has been placed since the last write.
     pub fn begin_write(&mut self) -> Option<WriteTask> {
         (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
@@ -394,8 +411,10 @@ impl Store {
         assert!(!mem::replace(&mut self.is_writing, true), "two writes at once");
         let mut task = mem::take(&mut self.batch);
         // A sample may have made way for a later one of the same batch, and its slot too.
-        let sequence_of = |sample| Some(self.sequence_of(self.held.peek(sample)?.copy));
-        task.records.retain(|(_, record)| sequence_of(record.sample) == Some(record.sequence));
+        if self.held.has_removed_any_from(self.written_before) {
+            let sequence_of = |sample| Some(self.sequence_of(self.held.peek(sample)?.copy));
+            task.records.retain(|(_, record)| sequence_of(record.sample) == Some(record.sequence));
+        }
         task.to_erase = mem::take(&mut self.index.to_erase);
         task.extend_index_to = self.index.extend_to.take();
         task
@@ -520,7 +539,7 @@ impl Store {
             let end = start + piece.len() as u64;
             self.writeback.wrote(start..end, self.runs.goes_on_at(end))
         };
-        let writeback = data::pieces(&extents, offset, bytes.len()).filter_map(due).collect();
-        self.batch.chunks.push(Chunk { extents, offset, bytes, writeback });
+        self.batch.writeback.extend(data::pieces(&extents, offset, bytes.len()).filter_map(due));
+        self.batch.chunks.push(Chunk { extents, offset, bytes });
     }
 }

@@ -1,7 +1,9 @@
 //! When to set the disk to work on what was written, so that it gets few, long requests and a sync still
 //! finds little left. Pure: it only names ranges of the data file.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
 
 /// A shorter stretch is left to the next sync: its pages may well be written again before.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -11,7 +13,7 @@ const MOST_BYTES: u64 = 192 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct Writeback {
     /// The stretches that are likely to get longer, by their ends.
-    start_by_end: BTreeMap<u64, u64>,
+    start_by_end: FxHashMap<u64, u64>,
 }
 
 impl Writeback {

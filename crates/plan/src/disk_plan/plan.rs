@@ -220,7 +220,9 @@ impl DiskPlan {
         let Some(row) = self.accounts.row_of(record.into()).filter(|&row| !self.accounts.at(row).held) else {
             return;
         };
-        self.accounts.update_row(row, |entry| entry.size = size);
+        if self.accounts.at(row).size != size {
+            self.accounts.update_row(row, |entry| entry.size = size);
+        }
         if self.accounts.at(row).pinned {
             self.limits.learn_pinned_size(size, self.accounts.totals());
         }

@@ -3,7 +3,6 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use reshuffle_plan::RecordId;
 
 use crate::{
     data,
@@ -27,6 +26,8 @@ pub struct WriteTask {
     pub(crate) to_erase: Vec<Slot>,
     /// Stretches of the data file, as offset and length.
     pub(crate) to_zero: Vec<(u64, u64)>,
+    /// The stretches of the data file that are worth writing out once the chunks are in the page cache.
+    pub(crate) writeback: Vec<Range<u64>>,
     pub(crate) extend_index_to: Option<u64>,
 }
 
@@ -36,8 +37,6 @@ pub(crate) struct Chunk {
     pub extents: Extents,
     pub offset: u64,
     pub bytes: Bytes,
-    /// The stretches of the data file that are worth writing out once this is in the page cache.
-    pub writeback: Vec<Range<u64>>,
 }
 
 impl Chunk {
@@ -55,11 +54,6 @@ pub struct Written {
 }
 
 impl WriteTask {
-    /// The samples that it completes, and where each begins in the data file.
-    pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> {
-        self.records.iter().map(|(_, it)| (it.sample, it.extents.first().map_or(0, |&(offset, _)| offset)))
-    }
-
     pub fn run(self, disk: &dyn Disk) -> Written {
         let outcome = self.write(disk);
         let index_bytes = if outcome.is_ok() { 0 } else { disk.len(File::Index).unwrap_or(0) };
@@ -99,7 +93,7 @@ impl WriteTask {
             disk.sync(File::Data)?;
         }
         self.write_data(disk)?;
-        for stretch in self.chunks.iter().flat_map(|chunk| &chunk.writeback) {
+        for stretch in &self.writeback {
             disk.start_writeback(File::Data, stretch.clone());
         }
         if let Some(bytes) = self.extend_index_to {

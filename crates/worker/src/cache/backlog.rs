@@ -33,7 +33,8 @@ pub struct Backlog {
     decoding: VecDeque<Option<Vec<DecodedBlock>>>,
     first_batch: u64,
     decoded: VecDeque<DecodedBlock>,
-    /// For so many of those, the plan has learnt the sizes.
+    decoded_pieces: usize,
+    /// For so many decoded blocks, the plan has learnt the sizes.
     announced: usize,
     /// Of the blocks that have yet to leave.
     bytes: u64,
@@ -57,6 +58,7 @@ impl Backlog {
             decoding: VecDeque::new(),
             first_batch: 0,
             decoded: VecDeque::new(),
+            decoded_pieces: 0,
             announced: 0,
             bytes: 0,
             writing_bytes: 0,
@@ -135,6 +137,7 @@ impl Backlog {
         assert!(earlier.is_none(), "a batch was decoded twice");
         while let Some(Some(blocks)) = self.decoding.pop_front_if(|batch| batch.is_some()) {
             self.first_batch += 1;
+            self.decoded_pieces += blocks.iter().map(|block| block.pieces.len()).sum::<usize>();
             self.decoded.extend(blocks);
         }
     }
@@ -144,6 +147,10 @@ impl Backlog {
         assert!(self.decoding.is_empty() && self.decoded.is_empty(), "blocks leave in order");
         self.waiting.clear();
         (self.bytes, self.waiting_bytes, self.decode_at, self.taken) = (0, 0, None, self.accepted);
+    }
+
+    pub fn decoded_pieces(&self) -> usize {
+        self.decoded_pieces
     }
 
     pub fn has_decoded(&self) -> bool {
@@ -172,6 +179,7 @@ impl Backlog {
     pub fn take_decoded(&mut self) -> Option<DecodedBlock> {
         let block = self.decoded.pop_front()?;
         self.announced -= 1;
+        self.decoded_pieces -= block.pieces.len();
         self.bytes -= block.memory_bytes;
         self.writing_bytes += block.memory_bytes;
         self.taken += 1;

@@ -28,8 +28,8 @@ use std::{
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::{
-    PREFETCHED, READ_ERRORS_MAY_LAST, Round, Store, Verdict,
-    tasks::{CheckTask, Checked, Source, WriteTask},
+    READ_ERRORS_MAY_LAST, Round, Store, Verdict,
+    tasks::{CheckTask, Checked, Source},
 };
 
 use self::{queue::CheckQueue, rounds::EXPIRED, trust::Trust};
@@ -132,22 +132,9 @@ impl Checks {
         self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
     }
 
-    /// A sample of it that has no hash yet must be [checked on arrival](Self::check_arrival).
-    /// Returns those that are of the coming slice.
-    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) -> Vec<RecordId> {
-        let mut of_slice = Vec::new();
-        for some in Vec::from_iter(write.samples()).chunks(PREFETCHED) {
-            contents.prefetch(&Vec::from_iter(some.iter().map(|&(sample, _)| sample)));
-            for &(sample, offset) in some.iter().filter(|(sample, _)| contents.plan.is_in_slice(*sample)) {
-                self.slice.file(
-                    sample,
-                    offset,
-                    contents.store.verified_in(sample).unwrap_or(self.trust.round()),
-                );
-                of_slice.push(sample);
-            }
-        }
-        of_slice
+    /// For a sample of the coming slice. One that has no hash yet must be [checked on arrival](Self::check_arrival).
+    pub fn note_placed(&mut self, sample: RecordId, offset: u64, store: &Store) {
+        self.slice.file(sample, offset, store.verified_in(sample).unwrap_or(self.trust.round()));
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.

@@ -125,7 +125,6 @@ impl SampleCache {
         if !room_check_is_due(self) {
             self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
-                self.arriving = self.checks.note_write(&task, &self.contents);
                 return Some(Task::Write(task));
             }
         }
@@ -134,6 +133,8 @@ impl SampleCache {
 
     /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
     fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
+        let most_pieces = (WRITE_BYTES / LEAST_BYTES_A_PIECE) as usize;
+        self.contents.store.expect_in_write(self.backlog.decoded_pieces().min(most_pieces));
         let mut bytes = 0;
         while bytes < WRITE_BYTES
             && let Some(block) = self.backlog.next_decoded(&mut self.contents)
@@ -169,8 +170,15 @@ impl SampleCache {
             let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
+            let placed_before = contents.store.placed().len();
             for completed in contents.place(block, self.checks.trust.round()) {
                 self.checks.check_arrival(completed);
+            }
+            for (sample, offset) in contents.store.placed_from(placed_before) {
+                if contents.plan.is_in_slice(sample) {
+                    self.checks.note_placed(sample, offset, &contents.store);
+                    self.arriving.push(sample);
+                }
             }
         }
     }

@@ -66,6 +66,7 @@ impl Part {
     /// `reserved_bytes` is the room of all that has been asked for and is not yet written.
     pub fn lacks_room(self, cache: &SampleCache, reserved_bytes: u64) -> bool {
         self.stripe == 0
+            && !cache.plan().has_room_to_spare(reserved_bytes + cache.sizes().bounds(self.sample).1)
             && cache.plan().awaits(self.sample)
             && !cache.plan().may_fetch(self.sample, reserved_bytes)
     }
@@ -155,7 +156,10 @@ impl Visit {
         out: &mut Outbox,
     ) -> Option<&Request> {
         let (mut request, first) = (Request::default(), self.owner.parts.front()?);
-        if !first.lacks_room(cache, reserved_bytes) {
+        // Only where room is short does `lacks_room` look a sample up.
+        if !cache.plan().has_room_to_spare(reserved_bytes + most_bytes)
+            && !first.lacks_room(cache, reserved_bytes)
+        {
             let count = (most_bytes / cache.sizes().bounds(first.sample).1.max(1)) as usize;
             let likely = self.owner.parts.iter().take(count.min(MAX_REQUEST_SAMPLES));
             cache.plan().prefetch(&Vec::from_iter(likely.map(|part| part.sample.into())));
