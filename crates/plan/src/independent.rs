@@ -1,7 +1,7 @@
 //! The shuffle that draws a fresh uniform permutation of the corpus for every epoch.
 
 use crate::{
-    Epoch, JobSpec, Membership, NarrowId, Permutation, RandomKey, WorkerIx,
+    Epoch, JobSpec, Membership, NarrowId, Permutation, RandomKey, SampleId, WorkerIx,
     seats::{Seats, Stratum},
 };
 
@@ -22,6 +22,13 @@ impl IndependentShuffle {
         self.seats.worker(self.seating(epoch).forward(sample))
     }
 
+    /// As [`Self::owner`] of each, but quicker.
+    pub fn owners(&self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
+        let mut seats = Vec::from_iter(samples.iter().map(|sample| sample.0 as NarrowId));
+        self.seating(epoch).forward_each(&mut seats);
+        seats.into_iter().map(|seat| self.seats.worker(seat)).collect()
+    }
+
     /// The worker in each seat. With it, a table of the whole corpus takes one lookup a sample.
     pub fn seat_table(&self) -> Vec<u16> {
         (0..self.samples).map(|seat| self.seats.worker(seat) as u16).collect()
@@ -33,8 +40,9 @@ impl IndependentShuffle {
 
     /// The worker's slice, in no particular order.
     pub fn samples(&self, epoch: Epoch, worker: WorkerIx) -> impl Iterator<Item = NarrowId> {
-        let seating = self.seating(epoch);
-        self.seats.of(worker).map(move |seat| seating.inverse(seat))
+        let mut samples = Vec::from_iter(self.seats.of(worker));
+        self.seating(epoch).inverse_each(&mut samples);
+        samples.into_iter()
     }
 
     /// The epoch's permutation from samples to seats.

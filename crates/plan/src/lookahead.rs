@@ -80,7 +80,7 @@ impl Scheme for Lookahead {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample.0 as NarrowId)).collect()
+        self.shuffle.owners(epoch, samples)
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

@@ -1,7 +1,7 @@
 //! The baseline: no side information, and every sample that changes owner is sent plain.
 
 use crate::{
-    Arrival, Epoch, Group, Holding, JobSpec, Membership, NarrowId, SampleId, Scheme, WorkerIx,
+    Arrival, Epoch, Group, Holding, JobSpec, Membership, SampleId, Scheme, WorkerIx,
     independent::IndependentShuffle, segments::Segments,
 };
 
@@ -22,7 +22,7 @@ impl Scheme for Uncoded {
     }
 
     fn owners(&mut self, epoch: Epoch, samples: &[SampleId]) -> Vec<WorkerIx> {
-        samples.iter().map(|&sample| self.shuffle.owner(epoch, sample.0 as NarrowId)).collect()
+        self.shuffle.owners(epoch, samples)
     }
 
     fn holdings(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<Holding> {

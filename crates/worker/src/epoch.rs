@@ -505,15 +505,17 @@ impl EpochState {
         let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.begun = plan.begun;
-        let released =
-            &training_order[..self.begun.as_ref().map_or(training_order.len(), |it| it.all_before)];
-        let mut readable = Readable::AsBefore;
+        let released: Vec<_> = match &self.begun {
+            Some(begun) => training_order[..begun.all_before].to_vec(),
+            None => plan.released.iter().flat_map(SlicePlan::ascending).collect(),
+        };
+        let is_new_slice = matches!(self.slice, Slice::Unplanned(_));
         if let Slice::Unplanned(lease) = self.slice {
             let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
-            (self.slice, readable) = (known.unwrap_or(Slice::None), Readable::NewSlice(released));
+            self.slice = known.unwrap_or(Slice::None);
         }
         let least_size =
-            |sample| cache.store().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
+            |sample: SampleId| cache.plan().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
         self.coming_slice = plan.coming;
         let validation =
@@ -523,11 +525,7 @@ impl EpochState {
             if self.disk.fixed_bytes().is_none() {
                 return Ok(share);
             }
-            let least_bytes = cache
-                .store()
-                .prefetching(share.slice(), |&it| it.into())
-                .map(least_size)
-                .fold(validation_bytes, u64::saturating_add);
+            let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
             self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
         });
         self.shortfall = share.as_ref().err().cloned();
@@ -544,11 +542,7 @@ impl EpochState {
         if !is_filling || has_rounds || self.newcomers.is_empty() {
             self.newcomers = plan.newcomers;
         }
-        let mut outgoing_bytes = cache
-            .store()
-            .prefetching(released.iter().copied(), |&sample| sample.into())
-            .map(least_size)
-            .fold(0, u64::saturating_add);
+        let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);
         if has_rounds {
             outgoing_bytes = 0;
         } else if !is_filling {
@@ -595,6 +589,7 @@ impl EpochState {
         if mem::take(&mut self.has_new_release) {
             cache.distrust_hashes(now);
         }
+        let readable = if is_new_slice { Readable::NewSlice(released) } else { Readable::AsBefore };
         let input = DiskPlanInput { share, budget, readable, training_order, outgoing_bytes, is_filling };
         cache.switch_plan(now, input);
         for sample in handed_over {

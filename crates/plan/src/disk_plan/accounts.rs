@@ -81,6 +81,17 @@ impl Accounts {
         self.entries.iter().map(|(record, entry)| (record, entry.unpack()))
     }
 
+    /// Each held record and its size, in ascending order.
+    pub fn into_held(self) -> Vec<(RecordId, u64)> {
+        let rows = self.entries.into_rows().into_iter().map(|(record, entry)| (record, entry.unpack()));
+        let mut held = Vec::from_iter(rows.filter_map(|(record, it)| it.held.then_some((record, it.size))));
+        held.shrink_to_fit();
+        if !held.is_sorted() {
+            held.sort();
+        }
+        held
+    }
+
     pub fn values(&self) -> impl Iterator<Item = Entry> {
         self.iter().map(|(_, entry)| entry)
     }

@@ -123,6 +123,11 @@ impl DiskPlan {
         self.accounts.sorted(|entry| entry.held)
     }
 
+    /// The same with their sizes, for the next plan.
+    pub fn into_held(self) -> Vec<(RecordId, u64)> {
+        self.accounts.into_held()
+    }
+
     /// Samples that have lost their use since the last call. They stay held, for [`Self::remove_if_spent`].
     pub fn take_newly_spent(&mut self) -> Vec<RecordId> {
         self.accounts.take_newly_spent()

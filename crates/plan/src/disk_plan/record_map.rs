@@ -71,6 +71,10 @@ impl<T> RecordMap<T> {
         std::hint::black_box(ends.filter_map(|at| Some(self.rows.get(at)?.0)).max());
     }
 
+    pub fn into_rows(self) -> Vec<(RecordId, T)> {
+        self.rows
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.iter().map(|(_, value)| value)
     }

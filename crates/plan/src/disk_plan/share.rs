@@ -60,13 +60,9 @@ impl Share {
         }
     }
 
-    /// For the rest of an epoch. Nothing is offered, so what the slice lacks comes from a peer or is fetched.
-    pub fn of_rest(stream: Stream, slice: &[SampleId]) -> Self {
-        Self {
-            stream,
-            holdings: slice.iter().map(|&sample| Holding::of(sample, Some(0))).collect(),
-            ..Self::NONE
-        }
+    /// For a stream that lays no layout, such as the rest of an epoch.
+    pub fn of_slice(stream: Stream, slice: impl Iterator<Item = SampleId>) -> Self {
+        Self { stream, holdings: slice.map(|sample| Holding::of(sample, Some(0))).collect(), ..Self::NONE }
     }
 
     /// The same, and what else is `held` stays for as long as there is room.

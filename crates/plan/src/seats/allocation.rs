@@ -8,6 +8,8 @@ use super::{
 };
 use crate::{RandomKey, WorkerIx};
 
+const SHARED: u16 = u16::MAX;
+
 /// A worker that is picking seats.
 #[derive(Clone, Copy)]
 pub(super) struct Claimant {
@@ -31,6 +33,8 @@ pub(super) struct Allocation {
     claims: Vec<Claim>,
     first_claim_of_cell: Vec<u32>,
     claims_by_worker: Vec<u32>,
+    /// By cell, the worker that has all of it, or [`SHARED`]. Unlike the claims, this stays in a core's cache.
+    sole_workers: Vec<u16>,
 }
 
 impl Allocation {
@@ -44,7 +48,9 @@ impl Allocation {
         let first_claim_of_cell = indices.clone().filter(opens_cell).collect();
         let mut claims_by_worker: Vec<u32> = indices.collect();
         claims_by_worker.sort_by_key(|&index| claims[index as usize].worker);
-        Self { cells, claims, first_claim_of_cell, claims_by_worker }
+        let sole_worker = |claims: &[Claim]| if let [claim] = claims { claim.worker } else { SHARED };
+        let sole_workers = claims.chunk_by(|one, next| one.cell == next.cell).map(sole_worker).collect();
+        Self { cells, claims, first_claim_of_cell, claims_by_worker, sole_workers }
     }
 
     pub fn seats(&self) -> &Range<Seat> {
@@ -52,6 +58,10 @@ impl Allocation {
     }
 
     pub fn worker(&self, seat: Seat) -> WorkerIx {
+        let worker = self.sole_workers[self.cells.cell_of(seat) as usize];
+        if worker != SHARED {
+            return worker.into();
+        }
         let (cell, place) = self.cells.locate(seat);
         let claims = &self.claims[self.first_claim_of_cell[cell as usize] as usize..];
         claims.iter().find(|claim| place < claim.places.end).expect("every seat is claimed").worker.into()

@@ -50,10 +50,13 @@ impl Cells {
         self.seats.start + (place + cell) % self.len(cell) * self.count + cell
     }
 
+    pub fn cell_of(&self, seat: Seat) -> u32 {
+        (seat - self.seats.start) % self.count
+    }
+
     /// The inverse of `seat`.
     pub fn locate(&self, seat: Seat) -> (u32, u32) {
-        let offset = seat - self.seats.start;
-        let (cell, row) = (offset % self.count, offset / self.count);
+        let (cell, row) = (self.cell_of(seat), (seat - self.seats.start) / self.count);
         let len = self.len(cell);
         (cell, (row + len - cell % len) % len)
     }

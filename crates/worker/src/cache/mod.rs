@@ -79,7 +79,7 @@ pub struct DiskPlanInput<'a> {
     pub share: Share,
     pub budget: Budget,
     /// What trainers may read.
-    pub readable: Readable<'a>,
+    pub readable: Readable,
     /// Their whole slice. With rounds, what they will read last makes way if the budget has fallen.
     pub training_order: &'a [SampleId],
     /// The size of their whole slice.
@@ -88,9 +88,9 @@ pub struct DiskPlanInput<'a> {
     pub is_filling: bool,
 }
 
-pub enum Readable<'a> {
-    /// There has been a release since the last plan, and this is our slice of it.
-    NewSlice(&'a [SampleId]),
+pub enum Readable {
+    /// There has been a release since the last plan, and this is our slice of it. It is quickest in ascending order.
+    NewSlice(Vec<SampleId>),
     /// What they have not discarded.
     AsBefore,
 }
@@ -158,26 +158,27 @@ impl SampleCache {
         self.plans += 1;
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
-        let missing_bytes = match new.readable {
+        let missing_bytes = match &new.readable {
             _ if new.is_filling || new.share.has_rounds || new.share.stream != Stream::Exchange => 0,
             Readable::NewSlice(slice) => {
-                let missing = contents
-                    .store
-                    .prefetching(slice, |&&sample| sample.into())
-                    .filter(|&&sample| contents.store.size_of(sample).is_none());
+                let missing = slice.iter().filter(|&&sample| !contents.plan.holds(sample));
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
         };
         let (new_slice, still_pinned, kept_discards) = match new.readable {
             Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
-            Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
+            Readable::AsBefore => (Vec::new(), contents.plan.pinned(), contents.plan.kept_discards()),
         };
         // The old plan goes first, so that the two never take memory together.
-        contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
-        let (mut held, pinned) =
-            (Vec::from_iter(contents.store.samples()), new_slice.iter().chain(&still_pinned).copied());
-        contents.store.remove_all(&new.share.take_useless(&mut held, pinned.clone(), &contents.sizes));
+        let no_plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
+        let mut held = std::mem::replace(&mut contents.plan, no_plan).into_held();
+        let pinned = Vec::from_iter(new_slice.into_iter().chain(still_pinned.iter().copied()));
+        contents.store.remove_all(&new.share.take_useless(
+            &mut held,
+            pinned.iter().copied(),
+            &contents.sizes,
+        ));
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);

@@ -95,7 +95,7 @@ impl Rig {
             DiskPlanInput {
                 share,
                 budget,
-                readable: Readable::NewSlice(readable),
+                readable: Readable::NewSlice(readable.to_vec()),
                 training_order: readable,
                 outgoing_bytes,
                 is_filling: false,

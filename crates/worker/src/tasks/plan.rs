@@ -217,7 +217,7 @@ impl PlanTask {
         self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         // First, since working it out takes about as much memory as the share does.
         let coming = self.coming_slice();
-        let mut share = self.share();
+        let mut share = self.share(coming.as_ref().map(|it| &it.plan));
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
@@ -433,7 +433,7 @@ impl PlanTask {
         })
     }
 
-    fn share(&mut self) -> Result<Share, String> {
+    fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
         let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
@@ -445,7 +445,14 @@ impl PlanTask {
         if self.spec.rounds() == 1
             && let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker)
         {
-            return Ok(Share::of_rest(*stream, &slice.samples));
+            return Ok(Share::of_slice(*stream, slice.samples.iter().copied()));
+        }
+        if matches!(stream, Stream::Owners | Stream::Exchange)
+            && self.spec.grid.is_none()
+            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES)
+        {
+            // The layout would work the same samples out again, and each later pass would have to sort them.
+            return Ok(Share::of_slice(*stream, slice.ascending()));
         }
         let route = Route { stream: *stream, epoch: portion.epoch, leg: self.target.leg };
         let mut share = self.planner.layout_for(&self.spec, members).share(route, worker, &self.held);
