@@ -1,8 +1,9 @@
 use reshuffle_sim::{
-    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
-    FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
-    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED,
+    FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED,
+    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED,
+    FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+    FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -109,6 +110,11 @@ fn the_promises_hold_for_mixtures() {
 #[test]
 fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
     assert!(faults_on_each_transport(FIRST_CHANGES_SEED, 40).contains(&Fault::ChangeCorpus));
+}
+
+#[test]
+fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
+    assert!(faults_on_each_transport(FIRST_CHANGES_IN_LEGS_SEED, 15).contains(&Fault::ChangeCorpus));
 }
 
 #[test]
@@ -463,10 +469,15 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 }
 
 #[test]
-fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
-    for seed in [10_390_041_320, 10_140_049_317] {
+fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
+    for seed in [10_390_041_320, 10_140_049_317, 201_390_080_129] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
+    assert_eq!(run(13_000_002_233).err(), None);
 }
 
 #[test]
