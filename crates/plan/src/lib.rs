@@ -52,6 +52,7 @@ pub use scheme::{
     Stream, chain,
 };
 pub use sizes::{SizeProfile, SizeProfileBuilder};
+pub use threads::sort_long_by_key;
 pub use validation::{VALIDATION_IDS_WITH_READERS, validation_part};
 pub use xor::{Cast, MAX_BRAID_SAMPLES, solve};
 
@@ -112,8 +113,13 @@ pub fn slice(
 }
 
 /// The items must sort as their samples' ids do.
-fn in_training_order<T: Ord>(mut slice: Vec<T>, spec: &JobSpec, epoch: Epoch, worker: &str) -> Vec<T> {
-    slice.sort_unstable();
+fn in_training_order<T: Ord + Copy + Send>(
+    mut slice: Vec<T>,
+    spec: &JobSpec,
+    epoch: Epoch,
+    worker: &str,
+) -> Vec<T> {
+    sort_long_by_key(&mut slice, |&it| it);
     RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
     slice
 }

@@ -108,7 +108,7 @@ impl Holding {
 
 /// Keeps each record once, with its earliest need.
 pub(crate) fn merge_holdings(mut holdings: Vec<Holding>) -> Vec<Holding> {
-    holdings.sort_unstable_by_key(|holding| (holding.record, holding.due.unwrap_or(u32::MAX)));
+    crate::sort_long_by_key(&mut holdings, |holding| (holding.record, holding.due.unwrap_or(u32::MAX)));
     holdings.dedup_by_key(|holding| holding.record);
     holdings.shrink_to_fit();
     holdings

@@ -3,6 +3,7 @@
 use std::thread;
 
 const MOST_THREADS: usize = 8;
+const SORTED_A_THREAD: usize = 250_000;
 
 /// How many threads to take for work that would keep so many busy.
 pub(crate) fn threads_for(wanted: u64) -> usize {
@@ -10,6 +11,22 @@ pub(crate) fn threads_for(wanted: u64) -> usize {
         return 1;
     }
     thread::available_parallelism().map_or(1, |cores| cores.get()).min(MOST_THREADS).min(wanted as usize)
+}
+
+/// As `sort_unstable_by_key`, on several threads if the list is long.
+pub fn sort_long_by_key<T: Send, K: Ord>(items: &mut [T], key: impl Fn(&T) -> K + Copy + Send) {
+    sort_on(threads_for((items.len() / SORTED_A_THREAD) as u64), items, key);
+}
+
+fn sort_on<T: Send, K: Ord>(threads: usize, items: &mut [T], key: impl Fn(&T) -> K + Copy + Send) {
+    if threads == 1 || items.is_sorted_by_key(key) {
+        return items.sort_unstable_by_key(key);
+    }
+    let (lower, _, upper) = items.select_nth_unstable_by_key(items.len() / threads * (threads / 2), key);
+    thread::scope(|scope| {
+        scope.spawn(move || sort_on(threads / 2, lower, key));
+        sort_on(threads - threads / 2, upper, key);
+    });
 }
 
 /// Like `map`, with a thread for each input if there are several.
@@ -21,4 +38,21 @@ pub(crate) fn in_parallel<I: Send, O: Send>(inputs: Vec<I>, work: impl Fn(I) -> 
         let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
         threads.into_iter().map(|thread| thread.join().expect("planning does not panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_threads_sorts_alike() {
+        let items = Vec::from_iter((0..1000_u32).map(|it| it * it % 701));
+        let mut expected = items.clone();
+        expected.sort_unstable();
+        for threads in 1..=MOST_THREADS {
+            let mut sorted = items.clone();
+            sort_on(threads, &mut sorted, |&it| it);
+            assert_eq!(sorted, expected);
+        }
+    }
 }

@@ -1,15 +1,15 @@
 //! What the intact records of an index claim. Nearly all are undisputed, and are held as they are read. Only those
 //! that share a sample or a byte with another, or reach beyond the data file, are left for recovery to judge.
 
-use reshuffle_plan::{JobId, RecordId};
+use reshuffle_plan::{JobId, RecordId, sort_long_by_key};
 
 use crate::{
     disk::Disk,
     error::OpenError,
     holdings::{Held, Holdings},
-    index_file::Reader,
-    record::{self, job_tag},
+    record::{self, IndexRecord, job_tag},
     recover::ReadErrors,
+    scan::Scan,
     space::Space,
     store::PREFETCHED,
 };
@@ -40,7 +40,7 @@ impl Claims {
     ) -> Result<Self, OpenError> {
         let (mut undisputed, mut sequences, mut disputed) = (Holdings::default(), Vec::new(), Vec::new());
         undisputed.expect((index_bytes / RECORD_BYTES).min(MOST_EXPECTED_RECORDS) as usize);
-        let (mut index, mut is_of_other_job, mut last_sequence) = (Reader::new(disk), false, 0);
+        let (mut is_of_other_job, mut last_sequence) = (false, 0);
         let mut hold = |found: &mut Vec<(u64, Held)>| {
             undisputed.prefetch(&Vec::from_iter(found.iter().map(|(_, held)| held.sample)));
             for (sequence, held) in found.drain(..) {
@@ -56,9 +56,7 @@ impl Claims {
             }
         };
         let mut found = Vec::new();
-        let scanned = index.scan(index_bytes, |slot, record| {
-            is_of_other_job |= record.job != job_tag(job);
-            last_sequence = record.sequence.max(last_sequence);
+        let claim = |slot, record: IndexRecord<&[u8]>| {
             let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
             let held = Held {
                 sample,
@@ -70,18 +68,23 @@ impl Claims {
                 verified_in: None,
                 row_hint: 0,
             };
-            found.push((record.sequence, held));
+            (record.job, record.sequence, held)
+        };
+        let scanned = Scan::run(disk, index_bytes, claim, |(tag, sequence, held)| {
+            is_of_other_job |= tag != job_tag(job);
+            last_sequence = sequence.max(last_sequence);
+            found.push((sequence, held));
             if found.len() == PREFETCHED {
                 hold(&mut found);
             }
         });
         hold(&mut found);
-        let damaged = scanned.map_err(|version| OpenError::UnknownVersion {
+        let Scan { damaged, error, .. } = scanned.map_err(|version| OpenError::UnknownVersion {
             what: "index",
             found: version.into(),
             known: record::VERSION.into(),
         })?;
-        if let (Some(error), ReadErrors::Fail) = (index.error, read_errors) {
+        if let (Some(error), ReadErrors::Fail) = (error, read_errors) {
             return Err(error.into());
         }
         if is_of_other_job {
@@ -98,7 +101,7 @@ impl Claims {
         let mut extents = self.undisputed_extents();
         // A sample's second record may be its latest, and have taken the bytes of one whose erasure was lost.
         extents.extend(self.disputed.iter().flat_map(|(_, held)| held.extents.iter().copied()));
-        extents.sort_unstable_by_key(|&(offset, _)| offset);
+        sort_long_by_key(&mut extents, |&(offset, _)| offset);
         let shared = shared_bytes(&extents);
         let mut samples: Vec<RecordId> = self.disputed.iter().map(|(_, held)| held.sample).collect();
         samples.sort_unstable();
@@ -123,7 +126,7 @@ impl Claims {
     fn undisputed_extents(&self) -> Vec<(u64, u64)> {
         let mut extents = Vec::with_capacity(self.undisputed.len());
         self.undisputed.iter().for_each(|held| extents.extend_from_slice(&held.extents));
-        extents.sort_unstable_by_key(|&(offset, _)| offset);
+        sort_long_by_key(&mut extents, |&(offset, _)| offset);
         extents
     }
 }

@@ -4,7 +4,7 @@
 use std::{hash::BuildHasher, num::NonZeroU32, sync::mpsc};
 
 use hashbrown::HashTable;
-use reshuffle_plan::RecordId;
+use reshuffle_plan::{RecordId, sort_long_by_key};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -146,7 +146,7 @@ impl Holdings {
     /// In ascending order.
     pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> + use<> {
         let mut samples = Vec::from_iter(self.rows.iter().map(|row| (row.sample, self.place_of(row).1)));
-        samples.sort_unstable_by_key(|&(sample, _)| sample);
+        sort_long_by_key(&mut samples, |&(sample, _)| sample);
         samples.into_iter()
     }
 

@@ -5,7 +5,7 @@ use std::{io, ops::Range};
 use crate::{
     disk::{Disk, File, read_padded},
     holdings::Held,
-    record::{CELL_BYTES, IndexRecord, Slot, Unreadable},
+    record::{CELL_BYTES, IndexRecord, Slot},
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -54,37 +54,13 @@ impl<'a> Reader<'a> {
         Ok(record.filter(|record| (record.sample, &record.extents, record.key.len()) == expected))
     }
 
-    /// Shows `found` every intact record before `end`, and returns how many damaged stretches lie between
-    /// them. Fails with the version of the first record that has another.
-    pub fn scan(&mut self, end: u64, mut found: impl FnMut(Slot, IndexRecord<&[u8]>)) -> Result<usize, u8> {
-        let (mut offset, mut damaged, mut in_damage) = (0, 0, false);
-        self.ahead = std::iter::once(0..end).collect();
-        while offset < end {
-            let cell = self.bytes(offset, CELL_BYTES);
-            let is_blank = cell.iter().all(|&byte| byte == 0);
-            let slot =
-                Slot::announced_by(cell, (offset / CELL_BYTES) as u32).filter(|slot| slot.end() <= end);
-            match slot.map(|slot| (slot, self.record_in(slot))) {
-                Some((slot, Ok(record))) => {
-                    found(slot, record);
-                    (offset, in_damage) = (slot.end(), false);
-                }
-                Some((_, Err(Unreadable::OtherVersion(version)))) => return Err(version),
-                Some((_, Err(Unreadable::Damaged))) | None => {
-                    damaged += usize::from(!is_blank && !in_damage);
-                    (offset, in_damage) = (offset + CELL_BYTES, in_damage || !is_blank);
-                }
-            }
-        }
-        Ok(damaged)
-    }
-
-    fn record_in(&mut self, slot: Slot) -> Result<IndexRecord<&[u8]>, Unreadable> {
-        IndexRecord::decode(self.bytes(slot.offset(), slot.len()), slot)
+    /// For reading all of this stretch, from front to back.
+    pub fn of_stretch(disk: &'a dyn Disk, stretch: Range<u64>) -> Self {
+        Self { ahead: vec![stretch], ..Self::new(disk) }
     }
 
     /// An unreadable page reads as damage, and sets [`Self::error`].
-    fn bytes(&mut self, offset: u64, len: u64) -> &[u8] {
+    pub fn bytes(&mut self, offset: u64, len: u64) -> &[u8] {
         if offset < self.start || offset + len > self.start + self.window.len() as u64 {
             while self.ahead.pop_if(|next| next.end <= offset).is_some() {}
             let next = self.ahead.last().filter(|next| next.start <= offset);

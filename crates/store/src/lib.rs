@@ -40,6 +40,7 @@ mod recover;
 mod repack;
 mod resize;
 mod runs;
+mod scan;
 mod space;
 mod store;
 pub mod tasks;

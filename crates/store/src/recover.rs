@@ -16,6 +16,7 @@ use crate::{
     index_file::{self, Reader},
     read_back::DeviceReader,
     record::{IndexRecord, Slot, job_tag},
+    scan::Scan,
     store::{Origin, Recovery, Store},
 };
 
@@ -100,9 +101,9 @@ impl Store {
         let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
         let end = Index::new(disk.len(File::Index)?).space.end();
         let retag = |slot, record: IndexRecord<&[u8]>| {
-            records.push((slot, IndexRecord { job: job_tag(job), ..record.into_owned() }))
+            (slot, IndexRecord { job: job_tag(job), ..record.into_owned() })
         };
-        Reader::new(disk).scan(end, retag).map_err(|_| OpenError::OtherJob)?;
+        Scan::run(disk, end, retag, |record| records.push(record)).map_err(|_| OpenError::OtherJob)?;
         disk.set_len(File::Index, 0).and_then(|()| disk.sync_all())?;
         Header { job, worker_record, ..header }.write(disk)?;
         Ok(index_file::write(disk, &[], &records)?)

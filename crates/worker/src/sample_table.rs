@@ -1,6 +1,6 @@
 //! A table by sample that never changes. It is in the order of the ids, so lookups in that order miss few cache lines.
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{SampleId, sort_long_by_key};
 
 /// About so many rows share a bucket.
 const BUCKET_ROWS: u64 = 4;
@@ -59,7 +59,7 @@ pub type Positions = SampleTable<u32>;
 impl Positions {
     pub fn in_slice(slice: &[SampleId]) -> Self {
         let mut all = Vec::from_iter(slice.iter().copied().zip(0..));
-        all.sort_unstable_by_key(|&(sample, _)| sample);
+        sort_long_by_key(&mut all, |&(sample, _)| sample);
         Self::new(&all)
     }
 }

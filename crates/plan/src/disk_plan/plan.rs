@@ -86,6 +86,14 @@ impl DiskPlan {
         plan
     }
 
+    /// A plan that wants nothing, and keeps all that is `held`. That has sizes, and must ascend.
+    pub fn keeping(held: impl Iterator<Item = (RecordId, u64)>, sizes: &SizeProfile) -> Self {
+        let row = |(record, size)| (record, Entry { held: true, ..Entry::new(size, Place::Lasting) }.into());
+        let accounts = Accounts::new(RecordMap::new(held.map(row).collect()), Vec::new());
+        let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
+        Self { accounts, has_xors, ..Self::new(Share::NONE, sizes, Budget::Fixed(u64::MAX), [], [], 0) }
+    }
+
     pub fn holds(&self, record: impl Into<RecordId>) -> bool {
         self.accounts.is(record.into(), |entry| entry.held)
     }

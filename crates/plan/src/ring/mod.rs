@@ -40,11 +40,15 @@ use crate::{
     scheme::merge_holdings,
     seats::{Seat, Seats},
     segments::Segments,
+    threads::{in_parallel, threads_for},
 };
 
 /// The memory for workers' cursors, and again for senders'. Past it a job still runs, but replays some lanes
 /// from the start of their era.
 const CACHE_BYTES: usize = 256 << 20;
+
+/// A restarted worker's trainers wait for its slice, so a long one is worked out on several threads.
+const SEATS_A_THREAD: u32 = 250_000;
 
 /// Among more, a sample seldom comes back before its room is wanted.
 const MOST_WORKERS_FOR_KEEPSAKES: usize = 8;
@@ -91,11 +95,15 @@ impl Scheme for RingScheme {
     }
 
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId> {
-        let mut slice = Vec::new();
-        for own in self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker))) {
-            own.slice(&self.lanes.of(own.lane_first), epoch, &mut slice);
-        }
-        slice
+        let threads = threads_for(u64::from(self.seats.counts()[worker as usize] / SEATS_A_THREAD));
+        let by_lane = self.workers.get(worker, || OwnSeats::by_lane(&self.lanes, self.seats.of(worker)));
+        let lanes_a_thread = by_lane.len().div_ceil(threads).max(1);
+        let parts = in_parallel(by_lane.chunks_mut(lanes_a_thread).collect(), |some| {
+            let mut part = Vec::new();
+            some.iter_mut().for_each(|own| own.slice(&self.lanes.of(own.lane_first), epoch, &mut part));
+            part
+        });
+        parts.concat()
     }
 
     fn slices(&mut self, epoch: Epoch, workers: &[WorkerIx]) -> Vec<SampleId> {

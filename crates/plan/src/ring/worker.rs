@@ -27,7 +27,7 @@ impl OwnSeats {
     /// Sorts a worker's seats into their lanes. Also returns about the bytes that they take.
     pub fn by_lane(lanes: &Lanes, seats: impl Iterator<Item = Seat>) -> (Vec<Self>, usize) {
         let mut seats: Vec<_> = seats.map(|seat| (lanes.of(seat).first, seat)).collect();
-        seats.sort_unstable();
+        crate::sort_long_by_key(&mut seats, |&(_, seat)| seat);
         let (mut all, mut bytes) = (Vec::new(), 0);
         for seats in seats.chunk_by(|a, b| a.0 == b.0) {
             let lane = lanes.of(seats[0].0);

@@ -1,9 +1,7 @@
 //! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
 //! of what is held goes through here, so the two always agree.
 
-use reshuffle_plan::{
-    Budget, DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, Share, SizeProfile,
-};
+use reshuffle_plan::{DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, SizeProfile};
 use reshuffle_store::{Round, Store};
 use smallvec::SmallVec;
 
@@ -25,9 +23,7 @@ pub struct Contents {
 impl Contents {
     /// Keeps all that the store holds, until there is a plan.
     pub fn new(store: Store, sizes: SizeProfile) -> Self {
-        let held = Vec::from_iter(store.samples());
-        let all = held.iter().map(|&(record, _)| record).collect();
-        let plan = DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), held, [], 0);
+        let plan = DiskPlan::keeping(store.samples(), &sizes);
         Self {
             damaged_samples: store.recovery().dropped as u64,
             store,

@@ -171,7 +171,7 @@ impl SampleCache {
             Readable::AsBefore => (Vec::new(), contents.plan.pinned(), contents.plan.kept_discards()),
         };
         // The old plan goes first, so that the two never take memory together.
-        let no_plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
+        let no_plan = DiskPlan::keeping(std::iter::empty(), &contents.sizes);
         let mut held = std::mem::replace(&mut contents.plan, no_plan).into_held();
         let pinned = Vec::from_iter(new_slice.into_iter().chain(still_pinned.iter().copied()));
         contents.store.remove_all(&new.share.take_useless(
