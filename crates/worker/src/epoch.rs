@@ -53,7 +53,8 @@ pub struct EpochState {
     phase: Phase,
     /// Since the plan that the cache follows.
     has_new_release: bool,
-    planner: Planner,
+    /// Absent while a task has it.
+    planner: Option<Planner>,
     slice: Slice,
     /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
     shortfall: Option<String>,
@@ -65,7 +66,7 @@ pub struct EpochState {
     exchange: Option<Arc<ExchangePlan>>,
     begun: Option<Begun>,
     validation: Vec<ValidationPart>,
-    /// The slice that the cache was last turned towards.
+    /// The slice that the cache was last turned towards, if only by the last process.
     pub coming_slice: Option<ComingSlice>,
 }
 
@@ -123,7 +124,7 @@ impl EpochState {
             target: None,
             phase: Phase::InEffect,
             has_new_release: false,
-            planner: Planner::default(),
+            planner: Some(Planner::default()),
             slice: Slice::None,
             shortfall: None,
             newcomers: Vec::new(),
@@ -446,8 +447,40 @@ impl EpochState {
         self.target = Some(target);
     }
 
+    /// For a restarted worker: works a long slice of the last release out while the store opens. Trainers then get it
+    /// as one that is [just released](Self::just_released), once a master has confirmed the release, and wait for no plan.
+    pub fn begin_recall(&mut self, long_slice_samples: usize, pool: &mut dyn DiskPool) {
+        let Some(release) = self.job.release.clone() else { return };
+        let (spec, members) = (self.spec.clone(), release.members.clone());
+        let is_long = spec.sizes.samples() / u64::from(members.count()) >= long_slice_samples as u64;
+        // The ids of added samples may have gone to others since, and only a plan rids the disk of those.
+        let has_additions = spec.grid.as_ref().is_some_and(|grid| !grid.additions.is_empty());
+        if !is_long || has_additions || spec.rounds() > 1 || self.job.is_filling {
+            return;
+        }
+        let (readable, (release, goal, leg, is_filling, origin)) = (Some(release), Default::default());
+        pool.submit(Task::Recall(Box::new(PlanTask {
+            spec: spec.clone(),
+            heritage: None,
+            worker: self.name.clone(),
+            memory: self.memory,
+            disk: self.disk,
+            held: Vec::new(),
+            target: Target { spec, release, readable, members, goal, leg, is_filling, origin },
+            released: None,
+            planner: self.planner.take().unwrap_or_default(),
+        })));
+    }
+
+    pub fn finish_recall(&mut self, planner: Planner) {
+        if self.planner.is_none() && !matches!(self.phase, Phase::Planning { .. }) {
+            (self.coming_slice, self.planner) = (planner.last_slice(), Some(planner));
+        }
+    }
+
     pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
+        let Some(planner) = self.planner.take() else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: target.spec.clone(),
             heritage: heritage.cloned(),
@@ -461,14 +494,14 @@ impl EpochState {
             },
             target: target.clone(),
             released: self.released().cloned(),
-            planner: mem::take(&mut self.planner),
+            planner,
         })));
         self.phase = Phase::Planning { is_outdated: false };
     }
 
     pub fn finish_planning(&mut self, planned: PlanOutcome) {
         let Phase::Planning { is_outdated } = self.phase else { unreachable!("no plan was begun") };
-        self.planner = planned.planner;
+        self.planner = Some(planned.planner);
         self.phase = if is_outdated { Phase::Due } else { Phase::Draining(Box::new(planned.plan)) };
     }
 

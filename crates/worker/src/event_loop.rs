@@ -95,12 +95,14 @@ impl Worker {
             WorkerRecord::read(disk)?.unwrap_or_default();
         let own_header = Header::read(disk)?.filter(|header| header.worker == name);
         let folder_secret = own_header.map_or(fresh_store_identity, |header| header.identity);
+        let mut pool = Watchdog::new(pool);
         let state = holder.record().map(|record| {
             let mut state = EpochState::new(name.clone(), limit, memory, record);
             if course.serial == state.job.serial() {
                 (state.job.jump, state.job.is_filling) = (course.jump.clone(), course.is_filling);
             }
             state.rule_out_slices_before(oldest_serial);
+            state.begin_recall(config.trainer_files.long_slice_samples, &mut pool);
             state
         });
         Ok(Self {
@@ -110,7 +112,7 @@ impl Worker {
             memory,
             fresh_store_identity,
             trust_hashes_for: config.trust_hashes_for,
-            pool: Watchdog::new(pool),
+            pool,
             seat: seat_of(folder_secret, identity.incarnation),
             master: MasterLink::new(identity, config.job, masters, term),
             spec: state.as_ref().map(|state| state.spec.clone()),
@@ -305,6 +307,11 @@ impl Worker {
             }
             Done::Turn(_) => unreachable!("the loop takes its cache back before all else"),
             Done::Plan(planned) => self.state.as_mut().expect(BEGUN).finish_planning(*planned),
+            Done::Recall(planner) => {
+                if let Some(state) = &mut self.state {
+                    state.finish_recall(*planner);
+                }
+            }
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(listed) => {
                 let mut listings = self.trainers.listings().chain(self.validation.listings());

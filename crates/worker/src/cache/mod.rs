@@ -463,7 +463,14 @@ impl SampleCache {
             // Other plans ask only about records that they hold.
             return self.plan().needs_given(|it| !self.plan().has_fixed_packets() || self.plan().holds(it));
         }
-        self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
+        let (plan, is_usable) = (self.plan(), |it| store.is_durable(it) && store.verified_in(it).is_some());
+        if plan.has_fixed_packets() {
+            return plan.needs_given(is_usable);
+        }
+        // The plan lists all side information first, so that the store can prefetch it.
+        let needs = plan.needs_given(|_| false);
+        let is_lacked = |&it: &RecordId| plan.is_forgone(it) || !is_usable(it);
+        Needs { lacks: store.prefetching(needs.lacks, |&it| it).filter(is_lacked).collect(), ..needs }
     }
 
     /// The first segment whose side information is on the disk, but has yet to be verified.

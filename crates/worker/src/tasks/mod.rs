@@ -9,7 +9,7 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
-//! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
+//! | sync; recall the released slice, plan, or turn to a plan; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;

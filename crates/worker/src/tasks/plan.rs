@@ -239,6 +239,16 @@ impl PlanTask {
         PlanOutcome { planner: self.planner, plan }
     }
 
+    /// Works out only the slice of the readable release. The next plan takes it from the planner.
+    pub fn recall(mut self) -> Planner {
+        if let Some(release) = self.target.readable.clone() {
+            self.go_by(&self.spec.clone(), release.serial);
+            let (plan, portion, members) = (self.released_slice(), release.portion(), release.members);
+            self.planner.coming = plan.map(|plan| ComingSlice { spec: self.spec, portion, members, plan });
+        }
+        self.planner
+    }
+
     /// Turns to the settings that the release with this serial has.
     fn go_by(&mut self, latest: &JobSpec, serial: u64) {
         self.spec = latest.as_of(serial).into_owned();
@@ -482,6 +492,10 @@ fn training_samples(records: &[RecordId], spec: &JobSpec) -> Vec<SampleId> {
 }
 
 impl Planner {
+    pub fn last_slice(&self) -> Option<ComingSlice> {
+        self.coming.clone()
+    }
+
     fn layout_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Layout {
         self.layout.take_if(|(built_for, _)| built_for != members);
         &mut *self.layout.get_or_insert_with(|| (members.clone(), reshuffle_plan::layout(spec, members))).1

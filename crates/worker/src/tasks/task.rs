@@ -11,7 +11,7 @@ use reshuffle_wire::local::LeaseNote;
 use super::{
     decode::{DecodeTask, Decoded},
     list::{ListTask, Listed},
-    plan::{PlanOutcome, PlanTask},
+    plan::{PlanOutcome, PlanTask, Planner},
     serve::{ServeTask, Served},
     whole_cache::{OpenTask, TurnTask},
 };
@@ -38,6 +38,7 @@ pub enum Task {
     Open(Box<OpenTask>),
     Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
+    Recall(Box<PlanTask>),
     Decode(DecodeTask),
     Write(WriteTask),
     Sync(SyncTask),
@@ -55,6 +56,7 @@ pub enum Done {
     Open(Box<Result<SampleCache, OpenError>>),
     Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
+    Recall(Box<Planner>),
     Cache(CacheDone),
     List(Listed),
     Serve(Served),
@@ -91,6 +93,7 @@ impl Task {
             Self::Open(task) => Done::Open(Box::new(task.run(disk))),
             Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
+            Self::Recall(task) => Done::Recall(Box::new(task.recall())),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),
             Self::Sync(task) => Done::Cache(CacheDone::Sync(task.run(disk))),

@@ -45,7 +45,7 @@ impl Access {
 
     fn of_task(task: &Task) -> Option<Self> {
         match task {
-            Task::Plan(_) | Task::Turn(_) => None,
+            Task::Plan(_) | Task::Recall(_) | Task::Turn(_) => None,
             Task::Decode(_) => Some(Self::Decode),
             Task::Check(..) => Some(Self::Check),
             Task::List(..) => Some(Self::List),
@@ -59,7 +59,7 @@ impl Access {
 
     fn of_outcome(done: &Done) -> Option<Self> {
         match done {
-            Done::Plan(_) | Done::Turn(_) => None,
+            Done::Plan(_) | Done::Recall(_) | Done::Turn(_) => None,
             Done::Cache(CacheDone::Decode(_)) => Some(Self::Decode),
             Done::Cache(CacheDone::Check(..)) => Some(Self::Check),
             Done::List(..) => Some(Self::List),

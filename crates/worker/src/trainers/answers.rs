@@ -92,8 +92,12 @@ impl TrainerSessions {
             state.just_released().filter(|plan| plan.samples.len() >= self.files.long_slice_samples)
         {
             let wants_it_all = matches!(waiter.request, Request::Epoch { .. } | Request::Reopen { .. });
-            let list =
-                self.listings.coming().filter(|it| wants_it_all && it.is_all_readable())?.list().clone();
+            let list = self
+                .listings
+                .coming()
+                .filter(|it| wants_it_all && it.is_readable_but_for(self.discards.saved_of(lease)))?
+                .list()
+                .clone();
             self.note_handover(&waiter.request, state);
             return Some(Answer {
                 response: Response::Slice(self.header(release, lease, plan, state)),
@@ -111,6 +115,7 @@ impl TrainerSessions {
             match self.rounds.admit(position as usize, slice, &self.discards, cache) {
                 Admission::Answer => {}
                 Admission::Wait => return None,
+                Admission::NoRoom if self.discards.has_queued() => return None,
                 Admission::NoRoom => return refuse(Refusal::Invalid(MUST_DISCARD.into())),
             }
         }

@@ -1,6 +1,6 @@
 //! Which positions of the released slice trainers have discarded, and what to fetch when they read one again.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{Discard, SampleId};
@@ -22,6 +22,10 @@ const MOST_SCATTERED_MISSES: u32 = 16;
 /// Each save syncs the worker's record, so it must add one sample in so many of the slice, and come no sooner.
 const SAVE_DIVISOR: usize = 32;
 const SAVE_EVERY: Duration = ms(2000);
+/// A whole slice's may come at once, as after a turn to a new plan, and must not hold up the loop.
+const APPLIED_A_TURN: usize = 32 << 10;
+/// Ranks that read the same samples each discard them. Further discards are ignored, which costs only room.
+const MOST_QUEUED_SLICES: usize = 16;
 
 /// What the worker's record keeps of them. Without it, a restarted worker would take discarded samples for lost
 /// ones, and fetch them all before its trainers could go on.
@@ -50,6 +54,11 @@ pub struct Discards {
     least_heard: Option<usize>,
     /// The last lease for which trainers have sent a discard, even of nothing.
     announced: Option<Lease>,
+    /// Positions that wait for a later turn of the loop, or for the cache to follow a plan for their slice.
+    queued: VecDeque<u32>,
+    /// Saved ones that the cache has yet to be told of.
+    to_restore: Range<u32>,
+    applied_this_turn: usize,
 }
 
 impl Discards {
@@ -57,23 +66,66 @@ impl Discards {
         Self { saved, ..Self::default() }
     }
 
-    /// Turns to this slice, if it is a new one. The cache must follow a plan for it.
-    pub fn follow(
-        &mut self,
-        lease: Lease,
-        slice: &[SampleId],
-        repeats: Arc<Repeats>,
-        cache: &mut SampleCache,
-    ) {
+    /// Turns to this slice, if it is a new one.
+    pub fn follow(&mut self, lease: Lease, slice: &[SampleId], repeats: Arc<Repeats>) {
         if (self.saved.lease, self.discarded_in.len()) == (lease, slice.len()) {
             return;
         }
-        let positions = if self.saved.lease == lease { self.saved.positions.clone() } else { 0..0 };
-        let saved = SavedDiscards { lease, positions: positions.clone() };
-        let (discarded_in, announced) = (vec![0; slice.len()], self.announced);
-        *self = Self { saved, discarded_in, pass: 1, repeats, announced, ..Self::default() };
-        self.add_all(&Vec::from_iter(positions.take(slice.len())), slice, cache);
-        self.least_heard = None;
+        let Range { start, end } = self.saved_of(lease);
+        let restored = start.min(end).min(slice.len())..end.min(slice.len());
+        let to_restore = restored.start as u32..restored.end as u32;
+        let saved = SavedDiscards { lease, positions: to_restore.clone() };
+        let (discarded_in, announced, queued) =
+            (vec![0; slice.len()], self.announced, mem::take(&mut self.queued));
+        *self =
+            Self { saved, discarded_in, pass: 1, repeats, announced, queued, to_restore, ..Self::default() };
+        self.discarded_in[restored].fill(self.pass);
+    }
+
+    /// The positions of this slice that an earlier process has saved as discarded.
+    pub fn saved_of(&self, lease: Lease) -> Range<usize> {
+        let Range { start, end } = self.saved.positions;
+        if self.saved.lease == lease { start as usize..end as usize } else { 0..0 }
+    }
+
+    /// Has [`Self::apply_queued`] add these positions of a slice that is so long.
+    pub fn queue(&mut self, positions: &[u32], slice_samples: usize) {
+        if self.queued.len() < slice_samples.max(APPLIED_A_TURN) * MOST_QUEUED_SLICES {
+            self.queued.extend(positions);
+        }
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queued.is_empty() || !self.to_restore.is_empty()
+    }
+
+    pub fn forget_queued(&mut self) {
+        self.queued = VecDeque::new();
+    }
+
+    /// Applies as many as this turn of the loop has time left for. The cache must follow a plan for the slice.
+    pub fn apply_queued(&mut self, slice: &[SampleId], cache: &mut SampleCache) {
+        while self.has_queued() && self.applied_this_turn < APPLIED_A_TURN {
+            let are_restored = !self.to_restore.is_empty();
+            let positions: Vec<_> = if are_restored {
+                self.to_restore.by_ref().take(PREFETCHED).collect()
+            } else {
+                self.queued.drain(..self.queued.len().min(PREFETCHED)).collect()
+            };
+            self.applied_this_turn += positions.len();
+            cache.prefetch(positions.iter().filter_map(|&position| slice.get(position as usize).copied()));
+            for position in positions.into_iter().map(|it| it as usize) {
+                if !are_restored {
+                    self.add(position, slice, cache);
+                } else if self.is_done_with(slice[position]) {
+                    cache.discard(slice[position], Discard::First);
+                }
+            }
+        }
+    }
+
+    pub fn end_turn(&mut self) {
+        self.applied_this_turn = 0;
     }
 
     /// Trainers have passed the positions before this one, though a restart may have lost their discards.
@@ -117,15 +169,8 @@ impl Discards {
         self.discarded_in.get(position).is_some_and(|&pass| pass > 0)
     }
 
-    pub fn add_all(&mut self, positions: &[u32], slice: &[SampleId], cache: &mut SampleCache) {
-        for positions in positions.chunks(PREFETCHED) {
-            cache.prefetch(positions.iter().filter_map(|&position| slice.get(position as usize).copied()));
-            positions.iter().for_each(|&position| self.add(position as usize, slice, cache));
-        }
-    }
-
     /// Ignores positions outside the slice, and all of them once trainers have shown that they read at random.
-    pub fn add(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
+    fn add(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
         if position < slice.len() && !self.reads_are_random() {
             let discard = if self.contains(position) { Discard::Again } else { Discard::First };
             self.discarded_in[position] = self.pass;

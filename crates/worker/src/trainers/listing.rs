@@ -130,8 +130,12 @@ impl Listing {
         &self.states
     }
 
-    pub fn is_all_readable(&self) -> bool {
-        self.readable == self.samples.len() && !self.is_behind()
+    pub fn is_readable_but_for(&self, positions: Range<usize>) -> bool {
+        let mut others =
+            self.states.iter().take(positions.start).chain(self.states.iter().skip(positions.end));
+        !self.is_behind()
+            && self.readable + positions.len() >= self.samples.len()
+            && (self.readable == self.samples.len() || others.all(|&state| state == EntryState::Readable))
     }
 
     /// Whether some entry may still be readable though its sample has left.

@@ -88,8 +88,6 @@ pub struct TrainerSessions {
     /// The local ranks that have been handed the released slice.
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
-    /// Positions that were discarded before the cache followed a plan for their slice.
-    early_discards: Vec<u32>,
     read_wait: ReadWait,
     pub record_check: RecordCheck,
     pub rounds: Rounds,
@@ -163,7 +161,6 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
-            early_discards: Vec::new(),
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
@@ -218,18 +215,22 @@ impl TrainerSessions {
 
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
-        let is_current = state.leased().is_some_and(|(_, current)| current == lease);
-        if is_current {
-            self.discards.announce(lease);
+        if state.leased().is_none_or(|(_, current)| current != lease) {
+            return;
         }
-        if state
-            .just_released()
-            .is_some_and(|plan| is_current && self.early_discards.len() < plan.samples.len())
-        {
-            self.early_discards.extend(positions);
+        self.discards.announce(lease);
+        if let Some(plan) = state.released().or(state.just_released()) {
+            self.discards.queue(positions, plan.samples.len());
         }
-        let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
-        self.discards.add_all(positions, slice, cache);
+        self.apply_discards(state, cache);
+    }
+
+    /// Returns whether some are left for the next turn.
+    fn apply_discards(&mut self, state: &EpochState, cache: &mut SampleCache) -> bool {
+        let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) else { return false };
+        self.discards.follow(lease, slice, state.released_repeats());
+        self.discards.apply_queued(slice, cache);
+        self.discards.has_queued()
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
@@ -334,10 +335,8 @@ impl TrainerSessions {
     ) -> bool {
         let lease = self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease);
         self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
-        if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
-            self.discards.follow(lease, slice, state.released_repeats(), cache);
-            self.discards.add_all(&mem::take(&mut self.early_discards), slice, cache);
-        }
+        let has_discards_left = self.apply_discards(state, cache);
+        self.discards.end_turn();
         if let Some(slice) = state.arriving_slice() {
             cache.set_awaited_by_reads(self.waiting_reads(state).into_values().collect());
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
@@ -368,7 +367,7 @@ impl TrainerSessions {
         });
         self.waiters = waiters;
         self.pin_some(state, cache);
-        self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty()
+        self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty() || has_discards_left
     }
 
     /// The number of a `CheckRecord` that is due, for a trainer that asks for the released slice.
@@ -470,7 +469,7 @@ impl TrainerSessions {
             self.missing_names = MissingNames::default();
             self.listings.forget_released();
             self.served_ranks.clear();
-            self.early_discards = Vec::new();
+            self.discards.forget_queued();
             self.barrier.holders.clear();
             self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {

@@ -70,6 +70,11 @@ impl SliceListings {
                 self.coming.insert(new(plan, cache)).sweep_ahead(cache);
             }
             self.coming.as_mut().expect("it was just made").enter_ahead(arrivals);
+        } else if let Some(plan) =
+            state.just_released().filter(|it| it.samples.len() >= self.long_slice_samples)
+            && self.coming.is_none()
+        {
+            self.coming.insert(new(plan, cache)).sweep();
         }
         self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
     }
