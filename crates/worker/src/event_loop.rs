@@ -239,7 +239,11 @@ impl Worker {
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
         let was_set_back = self.storage.cache().is_some_and(|cache| cache.plan().was_set_back());
+        let was_member = state.is_member();
         state.take_directive(record, &directive, was_set_back);
+        if was_member && !state.is_member() {
+            self.receiver.transport.abandon_repairs(now, out);
+        }
         if let Some(goal) = state.goal {
             let last = mem::replace(&mut self.course, state.job.course(self.master.term(), goal.id));
             if (last.serial, &last.jump, last.is_filling)
@@ -358,6 +362,9 @@ impl Worker {
             self.record.note_change();
         }
         let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
+        if cache.had_unknown_additions() {
+            self.record.note_lost_additions();
+        }
         let has_lost_additions = self.record.has_lost_additions();
         let record = |holder| WorkerRecord {
             term,
