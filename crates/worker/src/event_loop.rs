@@ -57,7 +57,7 @@ pub struct Worker {
     spec: Option<JobSpec>,
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
-    storage: Storage,
+    pub(super) storage: Storage,
     /// While a task has the cache and `state`: what has happened since, in order.
     turning: Option<Vec<Event>>,
     /// See [`WAIT_TO_SHRINK`].

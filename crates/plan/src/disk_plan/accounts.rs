@@ -129,6 +129,9 @@ impl Accounts {
         let (record, before) = (self.record_in(row), self.at(row));
         let mut after = before;
         let outcome = change(&mut after);
+        if after == before {
+            return outcome;
+        }
         self.entries[row] = after.into();
         let after = self.at(row);
         self.totals.replace(&before, &after);

@@ -16,6 +16,13 @@ const RATION_DIVISOR: u64 = 32;
 impl DiskPlan {
     /// Takes all that comes at no cost to the link, and of the rest what will fit.
     pub(super) fn choose_wants(&mut self, mut arrivals: Vec<Arrival>) {
+        let is_side_information = |entry: Entry| Place::Slice < entry.place && entry.place < Place::Kept;
+        if self.stream == Stream::Exchange
+            && arrivals.is_empty()
+            && !self.accounts.values().any(is_side_information)
+        {
+            return;
+        }
         arrivals.sort_by_cached_key(|arrival| arrival.segment);
         let may_have_stripes = self.may_have_stripes();
         for index in 0..arrivals.len() {

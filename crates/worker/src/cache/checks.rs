@@ -49,6 +49,8 @@ const DISK_HANGS_AFTER: Duration = ms(5000);
 
 pub struct Checks {
     pub trust: Trust,
+    /// Nothing is read back meanwhile, since that would take most of each turn of the loop.
+    pub yields_to_listing: bool,
     urgent: BTreeSet<RecordId>,
     urgent_running: BTreeSet<RecordId>,
     /// Drafts that have been completed, and have yet to pass their hash.
@@ -83,6 +85,7 @@ impl Checks {
     pub fn new(trust_hashes_for: Duration) -> Self {
         Self {
             trust: Trust::new(trust_hashes_for),
+            yields_to_listing: false,
             urgent: BTreeSet::new(),
             urgent_running: BTreeSet::new(),
             arrived: BTreeSet::new(),
@@ -190,7 +193,7 @@ impl Checks {
         at_once: usize,
         contents: &Contents,
     ) -> Option<(Priority, CheckTask)> {
-        if self.running.len() >= at_once {
+        if self.running.len() >= at_once || self.yields_to_listing {
             return None;
         }
         let (batch, check) = self.next_batch(now, contents)?;

@@ -404,6 +404,11 @@ impl SampleCache {
         self.checks.trust.set_has_said_ready(has_said_ready);
     }
 
+    /// Whether a long slice is being listed that trainers may read already.
+    pub fn set_is_being_listed(&mut self, is_being_listed: bool) {
+        self.checks.yields_to_listing = is_being_listed;
+    }
+
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
     pub fn check_urgently(&mut self, sample: SampleId) {
         self.checks.check_urgently(sample.into());

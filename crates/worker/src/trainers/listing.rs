@@ -143,6 +143,11 @@ impl Listing {
         self.has_departures_left
     }
 
+    /// Whether a pass over all of the store is under way, which only a long slice takes.
+    pub fn is_scanning_the_store(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
     /// Whether an entry that is only [`EntryState::Named`] will stay so.
     pub fn is_full(&self) -> bool {
         self.spare_records == 0

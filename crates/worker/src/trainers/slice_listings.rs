@@ -77,6 +77,7 @@ impl SliceListings {
             self.coming.insert(new(plan, cache)).sweep();
         }
         self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
+        cache.set_is_being_listed(self.released.as_ref().is_some_and(Listing::is_scanning_the_store));
     }
 
     /// As [`Listing::begin_reads`].
