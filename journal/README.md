@@ -38,6 +38,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Lost frames: parity against resending](parity-against-resending.md): making lost frames good
 - [Multicast: the groups, the datagram, and the transport](multicast.md): the design
 - [One multicast sender at the roofline](one-multicast-sender.md): lanes, windows sized in time, and parity by FFT
+- [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
 - [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
@@ -78,6 +79,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [Making forks common](making-forks-common.md): why sweeps kept ending with a few new failures
 - [A blank master that is killed before it leads](a-blank-master-that-dies-twice.md): when a lost record counts as found
 - [The size of agreement](the-size-of-agreement.md): why it did not shrink
 - [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU

@@ -86,6 +86,14 @@ impl DiskPlan {
         plan
     }
 
+    /// A plan that wants nothing, and keeps all that is `held`. That has sizes, and must ascend.
+    pub fn keeping(held: impl Iterator<Item = (RecordId, u64)>, sizes: &SizeProfile) -> Self {
+        let row = |(record, size)| (record, Entry { held: true, ..Entry::new(size, Place::Lasting) }.into());
+        let accounts = Accounts::new(RecordMap::new(held.map(row).collect()), Vec::new());
+        let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
+        Self { accounts, has_xors, ..Self::new(Share::NONE, sizes, Budget::Fixed(u64::MAX), [], [], 0) }
+    }
+
     pub fn holds(&self, record: impl Into<RecordId>) -> bool {
         self.accounts.is(record.into(), |entry| entry.held)
     }
@@ -121,6 +129,11 @@ impl DiskPlan {
 
     pub fn held(&self) -> Vec<RecordId> {
         self.accounts.sorted(|entry| entry.held)
+    }
+
+    /// The same with their sizes, for the next plan.
+    pub fn into_held(self) -> Vec<(RecordId, u64)> {
+        self.accounts.into_held()
     }
 
     /// Samples that have lost their use since the last call. They stay held, for [`Self::remove_if_spent`].
@@ -220,7 +233,9 @@ impl DiskPlan {
         let Some(row) = self.accounts.row_of(record.into()).filter(|&row| !self.accounts.at(row).held) else {
             return;
         };
-        self.accounts.update_row(row, |entry| entry.size = size);
+        if self.accounts.at(row).size != size {
+            self.accounts.update_row(row, |entry| entry.size = size);
+        }
         if self.accounts.at(row).pinned {
             self.limits.learn_pinned_size(size, self.accounts.totals());
         }

@@ -47,7 +47,7 @@ use self::{
     backlog::Backlog, checks::Checks, contents::Contents, erasure::Erasure, reservation::Reservation,
     syncs::Syncs,
 };
-use super::tasks::{ArrivedBlock, BlockBytes};
+use super::tasks::{Arrived, ArrivedBlock, PlainSamples};
 
 /// Longer than the pause between two attempts at a broken disk, so the complaint stands until one succeeds.
 const COMPLAIN_FOR: Duration = ms(3000);
@@ -79,7 +79,7 @@ pub struct DiskPlanInput<'a> {
     pub share: Share,
     pub budget: Budget,
     /// What trainers may read.
-    pub readable: Readable<'a>,
+    pub readable: Readable,
     /// Their whole slice. With rounds, what they will read last makes way if the budget has fallen.
     pub training_order: &'a [SampleId],
     /// The size of their whole slice.
@@ -88,9 +88,9 @@ pub struct DiskPlanInput<'a> {
     pub is_filling: bool,
 }
 
-pub enum Readable<'a> {
-    /// There has been a release since the last plan, and this is our slice of it.
-    NewSlice(&'a [SampleId]),
+pub enum Readable {
+    /// There has been a release since the last plan, and this is our slice of it. It is quickest in ascending order.
+    NewSlice(Vec<SampleId>),
     /// What they have not discarded.
     AsBefore,
 }
@@ -144,7 +144,7 @@ impl SampleCache {
     pub fn is_drained(&self) -> bool {
         let store = self.store();
         let is_busy = self.backlog.is_decoding() || store.is_writing() || store.is_syncing();
-        !is_busy && self.backlog.peek_decoded().is_none() && store.is_all_durable()
+        !is_busy && !self.backlog.has_decoded() && store.is_all_durable()
     }
 
     /// Drops the blocks that are left over once the cache is drained.
@@ -158,26 +158,27 @@ impl SampleCache {
         self.plans += 1;
         let contents = &mut self.contents;
         contents.lose(&contents.store.drafts().collect::<Vec<_>>());
-        let missing_bytes = match new.readable {
+        let missing_bytes = match &new.readable {
             _ if new.is_filling || new.share.has_rounds || new.share.stream != Stream::Exchange => 0,
             Readable::NewSlice(slice) => {
-                let missing = contents
-                    .store
-                    .prefetching(slice, |&&sample| sample.into())
-                    .filter(|&&sample| contents.store.size_of(sample).is_none());
+                let missing = slice.iter().filter(|&&sample| !contents.plan.holds(sample));
                 missing.map(|&sample| contents.sizes.estimate(sample)).sum()
             }
             Readable::AsBefore => contents.plan.kept_room_bytes(),
         };
         let (new_slice, still_pinned, kept_discards) = match new.readable {
             Readable::NewSlice(slice) => (slice, Vec::new(), Vec::new()),
-            Readable::AsBefore => (&[][..], contents.plan.pinned(), contents.plan.kept_discards()),
+            Readable::AsBefore => (Vec::new(), contents.plan.pinned(), contents.plan.kept_discards()),
         };
         // The old plan goes first, so that the two never take memory together.
-        contents.plan = DiskPlan::new(Share::NONE, &contents.sizes, new.budget, [], [], 0);
-        let (mut held, pinned) =
-            (Vec::from_iter(contents.store.samples()), new_slice.iter().chain(&still_pinned).copied());
-        contents.store.remove_all(&new.share.take_useless(&mut held, pinned.clone(), &contents.sizes));
+        let no_plan = DiskPlan::keeping(std::iter::empty(), &contents.sizes);
+        let mut held = std::mem::replace(&mut contents.plan, no_plan).into_held();
+        let pinned = Vec::from_iter(new_slice.into_iter().chain(still_pinned.iter().copied()));
+        contents.store.remove_all(&new.share.take_useless(
+            &mut held,
+            pinned.iter().copied(),
+            &contents.sizes,
+        ));
         contents.plan =
             DiskPlan::new(new.share, &contents.sizes, new.budget, held, pinned, new.outgoing_bytes);
         contents.plan.keep_room_for_trainers(missing_bytes);
@@ -218,17 +219,28 @@ impl SampleCache {
     /// Takes a block that is the end of a message.
     pub fn accept_from(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
         let (header, header_bytes) = Header::parse(&message[start..])?;
-        let payload_start = start + header_bytes;
-        self.accept_parsed(ArrivedBlock { header, bytes: BlockBytes::Own(message), payload_start })
-    }
-
-    pub fn accept_parsed(&mut self, block: ArrivedBlock) -> Result<(), Malformed> {
-        if block.header.packets.is_empty() {
-            self.labels.extend(block.header.labels.into_iter().zip(block.header.original_sizes));
+        if header.packets.is_empty() {
+            self.labels.extend(header.labels.into_iter().zip(header.original_sizes));
             self.labels.truncate(MAX_FETCH_SAMPLES);
             return Ok(());
         }
-        self.backlog.accept(block, &self.contents)
+        if !header.labels.iter().all(|label| self.may_be_of_the_corpus(label)) {
+            return Err(Malformed("label"));
+        }
+        let block = ArrivedBlock { header, bytes: message, payload_start: start + header_bytes };
+        self.backlog.accept(Arrived::FromSender(block));
+        Ok(())
+    }
+
+    /// Whether the manifest could have this size for the sample.
+    pub fn may_be_of_the_corpus(&self, label: &Label) -> bool {
+        let (least, most) = self.sizes().bounds(label.sample);
+        (least..=most).contains(&label.size)
+    }
+
+    /// A sender must have checked their labels.
+    pub fn accept_from_peer(&mut self, samples: PlainSamples) {
+        self.backlog.accept(Arrived::FromPeer(samples));
     }
 
     /// Each has its sample's length before compression.
@@ -392,6 +404,11 @@ impl SampleCache {
         self.checks.trust.set_has_said_ready(has_said_ready);
     }
 
+    /// Whether a long slice is being listed that trainers may read already.
+    pub fn set_is_being_listed(&mut self, is_being_listed: bool) {
+        self.checks.yields_to_listing = is_being_listed;
+    }
+
     /// Reads a sample back at once, if it is held. It is dropped if it has gone bad.
     pub fn check_urgently(&mut self, sample: SampleId) {
         self.checks.check_urgently(sample.into());
@@ -451,7 +468,14 @@ impl SampleCache {
             // Other plans ask only about records that they hold.
             return self.plan().needs_given(|it| !self.plan().has_fixed_packets() || self.plan().holds(it));
         }
-        self.plan().needs_given(|sample| store.is_durable(sample) && store.verified_in(sample).is_some())
+        let (plan, is_usable) = (self.plan(), |it| store.is_durable(it) && store.verified_in(it).is_some());
+        if plan.has_fixed_packets() {
+            return plan.needs_given(is_usable);
+        }
+        // The plan lists all side information first, so that the store can prefetch it.
+        let needs = plan.needs_given(|_| false);
+        let is_lacked = |&it: &RecordId| plan.is_forgone(it) || !is_usable(it);
+        Needs { lacks: store.prefetching(needs.lacks, |&it| it).filter(is_lacked).collect(), ..needs }
     }
 
     /// The first segment whose side information is on the disk, but has yet to be verified.
