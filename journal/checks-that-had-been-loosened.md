@@ -144,3 +144,24 @@ Again somebody who had written none of it read every line taken from a test or a
 The abort behind `ec0681b` is PyTorch's. A script that never imports this package, calls `all_gather_object` under Gloo and then raises, aborted in 2 of 20 processes once Gloo's threads had idle priority
 (none of 120 without that, and none of 20 with `destroy_process_group`). The stack shows `ProcessGroupGloo::runLoop` freeing a tensor, asking for the GIL while the interpreter exits, and being ended by `pthread_exit`.
 Our extension has one thread, which closes files and never calls Python. It starts only once a sample is read, and that test reads none.
+
+## A fourth search, from `b7fafaee`
+
+Somebody who had written none of them read each change to a judge, to the simulated operator or to a fault test, and one older rule of the check of promises.
+
+| what had changed | verdict |
+|---|---|
+| `a81be74c`: `partition` lets a late worker leave out what was dropped meanwhile | **Too loose.** One late worker excused the sample in every slice of that release, and a doctored record with the hole at an early worker passed. Since `c5e2a912` the late workers must have that many holes. |
+| `76130c0b`: waits in an early start count only in the streamed epoch | Right. The next epoch is whole at its release. |
+| `fe59a932`: proposals that a master refuses; records through an upgrade | Stricter, and as strict. An older slack remains: at a fork after an upgrade, any loss from before the upgrade counts as an excuse. |
+| `b17192e3`: a copy that is put back after a wipe | Right, by the first limit as it is worded. |
+| `b17192e3`: the operator empties a folder of another run | **Too loose.** One old disk sufficed, with every ledger intact. Since `051d3f7e` it takes the first limit. |
+| `2f9a2382`: dropped samples are sought in XORs too | Stricter, **but it excused the rest of an epoch, where the product did keep them.** `c542d91c` mended the product and took the excuse out. |
+| `dec1da1f`: a record with no release ends the slice in hand | **Too loose,** as it held with no fork too. `f290a042` asks for one. |
+| `051d3f7e`, `c5651daf`, `8a725926`, `8d846534`, `4781403c` | Right. Each new excuse, and each new act of the operator, needs the first limit or a fork that was itself excused. |
+
+**Planted bugs.** The judges of dropped samples had none, and now have three. A worker that hands a slice over without asking a master passed 400 ordinary jobs with changes. It fails 2 of 400 that also fork, from seed 413,000,000,000.
+
+After `dec1da1f` the simulation caught 68 of 69. "Keep a release from before a launch" passed 1,000 jobs with launches and 1,500 with forks: it skipped a line whose work the next assignment repeats. Now it really keeps the release, and at `df4e7368` all 69 were caught.
+The thinnest catch is the pacing of a repeated sample, 1 seed of 440. The fault run was not repeated with them.
+To save 68 builds, all were compiled into one program, each behind a test of an environment variable.

@@ -256,3 +256,23 @@ The void jobs called `slice` with no `--manifest` after `no_corpus`.
 
 **The fault run.** On be0b9f44, at a load of 230 on 32 cores, `faults_in_an_early_start` failed in all four runs (seeds 16101 to 16104). Each wait that it reported took 3 to 34 ms, in the epoch after the streamed one, which is whole at its release.
 The rule now judges only the streamed epoch. The first run's last part was void, since the program was rebuilt under it. On 4d13cdb5, seeds 16201 to 16203 passed all 13 parts, one on each transport.
+
+## The recipes together, by the guides alone
+
+Throwaway scripts ran jobs under `reshuffle run` on one to four machines and each transport, at 6229b7ae. Each job drew weighted sources in several formats, rounds, a spare, additions and drops.
+Its nodes were killed, paused and wiped, and it was launched three or four times on changing machines, resuming in mid-epoch.
+
+| trainers | held to | jobs | failed |
+|---|---|---|---|
+| `worker.epoch` with `from_step`, and then a second job | their bytes, `slice` step by step, the weights, no dropped bytes on any disk, the same second job from empty disks | 127 | 16 |
+| the same at 5b11b7c5 | | 40 | 0 |
+| `Stream` with `pack` or `bucket` | each token's count, the same batches after a resume, no dropped sample | 25 | 0 |
+| `batch_sampler` on unequal ranks, with each tail | the same global batches on other machines, each sample's count | 18 | 0 |
+
+None gave a wrong answer or hung. All 16 were one refusal: after new files were added to a source, a launch failed if its master or a sender ran on a machine with no manifest.
+Making that again from the oldest files had skipped mixtures. It was mended by a8a399d6.
+
+About 120 bad or odd weights, names, flags and keys each got a clear error, or were rightly accepted. On a mixture of three sources, with and without rounds, `plan` was within 3% of `bench` wherever a steady epoch sends samples.
+On eight machines a second job's first epoch cost no more than an ordinary one under `grid`. Between peers a new seed cost 0.017 passes of a corpus of 11 MB, and 0.027 where 30 dropped samples of 2,300 had to come back.
+
+Seed 1700002 was void: without `--launches`, `--upgrade-from` starts the earlier version with no `--job`, which 0.3.0 refuses.
