@@ -140,11 +140,7 @@ BUGS = {
         TRAINERS_SKIP_THE_HASH,
     ],
     "report side information before it is verified": [
-        (
-            CACHE,
-            "store.is_durable(sample) && store.verified_in(sample).is_some()",
-            "store.is_durable(sample)",
-        ),
+        (CACHE, "store.is_durable(it) && store.verified_in(it).is_some()", "store.is_durable(it)"),
     ],
     "end an early start's period before every slice is whole": [
         (
@@ -332,7 +328,7 @@ BUGS = {
         ),
     ],
     "believe a peer's label": [
-        ("worker/src/receive/peers/quarantine.rs", "!is_wrong", "true"),
+        ("worker/src/receive/peers/quarantine.rs", "== place).is_some();", "== place).is_some() && false;"),
     ],
     "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
     "free what a peer has yet to take": [
@@ -354,7 +350,7 @@ BUGS = {
         (DISCARDS, "if self.saved.lease == lease {", "if true {")
     ],
     "discard the sample after the one that was read": [
-        (DISCARDS, "cache.discard(slice[position],", "cache.discard(slice[(position + 1) % slice.len()],"),
+        (DISCARDS, "slice[position], discard)", "slice[(position + 1) % slice.len()], discard)"),
     ],
     "forget the key of a sample that was discarded": [
         (
