@@ -9,12 +9,13 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
-//! | sync; plan, or turn to a plan; save the record; write the lease | 1 of each |
+//! | sync; recall the released slice, plan, or turn to a plan; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;
 mod keepers;
 mod list;
+mod plain;
 mod plan;
 mod serve;
 mod task;
@@ -23,10 +24,9 @@ mod whole_cache;
 
 pub use self::{
     braid::BraidToDecode,
-    decode::{
-        ArrivedBlock, BlockBytes, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece,
-    },
+    decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
     list::{ListCause, ListTask, Listed},
+    plain::PlainSamples,
     plan::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,
