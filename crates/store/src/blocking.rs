@@ -106,7 +106,7 @@ impl BlockingStore {
     /// Absent if the sample is not held, or its record is damaged, in which case it is dropped.
     pub fn locate(&mut self, sample: impl Into<RecordId>) -> Option<Description> {
         let mut task = Default::default();
-        self.store.describe_in(&mut task, sample);
+        self.store.describe_in(&mut task, self.store.row_of(sample)?);
         let mut found = None;
         let described = task.run(&*self.disk, |_, Description { key, hash, extents, original_size }| {
             found = Some(Description { key: key.to_vec(), hash, extents, original_size })

@@ -281,7 +281,7 @@ impl Holdings {
         held
     }
 
-    fn row_number(&self, sample: RecordId) -> Option<usize> {
+    pub fn row_number(&self, sample: RecordId) -> Option<usize> {
         let is_its_row = |&number: &u32| self.rows[number as usize].sample == sample;
         Some(*self.row_numbers.find(hash_of(sample), is_its_row)? as usize)
     }
@@ -306,7 +306,7 @@ impl Holdings {
         (extents.first().map_or(0, |&(offset, _)| offset), total_len(extents))
     }
 
-    fn unpack(&self, number: usize) -> Held {
+    pub fn unpack(&self, number: usize) -> Held {
         let row @ &Row { sample, bits, first_cell, verified_in, .. } = &self.rows[number];
         let (extents, cells, key_bytes) = if bits & IS_IRREGULAR == 0 {
             let extent = self.place_of(row);

@@ -141,6 +141,15 @@ impl Store {
         self.held.sample_in_row(row)
     }
 
+    /// Good until the next removal.
+    pub fn row_of(&self, sample: impl Into<RecordId>) -> Option<usize> {
+        self.held.row_number(sample.into())
+    }
+
+    pub fn is_row_durable(&self, row: usize) -> bool {
+        self.is_all_durable() || self.held.unpack(row).copy < self.durable_before
+    }
+
     /// Where it begins in the data file.
     pub fn offset_of(&self, sample: RecordId) -> Option<u64> {
         Some(self.held.peek(sample)?.offset)
@@ -386,9 +395,10 @@ impl Store {
         })
     }
 
-    /// Adds the sample to the task, if it is written. Returns whether it is.
-    pub fn describe_in(&self, task: &mut DescribeTask, sample: impl Into<RecordId>) -> bool {
-        self.written(sample.into()).map(|held| task.copies.push(held)).is_some()
+    /// Adds the sample in this row to the task, if it is written. Returns whether it is.
+    pub fn describe_in(&self, task: &mut DescribeTask, row: usize) -> bool {
+        let held = Some(self.held.unpack(row)).filter(|held| held.copy < self.written_before);
+        held.map(|held| task.copies.push(held)).is_some()
     }
 
     /// From now on, names each held sample that is removed or moved. The receiver must be drained, or dropped.

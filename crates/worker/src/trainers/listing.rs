@@ -77,6 +77,15 @@ pub enum EntryState {
     Readable,
 }
 
+/// A position that may lack its record.
+#[derive(Clone, Copy)]
+struct Candidate {
+    at: usize,
+    sample: SampleId,
+    /// In the store, if that is known without a lookup.
+    row: Option<usize>,
+}
+
 impl Listing {
     /// Lists nothing until it is told to.
     pub fn new(
@@ -203,42 +212,55 @@ impl Listing {
     pub fn follow_the_store(&mut self, cache: &SampleCache) {
         let departed = Vec::from_iter(self.departures.try_iter().take(DEPARTURES_A_TURN));
         self.has_departures_left = departed.len() == DEPARTURES_A_TURN;
-        for position in self.positions_of(&departed) {
+        for Candidate { at: position, sample, .. } in self.positions_of(&departed, None) {
             if self.states[position] >= EntryState::Current {
                 self.set_state(position, EntryState::Named);
-                self.is_sweep_due |= cache.store().is_written(self.samples[position]);
+                self.is_sweep_due |= cache.store().is_written(sample);
             }
         }
     }
 
-    fn positions_of(&self, records: &[RecordId]) -> Vec<usize> {
-        let mut positions = Vec::new();
-        for some in records.chunks(PREFETCHED) {
-            let samples = some.iter().filter_map(|record| record.sample());
-            self.positions.prefetch(samples.clone());
-            samples.for_each(|sample| positions.extend(self.positions.get(sample).map(|it| it as usize)));
+    /// `first_row` is given if the records are in consecutive rows of the store.
+    fn positions_of(&self, records: &[RecordId], first_row: Option<usize>) -> Vec<Candidate> {
+        let mut found = Vec::with_capacity(records.len());
+        for (first, some) in (0..).step_by(PREFETCHED).zip(records.chunks(PREFETCHED)) {
+            let samples = (first..).zip(some).filter_map(|(nth, record)| Some((nth, record.sample()?)));
+            self.positions.prefetch(samples.clone().map(|(_, sample)| sample));
+            for (nth, sample) in samples {
+                let row = first_row.map(|row| row + nth);
+                found.extend(self.positions.get(sample).map(|at| Candidate { at: at as usize, sample, row }));
+            }
         }
+        found
+    }
+
+    fn candidates(&self, positions: impl Iterator<Item = usize>) -> Vec<Candidate> {
         positions
+            .take(POSITIONS_A_TURN)
+            .map(|at| Candidate { at, sample: self.samples[at], row: None })
+            .collect()
     }
 
     /// The next positions of the passes that are under way.
-    fn next_to_sweep(&mut self, cache: &SampleCache) -> Option<Vec<usize>> {
+    fn next_to_sweep(&mut self, cache: &SampleCache) -> Option<Vec<Candidate>> {
         let least_arrivals = if self.sweeps_ahead { LEAST_ARRIVALS.min(self.absent / 2) } else { 0 };
         if self.arrivals.len() > least_arrivals {
             let arrivals = Vec::from_iter(self.arrivals.drain(..self.arrivals.len().min(POSITIONS_A_TURN)));
-            return Some(self.positions_of(&arrivals));
+            return Some(self.positions_of(&arrivals, None));
         }
         if !self.rows.is_empty() {
-            let rows = self.rows.by_ref().take(POSITIONS_A_TURN);
+            let (first_row, rows) = (self.rows.start, self.rows.by_ref().take(POSITIONS_A_TURN));
             let held = Vec::from_iter(rows.filter_map(|row| cache.store().sample_in_row(row)));
-            return Some(self.positions_of(&held));
+            return Some(self.positions_of(&held, Some(first_row)));
         }
         if self.sweep.is_empty() {
             return None;
         }
         let readable = self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
         self.sweep.start += readable.count();
-        Some(self.sweep.by_ref().take(POSITIONS_A_TURN).collect())
+        let next = self.candidates(self.sweep.clone());
+        self.sweep.start += next.len();
+        Some(next)
     }
 
     /// Begins the reads that are due. Returns whether it has more to do at once.
@@ -251,7 +273,7 @@ impl Listing {
             let ends = requested.iter().copied().skip(1).chain([self.samples.len()]);
             let ahead =
                 requested.iter().zip(ends).flat_map(|(&first, end)| first..end.min(first + POSITIONS_AHEAD));
-            has_news |= self.update(ahead.take(POSITIONS_A_TURN), ListCause::Request, cache, pool);
+            has_news |= self.update(self.candidates(ahead), ListCause::Request, cache, pool);
         }
         if self.sweep.is_empty() && !cache.is_moving() && mem::take(&mut self.is_sweep_due) {
             (self.sweep, has_news) = (0..self.samples.len(), true);
@@ -263,13 +285,14 @@ impl Listing {
         if self.sweep_reads < MOST_SWEEP_READS.min(pool.width())
             && let Some(positions) = self.next_to_sweep(cache)
         {
-            self.update(positions.into_iter(), ListCause::Sweep, cache, pool);
+            self.update(positions, ListCause::Sweep, cache, pool);
             has_news = true;
         }
         if !self.recheck.is_empty() && self.sweep_reads == 0 {
             let mut records = Default::default();
-            for position in self.recheck.by_ref().take(POSITIONS_A_TURN) {
-                cache.store().describe_in(&mut records, self.samples[position]);
+            let positions = self.recheck.by_ref().take(POSITIONS_A_TURN);
+            for row in positions.filter_map(|position| cache.store().row_of(self.samples[position])) {
+                cache.store().describe_in(&mut records, row);
             }
             let (list, positions) = (self.list.clone(), Vec::new());
             pool.submit(Task::List(ListTask { list, cause: ListCause::Sweep, positions, records }));
@@ -343,7 +366,7 @@ impl Listing {
     /// Begins one read of the records that these positions lack. Returns whether any became readable without one.
     fn update(
         &mut self,
-        among: impl Iterator<Item = usize>,
+        among: Vec<Candidate>,
         cause: ListCause,
         cache: &SampleCache,
         pool: &mut dyn DiskPool,
@@ -351,23 +374,27 @@ impl Listing {
         let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
         let mut unlisted = Vec::new();
         let is_ahead = self.sweeps_ahead && cause == ListCause::Sweep;
-        for at in among {
+        for candidate @ Candidate { at, .. } in among {
             if self.states[at] < EntryState::Current && !self.is_being_read[at] {
-                unlisted.push(at);
+                unlisted.push(candidate);
             } else if self.states[at] == EntryState::Current && !is_ahead && self.is_still_servable(at, cache)
             {
                 self.set_state(at, EntryState::Readable);
                 has_news = true;
             }
         }
-        let unlisted = Vec::from_iter(unlisted.into_iter().map(|at| (at, self.samples[at])));
-        for (at, sample) in cache.store().prefetching(unlisted, |&(_, sample)| sample.into()) {
-            let state = self.states[at];
-            if (state == EntryState::Named && self.is_full()) || !(is_ahead || is_servable(sample, cache)) {
+        for some in unlisted.chunks_mut(PREFETCHED).filter(|some| some[0].row.is_none()) {
+            cache.store().prefetch(&Vec::from_iter(some.iter().map(|it| it.sample.into())));
+            some.iter_mut().for_each(|it| it.row = cache.store().row_of(it.sample));
+        }
+        for Candidate { at, sample, row } in unlisted {
+            let (state, Some(row)) = (self.states[at], row) else { continue };
+            let is_servable = || cache.store().is_row_durable(row) && !cache.is_in_doubt(sample);
+            if (state == EntryState::Named && self.is_full()) || !(is_ahead || is_servable()) {
                 continue;
             }
             // A sample may have arrived twice.
-            if !self.is_being_read[at] && cache.store().describe_in(&mut records, sample) {
+            if !self.is_being_read[at] && cache.store().describe_in(&mut records, row) {
                 self.is_being_read[at] = true;
                 self.spare_records -= usize::from(state == EntryState::Named);
                 positions.push(at as u32);
