@@ -1,13 +1,11 @@
 //! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
 //! of what is held goes through here, so the two always agree.
 
-use reshuffle_plan::{
-    Budget, DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, Share, SizeProfile,
-};
+use reshuffle_plan::{DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, SizeProfile};
 use reshuffle_store::{Round, Store};
 use smallvec::SmallVec;
 
-use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
+use crate::tasks::{Arrived, ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
 
 pub struct Contents {
     pub store: Store,
@@ -25,9 +23,7 @@ pub struct Contents {
 impl Contents {
     /// Keeps all that the store holds, until there is a plan.
     pub fn new(store: Store, sizes: SizeProfile) -> Self {
-        let held = Vec::from_iter(store.samples());
-        let all = held.iter().map(|&(record, _)| record).collect();
-        let plan = DiskPlan::new(Share::keeping(all), &sizes, Budget::Fixed(u64::MAX), held, [], 0);
+        let plan = DiskPlan::keeping(store.samples(), &sizes);
         Self {
             damaged_samples: store.recovery().dropped as u64,
             store,
@@ -85,7 +81,11 @@ impl Contents {
     }
 
     /// What is wanted of a block, and how to read the side information for that.
-    pub fn to_decode(&self, block: ArrivedBlock) -> BlockToDecode {
+    pub fn to_decode(&self, block: Arrived) -> BlockToDecode {
+        let block = match block {
+            Arrived::FromSender(block) => block,
+            Arrived::FromPeer(samples) => return BlockToDecode::Plain(samples),
+        };
         let labels = &block.header.labels;
         let is_braid = (2..=MAX_BRAID_SAMPLES).contains(&labels.len()) && block.header.has_hashes();
         if is_braid && self.plan.has_fixed_packets() {

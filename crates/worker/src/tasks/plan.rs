@@ -221,7 +221,7 @@ impl PlanTask {
         self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         // First, since working it out takes about as much memory as the share does.
         let coming = self.coming_slice();
-        let mut share = self.share();
+        let mut share = self.share(coming.as_ref().map(|it| &it.plan));
         let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
@@ -243,6 +243,16 @@ impl PlanTask {
             validation: self.validation(),
         };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    /// Works out only the slice of the readable release. The next plan takes it from the planner.
+    pub fn recall(mut self) -> Planner {
+        if let Some(release) = self.target.readable.clone() {
+            self.go_by(&self.spec.clone(), release.serial);
+            let (plan, portion, members) = (self.released_slice(), release.portion(), release.members);
+            self.planner.coming = plan.map(|plan| ComingSlice { spec: self.spec, portion, members, plan });
+        }
+        self.planner
     }
 
     /// Turns to the settings that the release with this serial has.
@@ -443,7 +453,7 @@ impl PlanTask {
         })
     }
 
-    fn share(&mut self) -> Result<Share, String> {
+    fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
         let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
@@ -455,7 +465,14 @@ impl PlanTask {
         if self.spec.rounds() == 1
             && let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker)
         {
-            return Ok(Share::of_rest(*stream, &slice.samples));
+            return Ok(Share::of_slice(*stream, slice.samples.iter().copied()));
+        }
+        if matches!(stream, Stream::Owners | Stream::Exchange)
+            && self.spec.grid.is_none()
+            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES)
+        {
+            // The layout would work the same samples out again, and each later pass would have to sort them.
+            return Ok(Share::of_slice(*stream, slice.ascending()));
         }
         let route = Route { stream: *stream, epoch: portion.epoch, leg: self.target.leg };
         let mut share = self.planner.layout_for(&self.spec, members).share(route, worker, &self.held);
@@ -502,6 +519,10 @@ fn training_samples(records: &[RecordId], spec: &JobSpec) -> Vec<SampleId> {
 }
 
 impl Planner {
+    pub fn last_slice(&self) -> Option<ComingSlice> {
+        self.coming.clone()
+    }
+
     fn layout_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Layout {
         self.layout.take_if(|(built_for, _)| built_for != members);
         &mut *self.layout.get_or_insert_with(|| (members.clone(), reshuffle_plan::layout(spec, members))).1
