@@ -1,7 +1,7 @@
 //! How a block's frames are fitted to datagrams, and how its header is vouched for.
 
 use reshuffle_wire::{
-    frame::{HEADER_BYTES, SHARD_UNIT_BYTES},
+    frame::{DATAGRAM_HEADER_BYTES, SHARD_UNIT_BYTES},
     multicast::{IP_UDP_HEADER_BYTES, MIN_MTU},
     relay::address_of,
 };
@@ -16,7 +16,8 @@ pub fn receiver_id(worker: &str) -> ReceiverId {
 /// The longest shard, in units, whose datagram fits `mtu` and has room to list so many receivers.
 pub fn shard_limit(mtu: u16, receivers: usize) -> u8 {
     let listed = if receivers <= MAX_RECEIVERS { receivers } else { 0 };
-    let room = usize::from(mtu.max(MIN_MTU)) - IP_UDP_HEADER_BYTES - overhead_bytes(listed) - HEADER_BYTES;
+    let room =
+        usize::from(mtu.max(MIN_MTU)) - IP_UDP_HEADER_BYTES - overhead_bytes(listed) - DATAGRAM_HEADER_BYTES;
     u8::try_from(room / SHARD_UNIT_BYTES).unwrap_or(u8::MAX)
 }
 
@@ -35,7 +36,7 @@ mod tests {
         for mtu in [MIN_MTU, 1500, 9000, u16::MAX] {
             for receivers in 0..=MAX_RECEIVERS {
                 let sharding = Sharding::for_datagrams(MAX_BLOCK_BYTES, shard_limit(mtu, receivers)).unwrap();
-                let bytes = IP_UDP_HEADER_BYTES + overhead_bytes(receivers) + HEADER_BYTES;
+                let bytes = IP_UDP_HEADER_BYTES + overhead_bytes(receivers) + DATAGRAM_HEADER_BYTES;
                 assert!(bytes + sharding.shard_bytes <= mtu.into());
             }
         }

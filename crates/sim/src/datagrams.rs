@@ -57,7 +57,7 @@ impl World {
         let faults = self.scenario.fabric.clone();
         for datagram in datagrams.chunks(datagram_bytes).map(|it| datagrams.slice_ref(it)) {
             let plaintext = opened(&datagram, secret).ok_or("a datagram does not open")?;
-            self.judge.link.multicast(self.now, datagram.len(), &plaintext)?;
+            self.judge.link.multicast(self.now, secret, datagram.len(), &plaintext)?;
             let Fabric { losing, random } = &mut self.fabric;
             let losing = losing.entry(from).or_default();
             if faults.loses_runs.is_some_and(|odds| random.one_in(odds)) {

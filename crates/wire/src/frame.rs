@@ -4,6 +4,7 @@
 //! version u8 | checksum u32 | shard u16 | sender u32 | block number u32 | block bytes u32 | the shard's bytes
 //! version u8 | checksum u32 | 0x8000 + block bytes, u16 | the block
 //! version u8 | checksum u32 | 0xffff | block bytes u32 | the block
+//! two bits set | block bytes, 23 bits | shard, 15 bits | shard limit u8 | block number u32 | the shard's bytes
 //! ```
 //!
 //! The second form is for a block of one frame. Nobody assembles or asks about that, so it needs no id.
@@ -11,8 +12,8 @@
 //! The third is the same for a long block, on a link that loses nothing. Nobody need copy it, and its checksum covers only its
 //! start, with the block's header: the hashes in that guard the rest.
 //!
-//! A block that travels in datagrams has shorter shards, to fit the MTU. It always takes the first form, and the top
-//! byte of its `block bytes` is the *shard limit*, in units of 64 bytes.
+//! The fourth is for a block that travels in datagrams, whose shards must fit the MTU. Its *shard limit* is in units of 64 bytes,
+//! and its fields are big-endian. The seal or the connection that brings it stands in for a version and a checksum, and says who sent it.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -29,6 +30,8 @@ use crate::{
 
 pub const MAX_FRAME_BYTES: usize = 9000;
 pub const HEADER_BYTES: usize = 19;
+/// At MTU 1500, this leaves room for 22 units and 12 receivers.
+pub const DATAGRAM_HEADER_BYTES: usize = 10;
 const SINGLE_HEADER_BYTES: usize = 7;
 const LONG_HEADER_BYTES: usize = 11;
 /// Mark the second form, and the third.
@@ -41,7 +44,14 @@ pub const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
 /// Keeps the numbers of the longest block's shards below [`SINGLE_FRAME`].
 const MIN_SHARD_LIMIT: u8 = 6;
-const SHARD_LIMIT_SHIFT: u32 = 24;
+/// Begins the fourth form. It has two bits, so that no flipped bit makes a version pass for it.
+const DATAGRAM_MARK: u8 = 0b1100_0000;
+/// The fourth form's mark, block bytes and shard share so many bytes.
+const PACKED_BYTES: usize = 5;
+const BLOCK_BYTES_BITS: u32 = 23;
+const SHARD_BITS: u32 = 15;
+const _: () =
+    assert!(version::FRAMES.version & DATAGRAM_MARK == 0 && MAX_BLOCK_BYTES < 1 << BLOCK_BYTES_BITS);
 
 newtype! {
     /// Names one process of a node. Drawn at random when it starts, so that a restarted node never passes
@@ -130,6 +140,7 @@ impl Sharding {
 
     pub fn header_bytes(&self) -> usize {
         match (self.is_anonymous(), self.is_long()) {
+            _ if self.is_for_datagrams() => DATAGRAM_HEADER_BYTES,
             (false, _) => HEADER_BYTES,
             (true, false) => SINGLE_HEADER_BYTES,
             (true, true) => LONG_HEADER_BYTES,
@@ -143,6 +154,7 @@ impl Sharding {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Frame<'a> {
+    /// A frame for datagrams names no sender, until it is [`Self::sent_by`] one.
     pub block: BlockId,
     pub sharding: Sharding,
     pub shard: u16,
@@ -151,6 +163,10 @@ pub struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    pub fn sent_by(self, sender: Incarnation) -> Self {
+        Self { block: BlockId { sender, ..self.block }, ..self }
+    }
+
     /// Appends the frame that carries this shard.
     pub fn write(out: &mut Vec<u8>, block: BlockId, sharding: Sharding, shard: u16, content: &[u8]) {
         assert_eq!(
@@ -166,6 +182,14 @@ impl<'a> Frame<'a> {
 
     /// Writes the header of a frame whose content is in place.
     pub(crate) fn finish(frame: &mut [u8], block: BlockId, sharding: Sharding, shard: u16) {
+        if sharding.is_for_datagrams() {
+            let mut fields = &mut frame[..];
+            fields.put_uint((sharding.block_bytes as u64) << SHARD_BITS | u64::from(shard), PACKED_BYTES);
+            fields.put_u8(sharding.shard_limit);
+            fields.put_u32(block.number);
+            frame[0] |= DATAGRAM_MARK;
+            return;
+        }
         frame[0] = version::FRAMES.version;
         let mut fields = &mut frame[CHECKSUM.end..];
         if sharding.is_long() {
@@ -177,17 +201,28 @@ impl<'a> Frame<'a> {
             fields.put_u16_le(shard);
             fields.put_u32_le(block.sender.0);
             fields.put_u32_le(block.number);
-            fields.put_u32_le(
-                sharding.block_bytes as u32 | u32::from(sharding.shard_limit) << SHARD_LIMIT_SHIFT,
-            );
+            fields.put_u32_le(sharding.block_bytes as u32);
         }
-        let checksum = checksum_of(frame, sharding);
+        let checksum = checksum_of(frame);
         frame[CHECKSUM].copy_from_slice(&checksum);
     }
 
     fn read(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        version::FRAMES.check(*bytes.first().ok_or(Malformed("frame"))?)?;
-        Ok(Self::read_fields(bytes).ok_or(Malformed("frame"))?)
+        let frame = match *bytes.first().ok_or(Malformed("frame"))? {
+            DATAGRAM_MARK.. => Self::read_datagram_fields(bytes),
+            version => version::FRAMES.check(version).map(|()| Self::read_fields(bytes))?,
+        };
+        Ok(frame.ok_or(Malformed("frame"))?)
+    }
+
+    fn read_datagram_fields(bytes: &'a [u8]) -> Option<Self> {
+        let mut fields = bytes;
+        let (packed, shard_limit) = (fields.try_get_uint(PACKED_BYTES).ok()?, fields.try_get_u8().ok()?);
+        let block = BlockId { number: fields.try_get_u32().ok()?, ..BlockId::default() };
+        let (block_bytes, shard) =
+            ((packed >> SHARD_BITS) % (1 << BLOCK_BYTES_BITS), (packed % (1 << SHARD_BITS)) as u16);
+        let sharding = Sharding::for_datagrams(block_bytes as usize, shard_limit)?;
+        Self::starting(bytes, block, sharding, shard)
     }
 
     fn read_fields(bytes: &'a [u8]) -> Option<Self> {
@@ -199,25 +234,22 @@ impl<'a> Frame<'a> {
             Some(block_bytes) => (BlockId::default(), block_bytes.into(), 0),
             None => (BlockId { sender: Incarnation(word()?), number: word()? }, word()? as usize, lead),
         };
-        let block_bytes = length % (1 << SHARD_LIMIT_SHIFT);
-        let sharding = match (length >> SHARD_LIMIT_SHIFT) as u8 {
-            0 if !(1..=MAX_BLOCK_BYTES).contains(&block_bytes) => return None,
-            0 if lead == LONG_FRAME => Sharding::whole(block_bytes),
-            0 => Sharding::of(block_bytes),
-            shard_limit => Sharding::for_datagrams(block_bytes, shard_limit)?,
-        };
-        if sharding.is_anonymous() != (lead >= SINGLE_FRAME)
-            || sharding.is_long() != (lead == LONG_FRAME)
-            || shard >= sharding.originals + sharding.parities()
-        {
+        if !(1..=MAX_BLOCK_BYTES).contains(&length) {
             return None;
         }
-        Some(Self {
-            block,
-            sharding,
-            shard,
-            bytes: bytes.get(..sharding.header_bytes() + sharding.bytes_of(shard))?,
-        })
+        let sharding = if lead == LONG_FRAME { Sharding::whole(length) } else { Sharding::of(length) };
+        if sharding.is_anonymous() != (lead >= SINGLE_FRAME) || sharding.is_long() != (lead == LONG_FRAME) {
+            return None;
+        }
+        Self::starting(bytes, block, sharding, shard)
+    }
+
+    fn starting(bytes: &'a [u8], block: BlockId, sharding: Sharding, shard: u16) -> Option<Self> {
+        if shard >= sharding.originals + sharding.parities() {
+            return None;
+        }
+        let bytes = bytes.get(..sharding.header_bytes() + sharding.bytes_of(shard))?;
+        Some(Self { block, sharding, shard, bytes })
     }
 
     pub fn content(&self) -> &'a [u8] {
@@ -226,15 +258,11 @@ impl<'a> Frame<'a> {
 
     /// Whether the checksum holds.
     pub fn is_intact(&self) -> bool {
-        self.bytes[CHECKSUM] == checksum_of(self.bytes, self.sharding)
+        self.sharding.is_for_datagrams() || self.bytes[CHECKSUM] == checksum_of(self.bytes)
     }
 }
 
-fn checksum_of(frame: &[u8], sharding: Sharding) -> [u8; 4] {
-    // A datagram's seal guards it better.
-    if sharding.is_for_datagrams() {
-        return [0; 4];
-    }
+fn checksum_of(frame: &[u8]) -> [u8; 4] {
     (XxHash3_64::oneshot(&frame[CHECKSUM.end..frame.len().min(MAX_FRAME_BYTES)]) as u32).to_le_bytes()
 }
 
@@ -253,6 +281,22 @@ pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = Result<Frame<'_>, Decode
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_frame_for_datagrams_reads_back_at_the_limits_of_its_fields() {
+        let block = BlockId { sender: Incarnation(1), number: u32::MAX - 1 };
+        for (block_bytes, limit) in [(1, u8::MAX), (125_000, 22), (MAX_BLOCK_BYTES, MIN_SHARD_LIMIT)] {
+            let sharding = Sharding::for_datagrams(block_bytes, limit).unwrap();
+            for shard in [0, sharding.originals - 1, sharding.originals + sharding.parities() - 1] {
+                let (mut bytes, content) = (Vec::new(), vec![9; sharding.bytes_of(shard)]);
+                Frame::write(&mut bytes, block, sharding, shard, &content);
+                let frame = Frame::read(&bytes).unwrap().sent_by(block.sender);
+                assert_eq!((frame.block, frame.sharding, frame.shard), (block, sharding, shard));
+                assert!(frame.content() == content && bytes.len() == 10 + content.len());
+                assert!((0..bytes.len()).all(|length| Frame::read(&bytes[..length]).is_err()));
+            }
+        }
+    }
 
     #[test]
     fn a_frame_of_any_form_reads_back_and_shows_any_flipped_bit() {

@@ -3,11 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_multicast::datagram::{MAX_RECEIVERS, Opener, ReceiverId, Sealer};
-use reshuffle_wire::{
-    frame::{Frame, Incarnation, frames},
-    message,
-    relay::FromRelay,
-};
+use reshuffle_wire::{frame::Incarnation, message, relay::FromRelay};
 
 use super::Pieces;
 use crate::datagrams::opened;
@@ -57,7 +53,7 @@ pub fn feed(pieces: &Pieces) {
 }
 
 /// The senders' keys, as a worker hears them. A changed datagram would only fail its seal, so a worker's examples
-/// hold bare frames, and those are sealed as they are fed.
+/// hold bare frames, each followed by its sender, and those are sealed as they are fed.
 #[derive(Default)]
 pub struct Keys(BTreeMap<Incarnation, [u8; 20]>);
 
@@ -69,15 +65,18 @@ impl Keys {
     }
 
     pub fn open(&self, datagram: &[u8]) -> Option<Vec<u8>> {
-        self.0.values().find_map(|&key| opened(datagram, key))
+        self.0
+            .iter()
+            .find_map(|(sender, &key)| Some([&opened(datagram, key)?[..], &sender.0.to_le_bytes()].concat()))
     }
 
-    /// Also makes the frame's checksum good.
     pub fn seal(&self, bare: &[u8]) -> Option<Vec<u8>> {
-        let frame = frames(bare).next()?.ok()?;
-        let (mut plaintext, mut datagram) = (Vec::new(), Vec::new());
-        Frame::write(&mut plaintext, frame.block, frame.sharding, frame.shard, frame.content());
-        Sealer::new(*self.0.get(&frame.block.sender)?).seal(&[], &plaintext, &mut datagram);
+        let ((plaintext, sender), mut datagram) = (bare.split_last_chunk()?, Vec::new());
+        Sealer::new(*self.0.get(&Incarnation(u32::from_le_bytes(*sender)))?).seal(
+            &[],
+            plaintext,
+            &mut datagram,
+        );
         Some(datagram)
     }
 }

@@ -1,12 +1,15 @@
 //! The bytes that go towards the workers, counted apart from the relays' own tallies.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_node::Time;
 use reshuffle_wire::{
     block::Header,
     control::Release,
-    frame::{BlockId, Frame, frames},
+    frame::{BlockId, Frame, Incarnation, frames},
     message::{self, LENGTH_BYTES},
     multicast::{CONNECTION_MTU, connection_wire_bytes, datagram_wire_bytes},
     pool::Pool,
@@ -42,6 +45,8 @@ pub struct LinkWatch {
     /// What lost datagrams took on the wire as they were sent again over a connection, once for each worker.
     pub resent_bytes: u64,
     resent: BTreeSet<(Host, BlockId, u16)>,
+    /// The process that last gave out a key on each host. Frames for datagrams do not name it.
+    senders: BTreeMap<Host, Incarnation>,
     /// Makes blocks of the frames that senders send straight to workers.
     assembler: Assembler,
     /// Absent if faults may let two masters hand it out.
@@ -67,6 +72,7 @@ impl LinkWatch {
             blocks: 0,
             resent_bytes: 0,
             resent: BTreeSet::new(),
+            senders: BTreeMap::new(),
             assembler,
             cap_bits_per_second,
             free_at,
@@ -84,12 +90,16 @@ impl LinkWatch {
                 !matches!(message::decode_head(body), Ok((FromRelay::Frames, _)))
             }
             (Host::Sender(_), Host::Worker(_)) => {
-                if let Ok((FromRelay::Frames, tail)) = message::decode_head(body) {
+                let sender = self.senders.entry(from.host).or_default();
+                if let Ok((FromRelay::Key { sender: named, .. }, _)) = message::decode_head(body) {
+                    *sender = named;
+                } else if let Ok((FromRelay::Frames, tail)) = message::decode_head(body) {
+                    let sender = *sender;
                     let mut resent_bytes = 0;
                     for frame in frames(tail).flatten() {
                         if !frame.sharding.is_for_datagrams() {
                             self.count_payload(frame);
-                        } else if self.resent.insert((from.peer, frame.block, frame.shard)) {
+                        } else if self.resent.insert((from.peer, frame.sent_by(sender).block, frame.shard)) {
                             resent_bytes += frame.bytes.len();
                         }
                     }
@@ -114,10 +124,18 @@ impl LinkWatch {
         Ok(())
     }
 
-    pub fn multicast(&mut self, now: Time, datagram_bytes: usize, plaintext: &[u8]) -> Verdict {
+    /// Each process of a sender has its own `key`.
+    pub fn multicast(
+        &mut self,
+        now: Time,
+        key: [u8; 20],
+        datagram_bytes: usize,
+        plaintext: &[u8],
+    ) -> Verdict {
+        let sender = Incarnation(u32::from_le_bytes([key[0], key[1], key[2], key[3]]));
         self.link_bytes += datagram_bytes as u64;
         for frame in frames(plaintext).flatten() {
-            self.count_payload(frame);
+            self.count_payload(frame.sent_by(sender));
         }
         self.hold_to_the_cap(now, datagram_wire_bytes(datagram_bytes))
     }

@@ -112,10 +112,10 @@ impl DatagramStream {
 
     /// Takes a frame, whichever way it came.
     pub fn accept(&mut self, now: Time, frame: Frame<'_>, cache: &mut SampleCache) {
-        if !frame.sharding.is_for_datagrams() || frame.block.sender != self.sender {
+        if !frame.sharding.is_for_datagrams() {
             return;
         }
-        let number = frame.block.number;
+        let (frame, number) = (frame.sent_by(self.sender), frame.block.number);
         if !self.awaited.contains_key(&number) && frame.shard < frame.sharding.originals {
             self.unannounced.begin(number, frame.sharding.block_bytes);
         }
