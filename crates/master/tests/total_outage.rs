@@ -1,5 +1,5 @@
 //! What senders are told when all workers fall silent in the middle of a stream, and when they come back to one.
-//! Also when no sender can read all of the corpus.
+//! Also when a few restart, or no sender can read all of the corpus.
 
 mod common;
 
@@ -126,4 +126,41 @@ fn senders_that_fail_in_turn_at_different_files_skip_them_and_keep_their_work_wh
     after(other, None, false);
     assert_eq!(after(SENDER, Some("cannot read a"), true), Some(true));
     assert_eq!(after(SENDER, Some("cannot read c"), false), None);
+}
+
+/// Whether a stream begins just after so many workers have hung up, and perhaps come back with no needs told yet.
+fn streams_during_restarts(workers: u64, restarting: u64, are_back: bool) -> bool {
+    let (mut stage, link) = (Stage::new(workers as usize, Default::default()), |worker| LinkId(100 + worker));
+    let report_all = |stage: &mut Stage, first: u64| {
+        let (goal, _) = senders_work(stage);
+        let progress = Some(GoalProgress { goal, segment_limit: SEGMENTS, ..GoalProgress::default() });
+        let words = [
+            ToMaster::Needs { goal, needs: Needs::NO_EXCEPTIONS },
+            ToMaster::Worker(WorkerReport { progress, ..asking() }),
+        ];
+        let links = Vec::from_iter((first..workers).map(link).filter(|it| stage.holders.contains_key(it)));
+        stage.say_at_once(links.into_iter().flat_map(|link| words.clone().map(|word| (link, word))));
+    };
+    for worker in 0..workers {
+        stage.greet_as_worker(link(worker), &format!("w{worker}"));
+        report_all(&mut stage, 0);
+    }
+    stage.greet(SENDER, "s0", RoleInfo::Sender { corpus: [0; 32] });
+    report_all(&mut stage, 0);
+    (0..restarting).for_each(|worker| stage.hang_up(link(worker)));
+    report_all(&mut stage, restarting);
+    for worker in (0..restarting).filter(|_| are_back) {
+        stage.greet_as_worker(link(workers + worker), &format!("w{worker}"));
+    }
+    only_the_sender_speaks(&mut stage, 1);
+    senders_work(&stage).1
+}
+
+#[test]
+fn the_stream_waits_for_workers_that_restart_only_if_they_are_over_one_in_64() {
+    for are_back in [false, true] {
+        let streams =
+            [(64, 1), (64, 2), (63, 1)].map(|(all, few)| streams_during_restarts(all, few, are_back));
+        assert_eq!(streams, [true, false, false]);
+    }
 }

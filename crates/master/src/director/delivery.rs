@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_plan::{Leg, Needs, SEGMENTS, Stream};
+use reshuffle_plan::{Leg, Needs, SEGMENTS, Stream, WorkerIx};
 use reshuffle_wire::control::{Goal, GoalId, JobState, Order, Release, SenderReport};
 
 use super::{
@@ -22,6 +22,8 @@ const WAIT_FOR_A_FEW: Duration = ms(1000);
 const WAIT_FOR_MANY: Duration = ms(10_000);
 /// Machines start at their own pace, and the first epoch fills the whole layout.
 const WAIT_AT_THE_START: Duration = ms(30_000);
+/// The stream does not pause while one worker in so many restarts. What they miss costs the link at most a third of the pause.
+const WORKERS_FOR_EACH_ABSENTEE: usize = 64;
 
 /// Senders that lack different files are taken to lack the same one too, once workers have waited this long in vain.
 const UNSERVED_FOR: Duration = ms(5000);
@@ -44,6 +46,8 @@ pub struct Delivery {
     skips_unreadable: bool,
     /// While every sender lacks a file: when workers last got anything.
     last_served: Option<Served>,
+    /// The members that have hung up, and have not told of their needs since.
+    absentees: BTreeSet<WorkerIx>,
     /// Runs while the stream is held up by only a few workers.
     pub lagging: Stopwatch,
     /// Runs while a worker that missed much of the stream waits to hear what to do.
@@ -86,6 +90,7 @@ impl Delivery {
             problems: BTreeMap::new(),
             skips_unreadable: false,
             last_served: None,
+            absentees: BTreeSet::new(),
             lagging,
             undecided,
             late,
@@ -256,12 +261,30 @@ impl Director {
         asks.filter(|&ask| ask != coming && ask != current).count() > agreeing
     }
 
+    /// The members that are restarting, if they are so few that the stream should go on without them.
+    fn few_absentees(&mut self) -> BTreeSet<WorkerIx> {
+        let Some(delivery) = &self.delivery else { return BTreeSet::new() };
+        let absentees = BTreeSet::from_iter(self.members().filter_map(|(_, slot)| {
+            let has_hung_up = slot.link.is_none() && slot.incarnation.is_some();
+            slot.index
+                .filter(|index| has_hung_up || slot.needs.is_none() && delivery.absentees.contains(index))
+        }));
+        if let Some(delivery) = &mut self.delivery {
+            delivery.absentees.clone_from(&absentees);
+        }
+        let are_few =
+            absentees.len() * WORKERS_FOR_EACH_ABSENTEE <= self.state.roster.members.count() as usize;
+        if are_few { absentees } else { BTreeSet::new() }
+    }
+
     /// The first segment that somebody worth waiting for has no room for.
     fn segment_limit(&mut self, now: Time, goal: GoalId) -> u32 {
         let workers = self.state.roster.members.count() as usize;
+        let absentees = self.few_absentees();
         let holding_back = self
             .members()
             .filter(|(_, slot)| !slot.cannot_open_its_store())
+            .filter(|(_, slot)| slot.index.is_none_or(|index| !absentees.contains(&index)))
             .map(|(_, slot)| (slot, slot.segment_limit(goal)))
             .filter(|(_, segment_limit)| *segment_limit < SEGMENTS);
         let (live, quiet): (Vec<_>, Vec<_>) = holding_back.partition(|(slot, _)| slot.is_live(now));

@@ -50,7 +50,18 @@ impl Stage {
 
     /// Takes 200 ms.
     pub fn say(&mut self, link: LinkId, message: &ToMaster) {
-        self.master.receive(self.now, link, body_of(message), &mut self.out);
+        self.say_at_once([(link, message.clone())]);
+    }
+
+    pub fn hang_up(&mut self, link: LinkId) {
+        self.master.closed(self.now, link, &mut self.out);
+    }
+
+    /// Takes 200 ms for all of them.
+    pub fn say_at_once(&mut self, messages: impl IntoIterator<Item = (LinkId, ToMaster)>) {
+        for (link, message) in messages {
+            self.master.receive(self.now, link, body_of(&message), &mut self.out);
+        }
         self.now += 90 * STEP;
         for _ in 0..10 {
             self.now += STEP;
