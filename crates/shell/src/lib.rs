@@ -12,6 +12,7 @@ mod incoming;
 pub mod inspector;
 pub mod ledger;
 mod links;
+mod loop_load;
 pub mod multicast;
 mod network;
 pub mod operator;

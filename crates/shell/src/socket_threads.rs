@@ -16,18 +16,16 @@ use std::{
 use mio::Waker;
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::pool::{Buffer, Pool};
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     incoming::Buffers,
     lock,
+    loop_load::LoopLoad,
     outgoing::Writer,
     reader::{Ended, Loan},
 };
 
-/// Threads are wanted once so many bytes pass within this time. That is 200 MB/s, or a tenth of a core.
-const BUSY_BYTES: usize = 4 << 20;
-const BUSY_WITHIN: Duration = Duration::from_millis(20);
-const STAYS_BUSY_FOR: Duration = Duration::from_millis(200);
 /// With fewer cores, threads only take turns with the loop and the node's other work.
 const LEAST_CORES: usize = 4;
 const MOST_THREADS: usize = 16;
@@ -52,10 +50,7 @@ pub struct SocketThreads {
     /// Looked up when threads are first wanted.
     most_threads: Option<usize>,
     reads: usize,
-    /// The traffic since that moment.
-    counted_since: Time,
-    counted_bytes: usize,
-    busy_until: Time,
+    load: LoopLoad,
 }
 
 struct Shared {
@@ -78,24 +73,19 @@ impl SocketThreads {
     pub fn new(waker: Arc<Waker>, pool: Pool) -> Self {
         let (line, has_jobs, reports) = Default::default();
         let shared = Arc::new(Shared { line, has_jobs, reports, waker, pool });
-        let (most_threads, reads, counted_since, counted_bytes, busy_until) = Default::default();
-        Self { shared, most_threads, reads, counted_since, counted_bytes, busy_until }
+        Self { shared, most_threads: None, reads: 0, load: LoopLoad::default() }
     }
 
     /// Counts bytes that were received or queued on any link.
     pub fn count_traffic(&mut self, now: Time, bytes: usize) {
-        self.counted_bytes += bytes;
-        if self.counted_bytes < BUSY_BYTES {
-            return;
+        self.load.count_traffic(now, bytes, thread_cpu_time);
+        if self.load.is_high(now) {
+            self.most_threads.get_or_insert_with(most_threads);
         }
-        if now < self.counted_since + BUSY_WITHIN && *self.most_threads.get_or_insert_with(most_threads) > 0 {
-            self.busy_until = now + STAYS_BUSY_FOR;
-        }
-        (self.counted_since, self.counted_bytes) = (now, 0);
     }
 
     pub fn are_wanted(&self, now: Time) -> bool {
-        now < self.busy_until
+        self.load.is_high(now) && self.most_threads > Some(0)
     }
 
     pub fn take_reads(&self, now: Time) -> bool {
@@ -118,7 +108,7 @@ impl SocketThreads {
             let work = move || catch_unwind(work).unwrap_or_else(|_| std::process::abort());
             if let Err(error) = thread::Builder::new().name("socket".into()).spawn(work) {
                 tracing::warn!(%error, "cannot start a thread for sockets; the event loop does their work");
-                (self.most_threads, self.busy_until) = (Some(0), Time::ZERO);
+                self.most_threads = Some(0);
                 self.shared.work(Duration::ZERO);
             }
         }
@@ -129,6 +119,10 @@ impl SocketThreads {
         self.reads -= usize::from(matches!(report, Report::Read(_, Some(_))));
         Some((link, report))
     }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn most_threads() -> usize {
