@@ -21,7 +21,7 @@ impl SampleName {
         match self {
             Self::WholeFile => path.into(),
             Self::Stem(stem) => [path, b"/", stem].concat(),
-            Self::Row(number) => [path, b"#", number.to_string().as_bytes()].concat(),
+            Self::Row(number) => [path, b"#", itoa::Buffer::new().format(*number).as_bytes()].concat(),
         }
     }
 

@@ -1,10 +1,10 @@
 //! Where a format puts the samples that it finds.
 
 use reshuffle_compression::{MARK_BYTES, is_compressed};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::error::FormatError;
-use crate::{CorpusError, key::SampleName};
+use crate::{CorpusError, key::SampleName, seal::as_bytes};
 
 /// Takes one sample after another.
 pub trait Sink {
@@ -27,21 +27,13 @@ pub struct Extent {
     pub offset: u64,
     pub size: u64,
     pub uncompressed_size: u64,
-    #[serde(with = "in_one_piece")]
+    #[serde(serialize_with = "as_bytes", deserialize_with = "in_one_piece")]
     pub hash: [u8; 32],
 }
 
 /// serde takes an array a byte at a time, and indexing writes and reads each hash several times.
-mod in_one_piece {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(hash: &[u8; 32], to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(hash)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<[u8; 32], D::Error> {
-        <&[u8]>::deserialize(from)?.try_into().map_err(D::Error::custom)
-    }
+fn in_one_piece<'de, D: Deserializer<'de>>(from: D) -> Result<[u8; 32], D::Error> {
+    <&[u8]>::deserialize(from)?.try_into().map_err(D::Error::custom)
 }
 
 /// Takes a file's samples in the order in which they lie there. One file may have more than fit in memory.

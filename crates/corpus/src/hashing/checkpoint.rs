@@ -21,7 +21,7 @@ use crate::{
     formats::{Extent, OnSample},
     manifest::{self, beside},
     parallel::unique_number,
-    seal::{seal, unseal},
+    seal::{is_sealed, seal, unseal},
 };
 
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
@@ -56,6 +56,11 @@ impl Recording<'_> {
             self.parts.push(self.log.append(&mem::take(&mut self.samples), None)?);
         }
         Ok(())
+    }
+
+    /// Adds a part as [`Checkpoint::read_sealed`] gave it from another log. This one must have [accepted](Checkpoint::accepts) it.
+    pub fn add_sealed(&mut self, sealed: &[u8]) -> Result<(), CorpusError> {
+        self.log.append_sealed(sealed).map(|part| self.parts.push(part))
     }
 
     pub fn end(self, mut indexed: IndexedFile) -> Result<IndexedFile, CorpusError> {
@@ -128,8 +133,11 @@ impl Checkpoint {
     }
 
     fn append(&self, samples: &[Extent], file: Option<&IndexedFile>) -> Result<Range<u64>, CorpusError> {
-        let sealed = seal(&(samples, file), self.seed);
-        let record = [&(sealed.len() as u64).to_le_bytes()[..], &sealed].concat();
+        self.append_sealed(&seal(&(samples, file), self.seed))
+    }
+
+    fn append_sealed(&self, sealed: &[u8]) -> Result<Range<u64>, CorpusError> {
+        let record = [&(sealed.len() as u64).to_le_bytes()[..], sealed].concat();
         let mut end = self.end.lock().unwrap();
         (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))?;
         *end += record.len() as u64;
@@ -138,12 +146,29 @@ impl Checkpoint {
 
     /// The samples in one of a logged file's parts.
     pub fn read(&self, part: &Range<u64>) -> Result<Vec<Extent>, CorpusError> {
+        self.read_with(part, |sealed| Some(unseal::<Record>(&sealed, self.seed)?.0))
+    }
+
+    /// A part as it lies in the log. A file's last part is of no use in another log, since it lists places in this one.
+    pub fn read_sealed(&self, part: &Range<u64>) -> Result<Vec<u8>, CorpusError> {
+        self.read_with(part, |sealed| self.accepts(&sealed).then_some(sealed))
+    }
+
+    /// Whether a part is intact, and was made under the same settings.
+    pub fn accepts(&self, sealed: &[u8]) -> bool {
+        is_sealed(sealed, self.seed)
+    }
+
+    fn read_with<T>(
+        &self,
+        part: &Range<u64>,
+        check: impl FnOnce(Vec<u8>) -> Option<T>,
+    ) -> Result<T, CorpusError> {
         let mut sealed = vec![0; (part.end - part.start) as usize];
-        let record = self.file.read_exact_at(&mut sealed, part.start).and_then(|()| {
-            unseal::<Record>(&sealed, self.seed)
-                .ok_or_else(|| io::Error::other("it has changed since it was written"))
+        let checked = self.file.read_exact_at(&mut sealed, part.start).and_then(|()| {
+            check(sealed).ok_or_else(|| io::Error::other("it has changed since it was written"))
         });
-        Ok(record.map_err(|cause| CorpusError::reading(&self.path, cause))?.0)
+        checked.map_err(|cause| CorpusError::reading(&self.path, cause))
     }
 
     pub fn bytes(&self) -> u64 {

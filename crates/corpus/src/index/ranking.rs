@@ -30,7 +30,9 @@ use crate::{
 };
 
 /// Of the checkpoint's parts. They hold up to a million samples.
-const PARTS_AT_ONCE: usize = 256;
+const MOST_PARTS_AT_ONCE: usize = 256;
+/// So few stay in the cache, and their memory is used again.
+const PARTS_A_THREAD: usize = 4;
 
 /// Its file's place in [`Ranking::indexed`], and where it lies there.
 type Sample = (usize, Extent);
@@ -90,7 +92,9 @@ impl Ranking<'_> {
             (Sorter::beside(self.path).map_err(&failed)?, self.indexed.iter().enumerate());
 
         let parts = files.clone().flat_map(|(file, it)| it.parts.iter().map(move |part| (file, part)));
-        for parts in Vec::from_iter(parts).chunks(PARTS_AT_ONCE) {
+        for parts in Vec::from_iter(parts)
+            .chunks(MOST_PARTS_AT_ONCE.min(PARTS_A_THREAD * rayon::current_num_threads()))
+        {
             let read = parts.par_iter().map(|&(file, part)| {
                 Ok(Vec::from_iter(
                     self.checkpoint.read(part)?.into_iter().map(|sample| ranked((file, sample))),

@@ -1,7 +1,7 @@
 //! An external merge sort, which puts samples in the order of their ids in bounded memory.
 //!
 //! Sorted *runs* go to a file in *pages*. The merge reads all pages in the order of their first ranks. Whatever ranks
-//! below the next page is then final, and what is left over is at most a page of each run.
+//! below the next page is then final, and what is left over is at most a page of each run. A lone run stays in memory.
 
 use std::{
     cmp::Ordering,
@@ -22,6 +22,8 @@ use crate::{
 
 /// A run takes about 450 MB. So do the pages left over, of 16 billion samples.
 const SHAPE: Shape = Shape { run_items: 4 << 20, page_items: 2048, pages_at_once: 64 };
+/// Sizes the batches of a run that stays in memory.
+const PAGES_A_THREAD: usize = 4;
 
 struct Shape {
     run_items: usize,
@@ -77,14 +79,22 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
     }
 
     pub fn finish(mut self) -> io::Result<Sorted<T>> {
+        if self.runs == 0 {
+            self.sort_run();
+            return Ok(Sorted(self));
+        }
         self.write_run()?;
         self.run = Vec::new();
         self.pages.par_sort_unstable_by_key(|page| page.first);
         Ok(Sorted(self))
     }
 
-    fn write_run(&mut self) -> io::Result<()> {
+    fn sort_run(&mut self) {
         self.run.par_sort_unstable_by_key(|(rank, _)| *rank);
+    }
+
+    fn write_run(&mut self) -> io::Result<()> {
+        self.sort_run();
         let write = |items: &[(Rank, T)]| {
             let sealed = seal(&items, 0);
             let offset = self.end.fetch_add(sealed.len() as u64, Relaxed);
@@ -99,9 +109,17 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
     }
 }
 
-impl<T: DeserializeOwned + Send + Sync> Sorted<T> {
+impl<T: Clone + DeserializeOwned + Send + Sync> Sorted<T> {
     /// All items in order, in batches. `break_tie` orders those of one rank.
     pub fn batches(
+        &self,
+        break_tie: impl Fn(&T, &T) -> Ordering + Sync,
+    ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
+        let batch_items = PAGES_A_THREAD * self.0.shape.page_items * rayon::current_num_threads();
+        self.0.run.chunks(batch_items).map(|items| Ok(items.to_vec())).chain(self.merge(break_tie))
+    }
+
+    fn merge(
         &self,
         break_tie: impl Fn(&T, &T) -> Ordering + Sync,
     ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {

@@ -19,7 +19,7 @@ use crate::{
     doubt::Doubt,
     formats::{Context, Conversions, Encoding, Exclusions, Partitioning, RowSchema, TarEnd},
     key::{self, SampleName},
-    seal::{seal, unseal},
+    seal::{as_bytes, seal, sealed_bytes, unseal},
     source::{File, Stamp},
 };
 
@@ -212,6 +212,7 @@ pub struct Entry {
     /// Absent if it is the same.
     pub uncompressed_size: Option<u64>,
     pub hash: [u8; 32],
+    #[serde(serialize_with = "as_bytes")]
     pub key: Vec<u8>,
     /// A synthetic sample has none.
     pub place: Option<Place>,
@@ -246,7 +247,7 @@ impl Entry {
 
     /// The width of a slot that would hold it.
     pub fn slot_bytes(self) -> usize {
-        seal(&Slot::Inline(self), 0).len()
+        sealed_bytes(&Slot::Inline(self))
     }
 }
 

@@ -168,6 +168,15 @@ impl Gathering<'_> {
         loop {
             match link.receive()? {
                 Progress::Working => {}
+                Progress::Logged { bytes } => {
+                    let sealed = link.receive_bounded(bytes)?;
+                    if !self.checkpoint.accepts(&sealed) {
+                        return Err(io::ErrorKind::InvalidData.into());
+                    }
+                    if let Err(error) = samples.add_sealed(&sealed) {
+                        return Ok(Err(error));
+                    }
+                }
                 Progress::Samples(more) => {
                     if let Err(error) = more.into_iter().try_for_each(|sample| samples.add(sample)) {
                         return Ok(Err(error));

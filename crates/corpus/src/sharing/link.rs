@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Raise it when a message changes.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// How long a sender may keep a caller waiting for its next bytes.
 pub const SILENT_AFTER: Duration = Duration::from_secs(10);
@@ -121,9 +121,13 @@ impl Link {
     pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let mut length = [0; 4];
         self.0.read_exact(&mut length)?;
-        let length = Some(u32::from_le_bytes(length) as usize).filter(|&it| it <= MAX_MESSAGE_BYTES);
-        let sealed = self.receive_bytes(length.ok_or(ErrorKind::InvalidData)?)?;
+        let sealed = self.receive_bounded(u32::from_le_bytes(length) as usize)?;
         Ok(unseal(&sealed, 0).ok_or(ErrorKind::InvalidData)?)
+    }
+
+    /// For a length that the other end has named.
+    pub fn receive_bounded(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        self.receive_bytes(Some(length).filter(|&it| it <= MAX_MESSAGE_BYTES).ok_or(ErrorKind::InvalidData)?)
     }
 
     pub fn receive_bytes(&mut self, length: usize) -> io::Result<Vec<u8>> {

@@ -101,8 +101,12 @@ impl PartMaker {
             return (0..count).try_for_each(|_| link.send(&Progress::Declined));
         };
         for part in parts {
-            for range in part.iter().flat_map(|part| &part.parts) {
-                link.send(&Progress::Samples(bench.log.read(range).map_err(io::Error::other)?))?;
+            if let Some((last, earlier)) = part.as_ref().and_then(|part| part.parts.split_last()) {
+                for range in earlier {
+                    let sealed = bench.log.read_sealed(range).map_err(io::Error::other)?;
+                    link.send_with(&Progress::Logged { bytes: sealed.len() }, &sealed)?;
+                }
+                link.send(&Progress::Samples(bench.log.read(last).map_err(io::Error::other)?))?;
             }
             link.send(&part.map_or(Progress::Declined, |part| Progress::Done(part.into())))?;
         }

@@ -30,10 +30,14 @@ pub struct Task {
     pub excluded: Option<Excluded>,
 }
 
-/// The answer to one task is any number of the first two, and then one of the others.
+/// The answer to one task is any number of the first three, and then one of the others.
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
     Working,
+    /// So many bytes follow, which are a part of the holder's log. Neither end need decode them.
+    Logged {
+        bytes: usize,
+    },
     Samples(Vec<Extent>),
     Done(Box<IndexedFile>),
     /// The holder has another version of the file, or cannot read it. The asker reads it, and so learns of any error.
