@@ -1,8 +1,9 @@
 use reshuffle_sim::{
-    FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
-    FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
-    FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
+    FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED,
+    FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED,
+    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED,
+    FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
+    FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -63,6 +64,11 @@ fn the_promises_hold_while_ledgers_and_workers_lose_what_they_have_saved() {
 }
 
 #[test]
+fn a_job_goes_on_after_every_copy_of_its_record_is_lost_and_backups_are_put_back() {
+    assert!(faults_of_passing(FIRST_BACKUP_SEED..FIRST_BACKUP_SEED + 50).contains(&Fault::LoseEverything));
+}
+
+#[test]
 fn the_promises_hold_across_an_upgrade() {
     assert!(faults_of_passing(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 50).contains(&Fault::Upgrade));
 }
@@ -109,6 +115,11 @@ fn the_promises_hold_for_mixtures() {
 #[test]
 fn dropped_samples_leave_every_slice_and_disk_while_sources_are_added() {
     assert!(faults_on_each_transport(FIRST_CHANGES_SEED, 40).contains(&Fault::ChangeCorpus));
+}
+
+#[test]
+fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
+    assert!(faults_on_each_transport(FIRST_CHANGES_IN_LEGS_SEED, 15).contains(&Fault::ChangeCorpus));
 }
 
 #[test]
@@ -240,6 +251,11 @@ fn announcements_to_many_workers_leave_room_on_a_slow_link() {
     for seed in [1_007_030_435, 1_007_141_159] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn repairs_for_workers_that_have_left_do_not_hold_up_the_members() {
+    assert_eq!(run(201_640_080_421).err(), None);
 }
 
 #[test]
@@ -452,7 +468,15 @@ fn a_holder_that_is_wiped_and_then_put_back_from_a_copy_counts_as_an_old_one() {
 
 #[test]
 fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back() {
-    for seed in [2_140_044_939, 10_390_043_474, 10_890_044_231, 11_140_044_272, 11_890_048_271] {
+    for seed in [
+        2_140_044_939,
+        10_390_043_474,
+        10_890_044_231,
+        11_140_044_272,
+        11_890_048_271,
+        13_000_002_780,
+        14_000_007_139,
+    ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }
@@ -463,10 +487,15 @@ fn a_worker_whose_retries_have_no_room_tells_the_master() {
 }
 
 #[test]
-fn after_a_forced_split_no_worker_is_told_of_an_earlier_record_than_its_own() {
-    for seed in [10_390_041_320, 10_140_049_317] {
+fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
+    for seed in [10_390_041_320, 10_140_049_317, 201_390_080_129] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
+    assert_eq!(run(13_000_002_233).err(), None);
 }
 
 #[test]
