@@ -1,6 +1,7 @@
 //! `reshuffle._native`: the client's calls, which give up the GIL while they block. python/reshuffle wraps
 //! them in the public API.
 
+mod freed_memory;
 mod row;
 mod unfilled_bytes;
 

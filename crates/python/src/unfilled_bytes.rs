@@ -4,6 +4,8 @@ use std::{mem::MaybeUninit, ptr, slice};
 
 use pyo3::{ffi, prelude::*, types::PyBytes};
 
+use crate::freed_memory;
+
 /// No Python code can see the object until [`Self::assume_filled`], so it may be written without the GIL.
 pub struct UnfilledBytes<'py> {
     object: Bound<'py, PyAny>,
@@ -13,6 +15,7 @@ pub struct UnfilledBytes<'py> {
 impl<'py> UnfilledBytes<'py> {
     pub fn new(py: Python<'py>, len: usize) -> PyResult<Self> {
         let signed_len = len.try_into()?;
+        freed_memory::keep_for_samples_of(len);
         // SAFETY: given no contents, this returns a new reference to an uninitialised `bytes`, or sets an error.
         let object = unsafe {
             Bound::from_owned_ptr_or_err(py, ffi::PyBytes_FromStringAndSize(ptr::null(), signed_len))
