@@ -88,7 +88,8 @@ fn frames_after_a_run_of_losses(receivers: usize, mut lost: usize) -> usize {
                     }
                 };
                 for assembler in &mut assemblers[hearers] {
-                    let block = assembler.accept(Duration::ZERO, *frame.as_ref().unwrap(), &pool);
+                    let block =
+                        assembler.accept(Duration::ZERO, frame.as_ref().unwrap().sent_by(id.sender), &pool);
                     repaired += usize::from(block == Some(vec![7; 400]));
                 }
             }
