@@ -11,7 +11,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use rayon::prelude::*;
+use rayon::{iter::Either, prelude::*};
 use reshuffle_folder::no_follow;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -115,8 +115,23 @@ impl<T: Clone + DeserializeOwned + Send + Sync> Sorted<T> {
         &self,
         break_tie: impl Fn(&T, &T) -> Ordering + Sync,
     ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
+        match self.0.runs {
+            0 => Either::Left(self.cut_lone_run(break_tie).map(Ok)),
+            _ => Either::Right(self.merge(break_tie)),
+        }
+    }
+
+    fn cut_lone_run(&self, break_tie: impl Fn(&T, &T) -> Ordering) -> impl Iterator<Item = Vec<(Rank, T)>> {
         let batch_items = PAGES_A_THREAD * self.0.shape.page_items * rayon::current_num_threads();
-        self.0.run.chunks(batch_items).map(|items| Ok(items.to_vec())).chain(self.merge(break_tie))
+        let mut rest = &self.0.run[..];
+        iter::from_fn(move || {
+            let last = rest.get(batch_items - 1).or(rest.last())?.0;
+            let mut items = rest.split_off(..rest.partition_point(|(rank, _)| *rank <= last))?.to_vec();
+            for tied in items.chunk_by_mut(|a, b| a.0 == b.0) {
+                tied.sort_unstable_by(|a, b| break_tie(&a.1, &b.1));
+            }
+            Some(items)
+        })
     }
 
     fn merge(
@@ -159,9 +174,14 @@ mod tests {
     #[test]
     fn any_runs_and_pages_give_the_order_of_a_sort_in_memory() {
         let dir = tempfile::tempdir().unwrap();
-        for (run_items, page_items, pages_at_once, ranks) in
-            [(1, 1, 1, 9), (50, 7, 3, 1), (50, 7, 3, 20), (64, 8, 1, 1 << 40), (999, 10, 99, 500)]
-        {
+        for (run_items, page_items, pages_at_once, ranks) in [
+            (1, 1, 1, 9),
+            (50, 7, 3, 1),
+            (50, 7, 3, 20),
+            (64, 8, 1, 1 << 40),
+            (999, 10, 99, 500),
+            (999, 1, 1, 7),
+        ] {
             let item = |number: u64| {
                 let drawn = tie_break(&number.to_le_bytes()) % ranks;
                 (Rank { is_validation: drawn % 5 == 4, size: drawn % 3, tie_break: drawn }, number)
