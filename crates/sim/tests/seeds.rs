@@ -123,6 +123,11 @@ fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
 }
 
 #[test]
+fn the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch() {
+    assert_eq!(run(401_890_080_699).err(), None);
+}
+
+#[test]
 fn samples_that_are_dropped_before_any_release_leave_the_disks_at_once() {
     assert_eq!(run(400_390_060_130).err(), None);
 }
@@ -440,6 +445,16 @@ fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
 }
 
 #[test]
+fn a_stream_that_is_only_slow_does_not_have_a_round_fetched_plain() {
+    assert_eq!(run(301_005_000_912).err(), None);
+}
+
+#[test]
+fn a_read_waits_for_a_later_leg_of_its_round() {
+    assert_eq!(run(300_140_082_054).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }
@@ -476,9 +491,16 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
         11_890_048_271,
         13_000_002_780,
         14_000_007_139,
+        14_000_019_302,
+        14_000_023_822,
     ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_master_that_changes_its_run_needs_the_ledger_that_it_had_taken_for_foreign() {
+    assert_eq!(run(14_000_013_856).err(), None);
 }
 
 #[test]
@@ -496,6 +518,20 @@ fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
 #[test]
 fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
     assert_eq!(run(13_000_002_233).err(), None);
+}
+
+#[test]
+fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
+    for seed in [13_410_000_213, 13_400_000_102] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_reached() {
+    for seed in [13_320_002_430, 13_020_002_538] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }
 
 #[test]

@@ -28,8 +28,8 @@ use std::{
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
 use reshuffle_store::{
-    PREFETCHED, READ_ERRORS_MAY_LAST, Round, Store, Verdict,
-    tasks::{CheckTask, Checked, Source, WriteTask},
+    READ_ERRORS_MAY_LAST, Round, Store, Verdict,
+    tasks::{CheckTask, Checked, Source},
 };
 
 use self::{queue::CheckQueue, rounds::EXPIRED, trust::Trust};
@@ -49,6 +49,8 @@ const DISK_HANGS_AFTER: Duration = ms(5000);
 
 pub struct Checks {
     pub trust: Trust,
+    /// Nothing is read back meanwhile, since that would take most of each turn of the loop.
+    pub yields_to_listing: bool,
     urgent: BTreeSet<RecordId>,
     urgent_running: BTreeSet<RecordId>,
     /// Drafts that have been completed, and have yet to pass their hash.
@@ -83,6 +85,7 @@ impl Checks {
     pub fn new(trust_hashes_for: Duration) -> Self {
         Self {
             trust: Trust::new(trust_hashes_for),
+            yields_to_listing: false,
             urgent: BTreeSet::new(),
             urgent_running: BTreeSet::new(),
             arrived: BTreeSet::new(),
@@ -132,22 +135,9 @@ impl Checks {
         self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
     }
 
-    /// A sample of it that has no hash yet must be [checked on arrival](Self::check_arrival).
-    /// Returns those that are of the coming slice.
-    pub fn note_write(&mut self, write: &WriteTask, contents: &Contents) -> Vec<RecordId> {
-        let mut of_slice = Vec::new();
-        for some in Vec::from_iter(write.samples()).chunks(PREFETCHED) {
-            contents.prefetch(&Vec::from_iter(some.iter().map(|&(sample, _)| sample)));
-            for &(sample, offset) in some.iter().filter(|(sample, _)| contents.plan.is_in_slice(*sample)) {
-                self.slice.file(
-                    sample,
-                    offset,
-                    contents.store.verified_in(sample).unwrap_or(self.trust.round()),
-                );
-                of_slice.push(sample);
-            }
-        }
-        of_slice
+    /// For a sample of the coming slice. One that has no hash yet must be [checked on arrival](Self::check_arrival).
+    pub fn note_placed(&mut self, sample: RecordId, offset: u64, store: &Store) {
+        self.slice.file(sample, offset, store.verified_in(sample).unwrap_or(self.trust.round()));
     }
 
     /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
@@ -203,7 +193,7 @@ impl Checks {
         at_once: usize,
         contents: &Contents,
     ) -> Option<(Priority, CheckTask)> {
-        if self.running.len() >= at_once {
+        if self.running.len() >= at_once || self.yields_to_listing {
             return None;
         }
         let (batch, check) = self.next_batch(now, contents)?;
