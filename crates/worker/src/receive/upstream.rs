@@ -430,7 +430,13 @@ impl Connection {
                 }
             }
             (FromRelay::SenderGone { sender }, _) => self.assembler.answered(BlockId::all_from(sender)),
-            (FromRelay::Probed { number }, _) => mark_answered(now, number, self.probes.iter_mut().flatten()),
+            (FromRelay::Probed { number }, _) => {
+                mark_answered(now, number, self.probes.iter_mut().flatten());
+                // Zero answers a ping.
+                if let Some(stream) = self.datagrams.as_mut().filter(|_| number > 0) {
+                    stream.probed();
+                }
+            }
             (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
             (FromRelay::LabelsChecked { number, verdict }, _) => {
                 if let Some((_, answer)) = self.label_check.as_mut().filter(|(asked, _)| *asked == number) {

@@ -162,6 +162,11 @@ impl DatagramStream {
         }
     }
 
+    /// The sender has answered a probe, so what is still awaited holds up this worker's report.
+    pub fn probed(&mut self) {
+        self.reordering.end_stream();
+    }
+
     /// Returns the requests that are due.
     pub fn poll(&mut self, now: Time, reach: &mut Reach) -> Vec<RepairRequest> {
         while let Some(number) = self.unannounced.give_up_next() {
