@@ -146,7 +146,7 @@ impl Disk for FolderDisk {
     }
 
     fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        match self.direct_data.as_ref().map(|direct| direct.read_at(into, offset)) {
+        match self.direct_data.as_ref().map(|direct| if reshuffle_plan::knob!("X_AIO", 1) == 1 { super::aio::read_at(direct, into, offset) } else { direct.read_at(into, offset) }) {
             Some(Ok(len)) if len == into.len() => return Ok(len),
             // Only the file's end excuses a short read.
             Some(Ok(len)) if offset + len as u64 >= self.len(File::Data)? => return Ok(len),
@@ -166,17 +166,24 @@ impl Disk for FolderDisk {
     fn write_pieces(&self, pieces: &[(u64, &[u8])]) -> io::Result<()> {
         self.files[File::Data as usize].change(|handle| {
             let write = |offset, bytes: &[u8]| self.bad_sectors.write(handle, offset, bytes);
-            super::tmpfs::write_pieces(handle, self.most_writers, pieces, write)
+            super::tmpfs::write_pieces(handle, self.most_writers.min(reshuffle_plan::knob!("X_WRITERS", 1) as usize), pieces, write)
         })
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let old_len = self.len(file)?;
         self.files[file as usize].change(|handle| {
-            if len > old_len && !hints::allocate(handle, old_len..len)? {
-                write_zeros(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
+            let has_huge_pages = file == File::Data && super::huge_pages::is_on_tmpfs(handle) && reshuffle_plan::knob!("X_HUGE", 1) == 1;
+            if len > old_len {
+                if has_huge_pages {
+                    super::huge_pages::grow(handle, old_len..len);
+                }
+                reserve(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
             handle.set_len(len)?;
+            if len < old_len && has_huge_pages {
+                super::huge_pages::trim(handle, len);
+            }
             if file == File::Data && handle.metadata().is_ok_and(|it| it.blocks() * 512 < len) {
                 // Some was given up. If it is gone, the writes that need it say so.
                 _ = hints::allocate(handle, 0..len);
@@ -229,6 +236,10 @@ impl Disk for FolderDisk {
         };
         self.locked_dir.swap_in(&header, &next, || write_spare()?.sync_data())
     }
+}
+
+fn reserve(file: &fs::File, bytes: Range<u64>) -> io::Result<()> {
+    if hints::allocate(file, bytes.clone())? { Ok(()) } else { write_zeros(file, bytes) }
 }
 
 /// Takes room the slow way. A gap would take none, and others could have it before the samples come.

@@ -7,6 +7,10 @@ mod interface;
 mod memory;
 #[cfg(target_os = "linux")]
 mod tmpfs;
+#[cfg(target_os = "linux")]
+mod huge_pages;
+#[cfg(target_os = "linux")]
+mod aio;
 
 pub use folder::FolderDisk;
 pub use hints::free_bytes;
