@@ -20,8 +20,9 @@ const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 /// A smaller growth gets ordinary pages.
 const LEAST_BYTES: u64 = 32 << 20;
-const BYTES_A_THREAD: u64 = 128 << 20;
-const MOST_THREADS: u64 = 8;
+/// Each call waits for every core to have had a turn, so it should cover many pages.
+const STEP_BYTES: u64 = 8 << 20;
+const MOST_THREADS: u64 = 4;
 /// A huge page cannot be split while a read copies from it.
 const SPLIT_TRIES: usize = 1000;
 const SPLIT_AGAIN_AFTER: Duration = Duration::from_micros(200);
@@ -37,25 +38,26 @@ pub fn is_on_tmpfs(file: &File) -> bool {
 /// Lengthens the file over most of `bytes`, with huge pages for as long as the kernel has any. The caller must then
 /// reserve all of them. The file stays short of their end, so a worker that is killed here reserves again.
 pub fn grow(file: &File, bytes: Range<u64>) {
-    let pages = bytes.start.div_ceil(HUGE_PAGE_BYTES)..(bytes.end - 1) / HUGE_PAGE_BYTES;
-    let growth = bytes.end - bytes.start;
-    if growth < LEAST_BYTES || file.set_len(pages.end * HUGE_PAGE_BYTES).is_err() {
+    let (start, end) = (bytes.start.next_multiple_of(HUGE_PAGE_BYTES), (bytes.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
+    if end < start + LEAST_BYTES || file.set_len(end).is_err() {
         return;
     }
-    let next = AtomicU64::new(pages.start);
-    let take_pages = || {
-        while let Some(page) = Some(next.fetch_add(1, Relaxed)).filter(|page| pages.contains(page)) {
-            if collapse(file, page * HUGE_PAGE_BYTES).is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) {
-                next.store(pages.end, Relaxed);
+    let next = AtomicU64::new(start);
+    let step = reshuffle_plan::knob!("X_STEP", STEP_BYTES >> 20) << 20;
+    let take_steps = || {
+        while let Some(offset) = Some(next.fetch_add(step, Relaxed)).filter(|&offset| offset < end) {
+            let outcome = collapse(file, offset..end.min(offset + step));
+            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) {
+                next.store(end, Relaxed);
             }
         }
     };
     let cores = thread::available_parallelism().map_or(1, usize::from) as u64;
     thread::scope(|scope| {
-        for _ in 1..(growth / BYTES_A_THREAD).min(MOST_THREADS).min(cores / 2) {
-            _ = thread::Builder::new().spawn_scoped(scope, take_pages);
+        for _ in 1..((end - start) / step).min(reshuffle_plan::knob!("X_THREADS", MOST_THREADS)).min(cores / 2) {
+            _ = thread::Builder::new().spawn_scoped(scope, take_steps);
         }
-        take_pages();
+        take_steps();
     });
 }
 
@@ -71,21 +73,25 @@ pub fn trim(file: &File, len: u64) {
     }
 }
 
-fn collapse(file: &File, offset: u64) -> io::Result<()> {
-    const LEN: usize = HUGE_PAGE_BYTES as usize;
+/// `bytes` must be whole huge pages.
+fn collapse(file: &File, bytes: Range<u64>) -> io::Result<()> {
     // The kernel collapses no range that is all hole.
-    hints::allocate(file, offset..offset + 1)?;
+    for offset in bytes.clone().step_by(HUGE_PAGE_BYTES as usize) {
+        hints::allocate(file, offset..offset + 1)?;
+    }
+    let (len, alignment) = ((bytes.end - bytes.start) as usize, HUGE_PAGE_BYTES as usize);
     // SAFETY: the kernel chooses unused addresses, and the file is mapped within those. Nothing reads or writes there.
     unsafe {
-        let room = libc::mmap(ptr::null_mut(), 2 * LEN, libc::PROT_NONE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        let room = libc::mmap(ptr::null_mut(), len + alignment, libc::PROT_NONE, flags, -1, 0);
         if room == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        let (page, flags) = (room.map_addr(|it| it.next_multiple_of(LEN)), libc::MAP_SHARED | libc::MAP_FIXED);
-        let is_done = libc::mmap(page, LEN, libc::PROT_READ, flags, file.as_raw_fd(), offset as i64) == page
-            && libc::madvise(page, LEN, MADV_COLLAPSE) == 0;
+        let (pages, flags) = (room.map_addr(|it| it.next_multiple_of(alignment)), libc::MAP_SHARED | libc::MAP_FIXED);
+        let is_done = libc::mmap(pages, len, libc::PROT_READ, flags, file.as_raw_fd(), bytes.start as i64) == pages
+            && libc::madvise(pages, len, MADV_COLLAPSE) == 0;
         let outcome = if is_done { Ok(()) } else { Err(io::Error::last_os_error()) };
-        libc::munmap(room, 2 * LEN);
+        libc::munmap(room, len + alignment);
         outcome
     }
 }
