@@ -120,7 +120,10 @@ impl World {
             Fault::LoseRecord | Fault::OlderRecord => {
                 self.lose_record(ledger, fault == Fault::OlderRecord, lasts)
             }
+            Fault::LoseEverything => self.lose_everything(lasts / 4)?,
             Fault::Force => self.force(any_master),
+            Fault::ForcedSplit => self.split_by_force(lasts),
+            Fault::Amnesia => self.make_many_forget()?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -160,6 +163,7 @@ impl World {
             Repair::Impostor(host) => self.stop(host, Duration::ZERO, true),
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
+            Repair::Force(master) => self.force(master),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)
@@ -195,6 +199,19 @@ impl World {
         self.scenario.nodes().into_iter().try_for_each(|node| {
             let down_for = lasts / self.random.within(1..5) as u32;
             self.cut_power(node, down_for)
+        })
+    }
+
+    fn lose_everything(&mut self, lasts: Duration) -> Verdict {
+        for master in (0..self.scenario.masters).map(Host::Master) {
+            if !self.random.one_in(8) {
+                self.lose_record(master, false, lasts);
+            }
+        }
+        self.has_given_init = false;
+        (0..self.folders.len()).try_for_each(|worker| {
+            self.injection.old_disks.insert(worker, self.folders[worker].disk.snapshot());
+            self.swap_disk(worker, &Snapshot::default(), lasts)
         })
     }
 

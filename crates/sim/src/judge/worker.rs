@@ -186,7 +186,9 @@ impl WorkerWatch {
         known.roster = roster.map(|roster| roster.members.clone()).or(known.roster.take());
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
-        known.release.take_if(|_| record.is_some() && release.is_none());
+        if record.is_some() && release.is_none() {
+            (known.release, known.held_over, known.handed_over) = (None, None, None);
+        }
         let mut is_new_release = false;
         if let Some(release) = release {
             slices.go_by(known.spec.as_ref(), release.serial);
@@ -362,9 +364,7 @@ impl WorkerWatch {
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
             known.validation.note_arrivals(&self.disk);
-            // The rest of an epoch lays no layout, and only a layout tells which XORs are free of dropped samples.
-            let lays_a_layout = known.coming_portion.as_ref().is_some_and(|it| it.checkpoint.is_none());
-            let partners = known.spec.as_ref().filter(|_| lays_a_layout).map_or(0, |it| it.sizes.samples());
+            let partners = known.spec.as_ref().map_or(0, |spec| spec.sizes.samples());
             self.disk.check_erased(&known.dropped_for_good(), 0..partners, &slices.corpus)?;
         }
         Ok(())
