@@ -24,6 +24,7 @@ const FORMER_MEMBER_MAY_LAG: Duration = ms(2000);
 /// The pause after a failed visit doubles between these. An owner is often busy for just a moment.
 const SHORTEST_PAUSE: Duration = ms(10);
 const LONGEST_PAUSE: Duration = ms(250);
+const LEAST_BYTES_A_CONNECTION: u64 = 16 << 20;
 
 pub struct Owner {
     pub name: String,
@@ -97,6 +98,17 @@ impl Owner {
             visit_at: Time::ZERO,
             senders_had_a_head_start: false,
         }
+    }
+
+    /// The later half of its samples, for another connection. Absent if they are not worth one.
+    pub fn split_off_half(&mut self, cache: &SampleCache) -> Option<Self> {
+        let (half, mut bytes) = (self.parts.len().div_ceil(2), 0);
+        self.parts.range(half..).find(|part| {
+            bytes += cache.sizes().bounds(part.sample).0;
+            bytes >= LEAST_BYTES_A_CONNECTION
+        })?;
+        let (name, parts, (receipts, waivers)) = (self.name.clone(), self.parts.split_off(half), Default::default());
+        Some(Self { name, parts, receipts, waivers, ..*self })
     }
 
     pub fn is_settled(&self) -> bool {
