@@ -34,7 +34,7 @@ use super::{
     serve::PeerServer,
     storage::Storage,
     tasks::{DiskPool, Done, ExchangePlan, OpenTask, Task, Watchdog},
-    trainers::{TrainerSessions, ValidationSessions},
+    trainers::{Resources, TrainerSessions, ValidationSessions},
 };
 
 const TICK: Duration = ms(100);
@@ -417,7 +417,8 @@ impl Worker {
         if !self.master.is_welcomed() || state.goal.is_none() {
             self.trainers.rounds.expect_progress(now);
         }
-        let mut due = Vec::from_iter(self.trainers.serve(now, state, cache, pool, out).then_some(now));
+        let mut due =
+            Vec::from_iter(self.trainers.serve(now, Resources { state, cache, pool, out }).then_some(now));
         let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
         cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());
         let asking = self.trainers.asking(state).filter(|it| Some(it) == state.coming());
@@ -425,7 +426,7 @@ impl Worker {
             cache.set_is_asked_for(now, self.asking.is_some());
         }
         self.receiver.fetch_labels(now, self.trainers.missing_names.to_fetch(now, released), out);
-        due.extend(self.validation.serve(now, state, cache, pool, out).then_some(now));
+        due.extend(self.validation.serve(now, Resources { state, cache, pool, out }).then_some(now));
         if state.is_in_effect() {
             let early_start = state.early_start();
             if let Some(position) = self.trainers.awaited_position(state, cache) {

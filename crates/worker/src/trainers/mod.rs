@@ -19,6 +19,7 @@
 //! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
 //! | `slice_listings` | which slices are listed, and when |
 //! | `validation` | the requests for the validation split, which touch none of the above |
+//! | `waiters` | the connections that wait for an answer, of either kind |
 
 mod answers;
 mod barrier;
@@ -35,6 +36,7 @@ mod repeats;
 mod rounds;
 mod slice_listings;
 mod validation;
+mod waiters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +45,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
+use reshuffle_node::{LinkId, Outbox, Time, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
@@ -64,13 +66,20 @@ use self::{
     record_check::{RecordCheck, Ticket},
     rounds::Rounds,
     slice_listings::SliceListings,
+    waiters::Waiters,
 };
 pub use self::{
     discards::SavedDiscards, repeats::Repeats, rounds::ArrivingSlice, validation::ValidationSessions,
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
-const REASSURE_EVERY: Duration = ms(250);
+/// What the event loop lends to answer trainers with.
+pub struct Resources<'a> {
+    pub state: &'a EpochState,
+    pub cache: &'a mut SampleCache,
+    pub pool: &'a mut dyn DiskPool,
+    pub out: &'a mut Outbox,
+}
 
 pub struct TrainerSessions {
     name: String,
@@ -94,7 +103,7 @@ pub struct TrainerSessions {
     pub record_check: RecordCheck,
     pub rounds: Rounds,
     pub missing_names: MissingNames,
-    waiters: BTreeMap<LinkId, Waiter>,
+    waiters: Waiters<Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
     slice_use: SliceUse,
@@ -115,7 +124,6 @@ enum SliceUse {
 struct Waiter {
     request: Request,
     phase: LookupPhase,
-    reassure_at: Time,
     /// Of a request for a slice, while the worker may lack a drop from before it.
     ticket: Option<Ticket>,
 }
@@ -170,7 +178,7 @@ impl TrainerSessions {
             record_check: RecordCheck::default(),
             rounds: Rounds::default(),
             missing_names: MissingNames::default(),
-            waiters: BTreeMap::new(),
+            waiters: Waiters::default(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
         }
@@ -206,10 +214,7 @@ impl TrainerSessions {
             }
         }
         let ticket = matches!(request, Request::Epoch { .. }).then(|| self.record_check.issue(now));
-        self.waiters.insert(
-            link,
-            Waiter { request, ticket, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY },
-        );
+        self.waiters.insert(now, link, Waiter { request, ticket, phase: LookupPhase::New });
     }
 
     pub fn note_holding(&mut self, holding: Holding) {
@@ -233,7 +238,7 @@ impl TrainerSessions {
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
-        self.waiters.remove(&link);
+        self.waiters.remove(link);
         self.barrier.hung_up(link);
     }
 
@@ -324,14 +329,7 @@ impl TrainerSessions {
 
     /// Answers whoever can be answered, once [`Self::update_barrier`] has been called. Returns whether it stopped
     /// early, and should be called again at once.
-    pub fn serve(
-        &mut self,
-        now: Time,
-        state: &EpochState,
-        cache: &mut SampleCache,
-        pool: &mut dyn DiskPool,
-        out: &mut Outbox,
-    ) -> bool {
+    pub fn serve(&mut self, now: Time, Resources { state, cache, pool, out }: Resources) -> bool {
         let lease = self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease);
         self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
         if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
@@ -357,14 +355,14 @@ impl TrainerSessions {
             self.slice_use = SliceUse::Reading;
         }
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| {
+        waiters.answer_each(out, |link, waiter| {
             waiter.ticket.take_if(|&mut ticket| {
                 let is_reader = matches!(waiter.request, Request::Epoch { in_hand, .. } if in_hand == lease && lease != NO_LEASE);
                 state.spec.grid.is_none()
                     || self.record_check.is_confirmed(ticket)
                     || is_reader && ticket.has_reader_waited_enough(now)
             });
-            self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none()
+            self.answer(link, waiter, state, cache)
         });
         self.waiters = waiters;
         self.pin_some(state, cache);
@@ -437,13 +435,8 @@ impl TrainerSessions {
 
     /// Tells those who wait how things stand, a few times a second.
     pub fn reassure(&mut self, now: Time, progress: impl Fn(&Self) -> local::Progress, out: &mut Outbox) {
-        if self.waiters.values().all(|waiter| now < waiter.reassure_at) {
-            return;
-        }
-        let response = Response::Waiting(progress(self));
-        for (&link, waiter) in &mut self.waiters {
-            waiter.reassure_at = now + REASSURE_EVERY;
-            out.send(link, &response);
+        if self.waiters.need_reassurance(now) {
+            self.waiters.reassure(now, progress(self), out);
         }
     }
 
@@ -502,7 +495,7 @@ impl TrainerSessions {
         let is_removed = self.is_removed(state);
         let is_refused = |ask: &Ask| is_removed || ask.portion.check_kind(&state.spec).is_err();
         self.barrier.withdraw(|ask| is_refused(ask) || ask.is_met(state));
-        for (&link, Waiter { request, .. }) in &self.waiters {
+        for (link, Waiter { request, .. }) in self.waiters.iter() {
             let (Request::Epoch { rank, .. }, Some(ask)) = (request, Ask::of(request)) else { continue };
             if ask.is_met(state) {
                 self.barrier.take_back(*rank, link);

@@ -3,25 +3,21 @@
 //! The cache keeps the worker's part by itself, so there is no barrier, lease or discard here. A request waits
 //! only while samples are missing, as at the start or after damage.
 
-use std::{collections::BTreeMap, mem, path::PathBuf, time::Duration};
+use std::{mem, path::PathBuf, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
 
 use super::{
-    REASSURE_EVERY,
+    Resources,
     answers::Answer,
     discards::{Discards, SavedDiscards},
     listing::Listing,
     lookup::{Lookup, LookupPhase},
+    waiters::Waiters,
 };
-use crate::{
-    cache::SampleCache,
-    config::NewList,
-    epoch::EpochState,
-    tasks::{DiskPool, ValidationPart},
-};
+use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::ValidationPart};
 
 /// How long a request may name another membership than ours, since a trainer may hear of a change first.
 const MEMBERSHIP_MAY_LAG: Duration = ms(5000);
@@ -33,7 +29,7 @@ pub struct ValidationSessions {
     new_list: NewList,
     /// Of each part that has been asked for.
     listings: Vec<(Membership, Listing)>,
-    waiters: BTreeMap<LinkId, Waiter>,
+    waiters: Waiters<Waiter>,
 }
 
 struct Waiter {
@@ -42,7 +38,6 @@ struct Waiter {
     lookup: Option<(Membership, LookupPhase)>,
     /// Since when the request has named a membership that we do not know.
     mismatched_at: Option<Time>,
-    reassure_at: Time,
 }
 
 impl ValidationSessions {
@@ -53,12 +48,12 @@ impl ValidationSessions {
     }
 
     pub fn take(&mut self, now: Time, link: LinkId, request: ValidationRequest) {
-        let waiter = Waiter { request, lookup: None, mismatched_at: None, reassure_at: now + REASSURE_EVERY };
-        self.waiters.insert(link, waiter);
+        let waiter = Waiter { request, lookup: None, mismatched_at: None };
+        self.waiters.insert(now, link, waiter);
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
-        self.waiters.remove(&link);
+        self.waiters.remove(link);
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -70,23 +65,14 @@ impl ValidationSessions {
     }
 
     /// Answers whoever can be answered. Returns whether it should be called again at once.
-    pub fn serve(
-        &mut self,
-        now: Time,
-        state: &EpochState,
-        cache: &mut SampleCache,
-        pool: &mut dyn DiskPool,
-        out: &mut Outbox,
-    ) -> bool {
+    pub fn serve(&mut self, now: Time, Resources { state, cache, pool, out }: Resources) -> bool {
         let Some(parts) = state.validation() else { return false };
         self.listings.retain_mut(|(members, listing)| {
             parts.iter().any(|part| part.members == *members && listing.adopt(&part.samples))
         });
         self.listings().for_each(|listing| listing.follow_the_store(cache));
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| {
-            self.answer(now, waiter, parts, state, cache).map(|it| it.send(link, out)).is_none()
-        });
+        waiters.answer_each(out, |_, waiter| self.answer(now, waiter, parts, state, cache));
         self.waiters = waiters;
         self.make_room(state, cache);
         self.listings().fold(false, |has_more, listing| listing.begin_reads(cache, pool) | has_more)
@@ -108,12 +94,8 @@ impl ValidationSessions {
 
     /// Tells those who wait how things stand, a few times a second.
     pub fn reassure(&mut self, now: Time, waiting_for: impl Fn() -> String, out: &mut Outbox) {
-        for (&link, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| now >= waiter.reassure_at) {
-            waiter.reassure_at = now + REASSURE_EVERY;
-            out.send(
-                link,
-                &Response::Waiting(Progress { waiting_for: waiting_for(), ..Progress::default() }),
-            );
+        if self.waiters.need_reassurance(now) {
+            self.waiters.reassure(now, Progress { waiting_for: waiting_for(), ..Progress::default() }, out);
         }
     }
 
