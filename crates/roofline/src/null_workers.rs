@@ -41,7 +41,8 @@ pub type Listener<'a> = &'a (dyn Fn(&FromRelay) -> Vec<RepairRequest> + Sync);
 pub struct NullWorkers {
     /// Otherwise they want nothing of the first epoch, which then passes at once.
     pub want_first_epoch: bool,
-    /// They dial no relay, so the stream is coded for them and never copied to them.
+    /// They leave the relays after the first epoch, so the stream is coded for them and never copied to them. If they
+    /// never dialled, a new relay would wait a second for them.
     pub are_deaf: bool,
     /// If given, they want only the groups that worker 0 hears.
     pub company: Option<Company>,
@@ -147,7 +148,7 @@ impl NullWorker {
                 self.job = Some((spec.id(), if link.uses_relays() { Role::Relay } else { Role::Sender }));
                 self.report.asking.get_or_insert(0);
             }
-            Order::Relays(relays) if !all.are_deaf => {
+            Order::Relays(relays) if !self.is_deaf(all) => {
                 for address in relays.into_iter().map(|relay| relay.address) {
                     if self.upstreams.values().all(|it| it.address != address) {
                         self.dial(address, out).context("no welcome came")?;
@@ -168,6 +169,10 @@ impl NullWorker {
             _ => {}
         }
         Ok(())
+    }
+
+    fn is_deaf(&self, all: &NullWorkers) -> bool {
+        all.are_deaf && self.report.release_serial > 0
     }
 
     fn dial(&mut self, address: String, out: &mut Outbox) -> Option<LinkId> {
@@ -199,6 +204,9 @@ impl NullWorker {
             self.report.release_serial = record.payload.serial();
             self.report.roster_version = record.payload.roster.version;
             self.holder.learn(record);
+        }
+        if self.is_deaf(all) {
+            self.upstreams.drain().for_each(|(link, _)| out.close(link));
         }
         if let Some(goal) =
             directive.goal.filter(|goal| self.report.progress.is_none_or(|it| it.goal != goal.id))

@@ -31,9 +31,6 @@ const STRIDE: usize = 1_000_003;
 /// Each thread receives a packet, opens it, and hashes and writes the sample, in a file of its own on tmpfs. If
 /// packets are coded, it XORs each two with a sample that it reads, and it reads samples back.
 pub fn worker(bench: &Bench, sample_bytes: usize, is_coded: bool) -> Result<f64> {
-    if reshuffle_plan::knob!("X_BARE", 0) == 0 {
-        return Ok(1e12);
-    }
     let (folder, threads) = (bench.folder(Medium::Memory)?, bench.near.cores.len().min(MOST_THREADS));
     let places = (bench.corpus.bytes() / threads).div_ceil(sample_bytes);
     bare::rate(&bench.near, threads, bench.duration, |_| {
