@@ -117,13 +117,3 @@ fn in_training_order<T: Ord>(mut slice: Vec<T>, spec: &JobSpec, epoch: Epoch, wo
     RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
     slice
 }
-
-/// For trials: a number from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -7,7 +7,7 @@ use reshuffle_plan::hash::hash_each;
 
 use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
 
-/// The longest read. The file system keeps writers out of the file while one is under way.
+/// The longest read.
 const READ_BYTES: u64 = 1 << 20;
 /// Samples that lie closer than this are read together with what is between them.
 const NEAR_BYTES: u64 = 32 << 10;
@@ -97,7 +97,7 @@ impl Window {
     /// Reads the blocks that the range touches, as far as one read goes.
     fn load(&mut self, disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
         let start = range.start / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
-        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(reshuffle_plan::knob!("X_READ", READ_BYTES >> 10) << 10) as usize;
+        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(READ_BYTES) as usize;
         self.range = start..start;
         self.memory.resize(self.memory.len().max(len + DEVICE_BLOCK_BYTES as usize), 0);
         let padding = self.padding();

@@ -1,4 +1,4 @@
-//! Which folders a worker may use.
+//! Which folders a worker may use, and the files in them.
 
 mod common;
 
@@ -112,4 +112,37 @@ fn reading_back_reaches_the_device_and_leaves_the_cache_alone() {
     });
     assert!((20 * SIZE..22 * SIZE).contains(&(read_back as usize)), "{read_back}");
     assert_eq!(bytes_from_the_device(read_all), 0);
+}
+
+#[test]
+fn a_long_data_file_has_just_its_room_and_its_bytes_on_a_disk_and_on_tmpfs() {
+    const MIB: usize = 1 << 20;
+    let mut bytes = vec![0; 3 * MIB];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    for dir in [tempfile::tempdir().unwrap()].into_iter().chain(tempfile::tempdir_in("/dev/shm")) {
+        let disk = FolderDisk::open(dir.path()).unwrap();
+        // A container's /dev/shm may be tiny.
+        if disk.free_bytes().is_some_and(|free| free < 1 << 30) {
+            continue;
+        }
+        let resize = |len: usize| {
+            disk.set_len(File::Data, len as u64).unwrap();
+            let found = fs::metadata(disk.data_path()).unwrap();
+            assert_eq!(found.len(), len as u64);
+            let has_just_its_room = (len..len + MIB / 4).contains(&(found.blocks() as usize * 512));
+            assert!(has_just_its_room || !dir.path().starts_with("/dev/shm"), "{found:?}");
+        };
+        resize(41 * MIB + 1);
+        disk.write_at(File::Data, 37 * MIB as u64, &bytes).unwrap();
+        resize(80 * MIB);
+        resize(38 * MIB + 500_001);
+
+        let mut memory = vec![0; 4 * MIB];
+        let padding = memory.as_ptr().align_offset(4096);
+        let into = &mut memory[padding..][..3 * MIB];
+        assert_eq!(disk.read_from_device(36 * MIB as u64, into).unwrap(), 2 * MIB + 500_001);
+        assert!(into[..MIB].iter().all(|&byte| byte == 0));
+        assert!(into[MIB..2 * MIB + 500_001] == bytes[..MIB + 500_001]);
+        assert_eq!(disk.read_from_device(39 * MIB as u64, into).unwrap(), 0);
+    }
 }

@@ -8,13 +8,12 @@ use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
-const CALLS: [i64; 7] = [
+const CALLS: [i64; 6] = [
     libc::SYS_fsync,
     libc::SYS_fdatasync,
     libc::SYS_sync,
     libc::SYS_syncfs,
     libc::SYS_msync,
-    libc::SYS_io_setup,
     libc::SYS_io_uring_setup,
 ];
 
@@ -41,5 +40,11 @@ fn install_filter() -> Result<(), Box<dyn Error>> {
         rules.entry(call).or_default().push(SeccompRule::new(vec![condition])?);
     }
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Trap, ARCH.try_into()?)?;
-    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
+    // A worker asks for asynchronous I/O to read with, and does without if it is refused. No write can go that way then.
+    let (aio, refusal) =
+        (BTreeMap::from([(libc::SYS_io_setup, Vec::new())]), SeccompAction::Errno(libc::ENOSYS as u32));
+    for filter in [filter, SeccompFilter::new(aio, SeccompAction::Allow, refusal, ARCH.try_into()?)?] {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?;
+    }
+    Ok(())
 }

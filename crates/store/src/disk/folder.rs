@@ -15,8 +15,9 @@ use std::{
 use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 
 use super::{
+    aio,
     bad_sectors::BadSectors,
-    hints,
+    hints, huge_pages,
     interface::{Disk, File, read_present},
 };
 use crate::error::OpenError;
@@ -43,8 +44,7 @@ pub struct FolderDisk {
     parents: Parents,
     names_are_durable: AtomicBool,
     bad_sectors: BadSectors,
-    #[cfg(target_os = "linux")]
-    most_writers: usize,
+    is_on_tmpfs: bool,
 }
 
 #[derive(Debug)]
@@ -99,8 +99,7 @@ impl FolderDisk {
         let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
         let (replacing_header, names_are_durable, bad_sectors) = Default::default();
         Ok(Self {
-            #[cfg(target_os = "linux")]
-            most_writers: super::tmpfs::most_writers(&files[File::Data as usize].handle),
+            is_on_tmpfs: huge_pages::is_on_tmpfs(&files[File::Data as usize].handle),
             dir,
             files,
             direct_data,
@@ -146,7 +145,8 @@ impl Disk for FolderDisk {
     }
 
     fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        match self.direct_data.as_ref().map(|direct| if reshuffle_plan::knob!("X_AIO", 1) == 1 { super::aio::read_at(direct, into, offset) } else { direct.read_at(into, offset) }) {
+        let read = if self.is_on_tmpfs { FileExt::read_at } else { aio::read_at };
+        match self.direct_data.as_ref().map(|direct| read(direct, into, offset)) {
             Some(Ok(len)) if len == into.len() => return Ok(len),
             // Only the file's end excuses a short read.
             Some(Ok(len)) if offset + len as u64 >= self.len(File::Data)? => return Ok(len),
@@ -162,27 +162,19 @@ impl Disk for FolderDisk {
         self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
     }
 
-    #[cfg(target_os = "linux")]
-    fn write_pieces(&self, pieces: &[(u64, &[u8])]) -> io::Result<()> {
-        self.files[File::Data as usize].change(|handle| {
-            let write = |offset, bytes: &[u8]| self.bad_sectors.write(handle, offset, bytes);
-            super::tmpfs::write_pieces(handle, self.most_writers.min(reshuffle_plan::knob!("X_WRITERS", 1) as usize), pieces, write)
-        })
-    }
-
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let old_len = self.len(file)?;
         self.files[file as usize].change(|handle| {
-            let has_huge_pages = file == File::Data && super::huge_pages::is_on_tmpfs(handle) && reshuffle_plan::knob!("X_HUGE", 1) == 1;
+            let has_huge_pages = file == File::Data && self.is_on_tmpfs;
             if len > old_len {
                 if has_huge_pages {
-                    super::huge_pages::grow(handle, old_len..len);
+                    huge_pages::grow(handle, old_len..len);
                 }
                 reserve(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
             handle.set_len(len)?;
             if len < old_len && has_huge_pages {
-                super::huge_pages::trim(handle, len);
+                huge_pages::trim(handle, len);
             }
             if file == File::Data && handle.metadata().is_ok_and(|it| it.blocks() * 512 < len) {
                 // Some was given up. If it is gone, the writes that need it say so.

@@ -11,7 +11,7 @@ use std::{
     ptr,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use super::hints;
@@ -20,7 +20,9 @@ const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 /// A smaller growth gets ordinary pages.
 const LEAST_BYTES: u64 = 32 << 20;
-/// Each call waits for every core to have had a turn, so it should cover many pages.
+/// A slower step shows that the kernel must compact memory, or that it waits for busy cores.
+const STEP_MAY_TAKE: Duration = Duration::from_millis(250);
+/// While a step is mapped it counts as the worker's memory, which bounds the product of these two.
 const STEP_BYTES: u64 = 8 << 20;
 const MOST_THREADS: u64 = 4;
 /// A huge page cannot be split while a read copies from it.
@@ -38,23 +40,26 @@ pub fn is_on_tmpfs(file: &File) -> bool {
 /// Lengthens the file over most of `bytes`, with huge pages for as long as the kernel has any. The caller must then
 /// reserve all of them. The file stays short of their end, so a worker that is killed here reserves again.
 pub fn grow(file: &File, bytes: Range<u64>) {
-    let (start, end) = (bytes.start.next_multiple_of(HUGE_PAGE_BYTES), (bytes.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
+    let (start, end) =
+        (bytes.start.next_multiple_of(HUGE_PAGE_BYTES), (bytes.end - 1) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
     if end < start + LEAST_BYTES || file.set_len(end).is_err() {
         return;
     }
     let next = AtomicU64::new(start);
-    let step = reshuffle_plan::knob!("X_STEP", STEP_BYTES >> 20) << 20;
     let take_steps = || {
-        while let Some(offset) = Some(next.fetch_add(step, Relaxed)).filter(|&offset| offset < end) {
-            let outcome = collapse(file, offset..end.min(offset + step));
-            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) {
+        while let Some(offset) = Some(next.fetch_add(STEP_BYTES, Relaxed)).filter(|&offset| offset < end) {
+            let began = Instant::now();
+            let outcome = collapse(file, offset..end.min(offset + STEP_BYTES));
+            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock)
+                || began.elapsed() > STEP_MAY_TAKE
+            {
                 next.store(end, Relaxed);
             }
         }
     };
     let cores = thread::available_parallelism().map_or(1, usize::from) as u64;
     thread::scope(|scope| {
-        for _ in 1..((end - start) / step).min(reshuffle_plan::knob!("X_THREADS", MOST_THREADS)).min(cores / 2) {
+        for _ in 1..MOST_THREADS.min(cores / 2) {
             _ = thread::Builder::new().spawn_scoped(scope, take_steps);
         }
         take_steps();
@@ -87,8 +92,10 @@ fn collapse(file: &File, bytes: Range<u64>) -> io::Result<()> {
         if room == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        let (pages, flags) = (room.map_addr(|it| it.next_multiple_of(alignment)), libc::MAP_SHARED | libc::MAP_FIXED);
-        let is_done = libc::mmap(pages, len, libc::PROT_READ, flags, file.as_raw_fd(), bytes.start as i64) == pages
+        let (pages, flags) =
+            (room.map_addr(|it| it.next_multiple_of(alignment)), libc::MAP_SHARED | libc::MAP_FIXED);
+        let is_done = libc::mmap(pages, len, libc::PROT_READ, flags, file.as_raw_fd(), bytes.start as i64)
+            == pages
             && libc::madvise(pages, len, MADV_COLLAPSE) == 0;
         let outcome = if is_done { Ok(()) } else { Err(io::Error::last_os_error()) };
         libc::munmap(room, len + alignment);

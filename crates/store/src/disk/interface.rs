@@ -33,11 +33,6 @@ pub trait Disk: Send + Sync {
     /// Extends the file if need be. A failed write may have been done in part.
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// Writes pieces of the data file, each at its offset and in any order. They must not overlap.
-    fn write_pieces(&self, pieces: &[(u64, &[u8])]) -> io::Result<()> {
-        pieces.iter().try_for_each(|&(offset, bytes)| self.write_at(File::Data, offset, bytes))
-    }
-
     /// What a file gains is zeros, and takes up room at once.
     fn set_len(&self, file: File, len: u64) -> io::Result<()>;
 

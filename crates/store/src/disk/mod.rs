@@ -1,16 +1,34 @@
 //! The [`Disk`] trait, and the real and the simulated disk that implement it.
 
+#[cfg(target_os = "linux")]
+mod aio;
 mod bad_sectors;
 mod folder;
 mod hints;
-mod interface;
-mod memory;
-#[cfg(target_os = "linux")]
-mod tmpfs;
 #[cfg(target_os = "linux")]
 mod huge_pages;
-#[cfg(target_os = "linux")]
-mod aio;
+mod interface;
+mod memory;
+
+#[cfg(not(target_os = "linux"))]
+mod aio {
+    pub fn read_at(file: &std::fs::File, into: &mut [u8], offset: u64) -> std::io::Result<usize> {
+        std::os::unix::fs::FileExt::read_at(file, into, offset)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod huge_pages {
+    use std::{fs::File, ops::Range};
+
+    pub fn is_on_tmpfs(_: &File) -> bool {
+        false
+    }
+
+    pub fn grow(_: &File, _: Range<u64>) {}
+
+    pub fn trim(_: &File, _: u64) {}
+}
 
 pub use folder::FolderDisk;
 pub use hints::free_bytes;

@@ -76,10 +76,10 @@ impl WriteTask {
             return as_placed().try_for_each(|(offset, bytes)| disk.write_at(File::Data, offset, bytes));
         }
         let runs = pieces.chunk_by(|a, b| end_of(a) == b.0 && a.1.len().max(b.1.len()) < SHORT_PIECE_BYTES);
-        let (mut single, mut joined) = (Vec::new(), Vec::new());
+        let mut joined = Vec::new();
         for run in runs {
-            if let [piece] = run {
-                single.push(*piece);
+            if let &[(offset, bytes)] = run {
+                disk.write_at(File::Data, offset, bytes)?;
                 continue;
             }
             for (number, piece) in run.iter().enumerate() {
@@ -90,7 +90,7 @@ impl WriteTask {
                 }
             }
         }
-        disk.write_pieces(&single)
+        Ok(())
     }
 
     fn write(&self, disk: &dyn Disk) -> io::Result<()> {

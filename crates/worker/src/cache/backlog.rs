@@ -58,7 +58,7 @@ impl Backlog {
             bytes: 0,
             writing_bytes: 0,
             unrepaired_bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, reshuffle_plan::knob!("X_BACKLOG", MOST_BYTES >> 20) << 20),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
             taken: 0,

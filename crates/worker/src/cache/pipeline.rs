@@ -142,7 +142,7 @@ impl SampleCache {
     /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
     fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
         let mut bytes = 0;
-        while bytes < reshuffle_plan::knob!("X_WRITE", WRITE_BYTES >> 20) << 20
+        while bytes < WRITE_BYTES
             && let Some(block) = self.backlog.peek_decoded()
         {
             let contents = &mut self.contents;

@@ -118,14 +118,7 @@ impl Records {
             opener.received.consume(HEADER_BYTES);
             opener.trailing_bytes = length;
             let (sealed, tag) = opener.received.waiting()[..length].split_at_mut(length - TAG_BYTES);
-            let how = reshuffle_plan::knob!("X_OPEN", 0);
-            let is_direct = sealed.len() <= into.len() && how % 2 == 0;
-            if is_direct && how == 2 {
-                for line in into[..sealed.len()].chunks(64) {
-                    // SAFETY: a prefetch touches no memory.
-                    unsafe { std::arch::asm!("prefetchw [{}]", in(reg) line.as_ptr(), options(nostack, preserves_flags)) };
-                }
-            }
+            let is_direct = sealed.len() <= into.len();
             let opened = if is_direct {
                 let into = &mut into[..sealed.len()];
                 opener.key.key.open_separate_gather(nonce, aad, sealed, tag, into).map(|()| into)
@@ -156,22 +149,7 @@ impl Records {
             }
         }
         let bytes = opener.plaintext_bytes.min(into.len());
-        if reshuffle_plan::knob!("X_OPEN", 0) == 3 && into.len() > 65536 {
-            use std::arch::x86_64::*;
-            let from = &opener.received.waiting()[..bytes];
-            // SAFETY: both slices have so many bytes.
-            unsafe {
-                let (head, lines, tail) = into[..bytes].align_to_mut::<__m128i>();
-                head.copy_from_slice(&from[..head.len()]);
-                for (line, from) in lines.iter_mut().zip(from[head.len()..].chunks_exact(16)) {
-                    _mm_stream_si128(line, _mm_loadu_si128(from.as_ptr().cast()));
-                }
-                tail.copy_from_slice(&from[bytes - tail.len()..]);
-                _mm_sfence();
-            }
-        } else {
-            into[..bytes].copy_from_slice(&opener.received.waiting()[..bytes]);
-        }
+        into[..bytes].copy_from_slice(&opener.received.waiting()[..bytes]);
         opener.received.consume(bytes);
         opener.plaintext_bytes -= bytes;
         Ok(bytes)

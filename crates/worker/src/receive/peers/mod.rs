@@ -286,8 +286,9 @@ impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
         let mut waiting = VecDeque::from_iter(plan.sources.iter().map(|source| Owner::new(source, cache)));
         // One thread at each end bounds a connection, so where owners are few, each is visited on several.
-        while waiting.len() < reshuffle_plan::knob!("X_LINKS", OWNERS_AT_ONCE as u64) as usize
-            && let Some(half) = waiting.iter_mut().max_by_key(|it| it.parts.len()).and_then(|it| it.split_off_half(cache))
+        while waiting.len() < OWNERS_AT_ONCE
+            && let Some(half) =
+                waiting.iter_mut().max_by_key(|it| it.parts.len()).and_then(|it| it.split_off_half(cache))
         {
             waiting.push_back(half);
         }

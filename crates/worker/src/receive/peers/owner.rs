@@ -107,7 +107,8 @@ impl Owner {
             bytes += cache.sizes().bounds(part.sample).0;
             bytes >= LEAST_BYTES_A_CONNECTION
         })?;
-        let (name, parts, (receipts, waivers)) = (self.name.clone(), self.parts.split_off(half), Default::default());
+        let (name, parts, (receipts, waivers)) =
+            (self.name.clone(), self.parts.split_off(half), Default::default());
         Some(Self { name, parts, receipts, waivers, ..*self })
     }
 

@@ -38,7 +38,6 @@ pub struct Speeds {
     awaited: Duration,
     /// The last stretch of that in which our intake was as low as in the tail.
     starved: Duration,
-    awaited_of_each: Duration,
 }
 
 #[derive(Default)]
@@ -127,7 +126,6 @@ impl Speeds {
         let rates = owners.map(|owner| (1, self.recent_bytes_a_second(owner)));
         let Some((count, intake)) = rates.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) else { return };
         self.awaited += waited;
-        self.awaited_of_each += waited * count as u32;
         let is_starved = are_the_last
             && 2 * count <= self.owners.len()
             && intake * self.awaited.as_secs_f64() < TAIL_INTAKE * self.bytes as f64;
@@ -150,10 +148,7 @@ impl Speeds {
         let is_behind = |usual_s: f64| awaited.as_secs_f64() > factor * usual_s * bytes as f64;
         let is_slow = (is_judged_at_once || awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
-            && (self.median_seconds_a_byte().is_some_and(is_behind) || is_judged_at_once && {
-                let mean_s = self.awaited_of_each.as_secs_f64() / self.owners.values().map(|it| it.bytes).sum::<u64>() as f64;
-                awaited.as_secs_f64() > reshuffle_plan::knob!("X_MEAN", 10000) as f64 / 10.0 * mean_s * bytes as f64
-            });
+            && self.median_seconds_a_byte().is_some_and(is_behind);
         if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {
             tracing::warn!(
                 "worker {owner} is far slower than the others; senders will help with its samples"
