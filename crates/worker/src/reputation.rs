@@ -2,6 +2,9 @@
 //!
 //! Each caller needs a second to tell that an owner is slow. Meanwhile it fills the owner's port, which also holds up the
 //! acknowledgements for the owner's own slice. So once several have complained, the owner tells later ones at once.
+//!
+//! One caller is sure only after seconds, as TCP divides even a healthy port very unevenly. But such a port serves
+//! somebody well. So an owner is also slow as soon as several callers suspect that, and none is *content*.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -9,6 +12,9 @@ use reshuffle_node::Time;
 
 const COMPLAINTS: usize = 3;
 const COMPLAINTS_WITHIN: Duration = Duration::from_secs(10);
+/// A caller that has been served for this long, and has voiced no suspicion within it, is content. So is one that leaves
+/// with none, and it counts for as long again.
+pub const SUSPICION_LASTS: Duration = Duration::from_millis(1500);
 /// Callers then judge afresh. The time doubles whenever they soon come to the same verdict.
 const SHORTEST_SLOW_FOR: Duration = Duration::from_secs(10);
 const LONGEST_SLOW_FOR: Duration = Duration::from_secs(80);
@@ -16,11 +22,41 @@ const LONGEST_SLOW_FOR: Duration = Duration::from_secs(80);
 #[derive(Default)]
 pub struct Reputation {
     complaints: VecDeque<Time>,
+    content_until: Time,
     slow_for: Duration,
     slow_until: Time,
 }
 
+/// What one caller makes of the owner.
+#[derive(Clone, Copy, Default)]
+pub struct Opinion {
+    pub served_since: Option<Time>,
+    pub suspected_at: Option<Time>,
+}
+
+impl Opinion {
+    fn suspects(&self, now: Time) -> bool {
+        self.suspected_at.is_some_and(|at| now < at + SUSPICION_LASTS)
+    }
+}
+
 impl Reputation {
+    pub fn note_departure(&mut self, now: Time, caller: Opinion) {
+        if caller.served_since.is_some() && !caller.suspects(now) {
+            self.content_until = now + SUSPICION_LASTS;
+        }
+    }
+
+    /// Call it with all callers whenever one voices a suspicion.
+    pub fn weigh(&mut self, now: Time, callers: impl Iterator<Item = Opinion>) {
+        let (suspecting, others): (Vec<_>, _) = callers.partition(|it| it.suspects(now));
+        let is_content = |it: &Opinion| it.served_since.is_some_and(|at| now >= at + SUSPICION_LASTS);
+        let is_any_content = now < self.content_until || others.iter().any(is_content);
+        if suspecting.len() >= COMPLAINTS && !is_any_content && !self.is_slow(now) {
+            self.become_slow(now);
+        }
+    }
+
     pub fn is_slow(&self, now: Time) -> bool {
         now < self.slow_until
     }
@@ -32,12 +68,16 @@ impl Reputation {
         self.complaints.retain(|&at| now < at + COMPLAINTS_WITHIN);
         self.complaints.push_back(now);
         if self.complaints.len() == COMPLAINTS {
-            let longer =
-                if now < self.slow_until + COMPLAINTS_WITHIN { 2 * self.slow_for } else { Duration::ZERO };
-            self.slow_for = longer.clamp(SHORTEST_SLOW_FOR, LONGEST_SLOW_FOR);
-            self.slow_until = now + self.slow_for;
-            self.complaints.clear();
+            self.become_slow(now);
         }
+    }
+
+    fn become_slow(&mut self, now: Time) {
+        let longer =
+            if now < self.slow_until + COMPLAINTS_WITHIN { 2 * self.slow_for } else { Duration::ZERO };
+        self.slow_for = longer.clamp(SHORTEST_SLOW_FOR, LONGEST_SLOW_FOR);
+        self.slow_until = now + self.slow_for;
+        self.complaints.clear();
     }
 }
 
@@ -49,6 +89,23 @@ mod tests {
     fn slow_for(reputation: &mut Reputation, seconds: [u64; 3]) -> usize {
         seconds.into_iter().for_each(|second| reputation.hear_complaint(Time::from_secs(second)));
         (seconds[2]..).take_while(|&second| reputation.is_slow(Time::from_secs(second))).count()
+    }
+
+    #[test]
+    fn suspicions_make_an_owner_slow_only_if_no_caller_is_content() {
+        let now = Time::from_secs(100);
+        let ago = |seconds| Some(now - Duration::from_secs(seconds));
+        let caller = |served_since, suspected_at| Opinion { served_since, suspected_at };
+        let is_slow = |suspecting, staying, leaving| {
+            let mut reputation = Reputation::default();
+            reputation.note_departure(now, leaving);
+            reputation.weigh(now, std::iter::repeat_n(caller(ago(1), ago(0)), suspecting).chain([staying]));
+            reputation.is_slow(now)
+        };
+        let (unserved, new) = (Opinion::default(), caller(ago(1), None));
+        assert!(is_slow(3, new, unserved) && is_slow(3, unserved, caller(ago(9), ago(1))));
+        assert!(!is_slow(2, new, unserved) && !is_slow(3, unserved, new));
+        assert!(!is_slow(3, caller(ago(2), None), unserved) && !is_slow(3, caller(ago(9), ago(2)), unserved));
     }
 
     #[test]

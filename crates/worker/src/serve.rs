@@ -21,7 +21,7 @@ use reshuffle_wire::{
 use super::{
     cache::SampleCache,
     receive::Vouchers,
-    reputation::Reputation,
+    reputation::{Opinion, Reputation},
     tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
 };
 
@@ -56,6 +56,8 @@ struct Caller {
     reading_bytes: Option<u64>,
     /// When it last began a request, or was answered. Whoever has waited longest is served first.
     active_at: Time,
+    opinion: Opinion,
+    was_told_of_slowness: bool,
 }
 
 impl PeerServer {
@@ -111,7 +113,7 @@ impl PeerServer {
         if let Err(error) = heard {
             tracing::debug!(%error, "hung up on a peer");
             out.close(link);
-            self.closed(link);
+            self.closed(now, link);
         }
     }
 
@@ -123,7 +125,15 @@ impl PeerServer {
         let requests = VecDeque::new();
         self.callers.insert(
             link,
-            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
+            Caller {
+                exchange,
+                is_welcomed: false,
+                requests,
+                reading_bytes: None,
+                active_at: now,
+                opinion: Opinion::default(),
+                was_told_of_slowness: false,
+            },
         );
     }
 
@@ -141,6 +151,7 @@ impl PeerServer {
                 if caller.requests.is_empty() {
                     caller.active_at = now;
                 }
+                caller.opinion.served_since.get_or_insert(now);
                 caller.requests.push_back((samples, stripe));
             }
             ToPeer::Receipt(samples) | ToPeer::Waiver(samples) => {
@@ -152,14 +163,20 @@ impl PeerServer {
                     }
                 }
             }
+            ToPeer::SeemsSlow => {
+                caller.opinion.suspected_at = Some(now);
+                self.reputation.weigh(now, self.callers.values().map(|caller| caller.opinion));
+            }
             ToPeer::TooSlow => self.reputation.hear_complaint(now),
             _ => return Err(Malformed("message from a peer")),
         }
         Ok(())
     }
 
-    pub fn closed(&mut self, link: LinkId) {
-        self.callers.remove(&link);
+    pub fn closed(&mut self, now: Time, link: LinkId) {
+        if let Some(caller) = self.callers.remove(&link) {
+            self.reputation.note_departure(now, caller.opinion);
+        }
     }
 
     pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
@@ -192,6 +209,13 @@ impl PeerServer {
                 (caller.is_welcomed, caller.active_at) = (true, now);
                 let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
                 out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
+                caller.was_told_of_slowness = is_slow;
+            }
+            if caller.is_welcomed
+                && self.reputation.is_slow(now)
+                && !mem::replace(&mut caller.was_told_of_slowness, true)
+            {
+                out.send(link, &FromPeer::FoundSlow);
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()
