@@ -54,8 +54,8 @@ pub enum ToPeer {
     TooSlow,
     /// The caller has left these to the senders, and will not ask for them. It does not hold them yet.
     Waiver(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
-    /// The caller gets a fraction of what it gets from others. That may be its own bad luck, so it waits on.
-    SeemsSlow,
+    /// The caller gets only so many percent of what it gets from the mean owner. That may be its own bad luck, so it waits on.
+    SeemsSlow { percent: u8 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

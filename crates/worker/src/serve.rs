@@ -163,8 +163,8 @@ impl PeerServer {
                     }
                 }
             }
-            ToPeer::SeemsSlow => {
-                caller.opinion.suspected_at = Some(now);
+            ToPeer::SeemsSlow { percent } => {
+                (caller.opinion.suspected_at, caller.opinion.percent) = (Some(now), percent);
                 self.reputation.weigh(now, self.callers.values().map(|caller| caller.opinion));
             }
             ToPeer::TooSlow => self.reputation.hear_complaint(now),

@@ -350,8 +350,8 @@ impl Exchange {
             let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
             visit.depth =
                 if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
-            if self.speeds.is_suspect(&visit.owner.name) {
-                visit.voice_suspicion(now, out);
+            if let Some(percent) = self.speeds.percent_if_suspect(&visit.owner.name) {
+                visit.voice_suspicion(now, percent, out);
             }
             visit.send_receipts(&self.quarantine, cache, out);
         }

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use reshuffle_node::machine::ms;
 
 const FAR_SLOWER_BY: f64 = 8.0;
-const SUSPECT_IF_SLOWER_BY: f64 = 3.0;
+const SUSPECT_IF_SLOWER_BY: f64 = 2.0;
 const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
 /// In the tail, half of the owners are done, and the rest give together less than this part of what we took in before.
 const TAIL_INTAKE: f64 = 0.4;
@@ -82,10 +82,10 @@ impl Speed {
         self.ticks >= TRICKLES_AFTER_TICKS
     }
 
-    fn takes_over(&self, seconds_a_byte: f64) -> bool {
+    fn seconds_a_byte(&self) -> f64 {
         let (awaited, bytes) =
             (self.awaited - self.judged_from.0, self.bytes.saturating_sub(self.judged_from.1));
-        awaited.as_secs_f64() > seconds_a_byte * bytes as f64
+        awaited.as_secs_f64() / bytes as f64
     }
 
     fn count_arrived(&mut self, answer_bytes: u64) {
@@ -145,11 +145,12 @@ impl Speeds {
         self.starved = if is_starved { self.starved + waited } else { Duration::ZERO };
     }
 
-    /// It goes by the mean of all owners, since the median is low for as long as most visits have only begun.
-    pub fn is_suspect(&self, owner: &str) -> bool {
+    /// A suspect's speed in percent of the mean. The median would be low for as long as most visits have only begun.
+    pub fn percent_if_suspect(&self, owner: &str) -> Option<u8> {
+        let speed = self.owners.get(owner).filter(|it| it.trickles() && self.owners.len() >= LEAST_OWNERS)?;
         let mean_s = self.summed_awaited.as_secs_f64() / self.summed_bytes as f64;
-        let lags = |speed: &Speed| speed.trickles() && speed.takes_over(SUSPECT_IF_SLOWER_BY * mean_s);
-        self.owners.len() >= LEAST_OWNERS && self.owners.get(owner).is_some_and(lags)
+        let share = mean_s / speed.seconds_a_byte();
+        (share * SUSPECT_IF_SLOWER_BY < 1.0).then_some((100.0 * share) as u8)
     }
 
     /// Whether senders should help with the `owed_bytes` that this owner has yet to give.
@@ -164,7 +165,7 @@ impl Speeds {
             FAR_SLOWER_BY
         };
         let awaited = speed.awaited - speed.judged_from.0;
-        let is_behind = |usual_s: f64| speed.takes_over(factor * usual_s);
+        let is_behind = |usual_s: f64| speed.seconds_a_byte() > factor * usual_s;
         let is_slow = (is_judged_at_once || awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
             && self.median_seconds_a_byte().is_some_and(is_behind);

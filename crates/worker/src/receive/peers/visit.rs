@@ -148,10 +148,10 @@ impl Visit {
         self.was_found_slow
     }
 
-    pub fn voice_suspicion(&mut self, now: Time, out: &mut Outbox) {
+    pub fn voice_suspicion(&mut self, now: Time, percent: u8, out: &mut Outbox) {
         if !self.requests.is_empty() && !self.is_known_slow && now >= self.voice_suspicion_at {
             self.voice_suspicion_at = now + SUSPICION_LASTS / 2;
-            out.send(self.link, &ToPeer::SeemsSlow);
+            out.send(self.link, &ToPeer::SeemsSlow { percent });
         }
     }
 
