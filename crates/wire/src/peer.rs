@@ -54,8 +54,6 @@ pub enum ToPeer {
     TooSlow,
     /// The caller has left these to the senders, and will not ask for them. It does not hold them yet.
     Waiver(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<SampleId>),
-    /// The caller gets only so many percent of what it gets from the mean owner. That may be its own bad luck, so it waits on.
-    SeemsSlow { percent: u8 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,8 +66,6 @@ pub enum FromPeer {
     Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<(u32, Voucher)>),
     /// The owner sends all that the job's cap allows, so what one caller gets says nothing of its speed.
     AtItsCap,
-    /// The owner has been found slow since its welcome, so even what it has been asked for is better left to senders.
-    FoundSlow,
 }
 
 /// The only kind of message on a node's link to its own listener: where workers can dial it, or why they cannot.

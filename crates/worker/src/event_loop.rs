@@ -534,7 +534,7 @@ impl Machine for Worker {
             self.receiver.transport.closed(now, link);
         } else {
             self.receiver.peers.closed(now, link);
-            self.server.closed(now, link);
+            self.server.closed(link);
             self.validation.hung_up(link);
             self.trainers.hung_up(link);
         }

@@ -21,7 +21,7 @@ use reshuffle_wire::{
 use super::{
     cache::SampleCache,
     receive::Vouchers,
-    reputation::{Opinion, Reputation},
+    reputation::Reputation,
     tasks::{DiskPool, MOST_SERVES, ServeTask, Served, Task},
 };
 
@@ -56,8 +56,6 @@ struct Caller {
     reading_bytes: Option<u64>,
     /// When it last began a request, or was answered. Whoever has waited longest is served first.
     active_at: Time,
-    opinion: Opinion,
-    was_told_of_slowness: bool,
 }
 
 impl PeerServer {
@@ -113,7 +111,7 @@ impl PeerServer {
         if let Err(error) = heard {
             tracing::debug!(%error, "hung up on a peer");
             out.close(link);
-            self.closed(now, link);
+            self.closed(link);
         }
     }
 
@@ -125,15 +123,7 @@ impl PeerServer {
         let requests = VecDeque::new();
         self.callers.insert(
             link,
-            Caller {
-                exchange,
-                is_welcomed: false,
-                requests,
-                reading_bytes: None,
-                active_at: now,
-                opinion: Opinion::default(),
-                was_told_of_slowness: false,
-            },
+            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
         );
     }
 
@@ -151,7 +141,6 @@ impl PeerServer {
                 if caller.requests.is_empty() {
                     caller.active_at = now;
                 }
-                caller.opinion.served_since.get_or_insert(now);
                 caller.requests.push_back((samples, stripe));
             }
             ToPeer::Receipt(samples) | ToPeer::Waiver(samples) => {
@@ -163,20 +152,14 @@ impl PeerServer {
                     }
                 }
             }
-            ToPeer::SeemsSlow { percent } => {
-                (caller.opinion.suspected_at, caller.opinion.percent) = (Some(now), percent);
-                self.reputation.weigh(now, self.callers.values().map(|caller| caller.opinion));
-            }
             ToPeer::TooSlow => self.reputation.hear_complaint(now),
             _ => return Err(Malformed("message from a peer")),
         }
         Ok(())
     }
 
-    pub fn closed(&mut self, now: Time, link: LinkId) {
-        if let Some(caller) = self.callers.remove(&link) {
-            self.reputation.note_departure(now, caller.opinion);
-        }
+    pub fn closed(&mut self, link: LinkId) {
+        self.callers.remove(&link);
     }
 
     pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
@@ -209,13 +192,6 @@ impl PeerServer {
                 (caller.is_welcomed, caller.active_at) = (true, now);
                 let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
                 out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
-                caller.was_told_of_slowness = is_slow;
-            }
-            if caller.is_welcomed
-                && self.reputation.is_slow(now)
-                && !mem::replace(&mut caller.was_told_of_slowness, true)
-            {
-                out.send(link, &FromPeer::FoundSlow);
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()

@@ -150,7 +150,6 @@ impl PeerTransport {
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
         match visit.receive(body, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
-            Ok(Heard::FoundSlow) => exchange.speeds.warn_of(&visit.owner.name),
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
                 out.close(link);
@@ -212,9 +211,8 @@ impl PeerTransport {
         // Its last answers can take seconds too. It gets their waivers in another visit.
         let is_late = |_: &_, it: &mut Visit| {
             it.awaits_its_last_samples()
-                && (it.was_found_slow()
-                    || speeds.of(&it.owner.name).trickles()
-                        && speeds.is_slow(&it.owner.name, it.owed_bytes(cache)))
+                && speeds.of(&it.owner.name).trickles()
+                && speeds.is_slow(&it.owner.name, it.owed_bytes(cache))
         };
         let last = visits.extract_if(.., is_late).next();
         let Some((link, mut visit)) = last else { return Vec::new() };
@@ -350,9 +348,6 @@ impl Exchange {
             let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
             visit.depth =
                 if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
-            if let Some(percent) = self.speeds.percent_if_suspect(&visit.owner.name) {
-                visit.voice_suspicion(now, percent, out);
-            }
             visit.send_receipts(&self.quarantine, cache, out);
         }
         if !cache.backlog_is_full() {

@@ -5,15 +5,13 @@
 //!
 //! Healthy owners differ severalfold, by how many callers each has just then. So while other owners keep our port busy,
 //! only one that is *far* slower than the median gets help. One that is less slow gets it in the *tail*, when our port
-//! stands mostly idle for want of other owners. Before that it is only a *suspect*, and is told so, since it can
-//! [compare](crate::reputation) what all of its callers get.
+//! stands mostly idle for want of other owners.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::machine::ms;
 
 const FAR_SLOWER_BY: f64 = 8.0;
-const SUSPECT_IF_SLOWER_BY: f64 = 2.0;
 const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
 /// In the tail, half of the owners are done, and the rest give together less than this part of what we took in before.
 const TAIL_INTAKE: f64 = 0.4;
@@ -40,9 +38,6 @@ pub struct Speeds {
     awaited: Duration,
     /// The last stretch of that in which our intake was as low as in the tail.
     starved: Duration,
-    /// The sums of the owners' `bytes` and `awaited`.
-    summed_bytes: u64,
-    summed_awaited: Duration,
 }
 
 #[derive(Default)]
@@ -82,12 +77,6 @@ impl Speed {
         self.ticks >= TRICKLES_AFTER_TICKS
     }
 
-    fn seconds_a_byte(&self) -> f64 {
-        let (awaited, bytes) =
-            (self.awaited - self.judged_from.0, self.bytes.saturating_sub(self.judged_from.1));
-        awaited.as_secs_f64() / bytes as f64
-    }
-
     fn count_arrived(&mut self, answer_bytes: u64) {
         let earlier = std::mem::replace(&mut self.arriving_bytes, answer_bytes);
         self.bytes = self.bytes - earlier + answer_bytes;
@@ -113,15 +102,14 @@ impl Speeds {
 
     /// So much has come of the owner's next answer.
     pub fn count_part(&mut self, owner: &str, bytes: u64) {
-        let earlier = self.of(owner).arriving_bytes;
-        self.summed_bytes = self.summed_bytes - earlier + bytes;
         self.of(owner).count_arrived(bytes);
     }
 
     pub fn count_answer(&mut self, owner: &str, bytes: u64) {
         self.bytes += bytes;
-        self.count_part(owner, bytes);
-        self.of(owner).arriving_bytes = 0;
+        let speed = self.of(owner);
+        speed.count_arrived(bytes);
+        speed.arriving_bytes = 0;
     }
 
     pub fn recent_bytes_a_second(&self, owner: &str) -> f64 {
@@ -138,19 +126,10 @@ impl Speeds {
         let rates = owners.map(|owner| (1, self.recent_bytes_a_second(owner)));
         let Some((count, intake)) = rates.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) else { return };
         self.awaited += waited;
-        self.summed_awaited += waited * count as u32;
         let is_starved = are_the_last
             && 2 * count <= self.owners.len()
             && intake * self.awaited.as_secs_f64() < TAIL_INTAKE * self.bytes as f64;
         self.starved = if is_starved { self.starved + waited } else { Duration::ZERO };
-    }
-
-    /// A suspect's speed in percent of the mean. The median would be low for as long as most visits have only begun.
-    pub fn percent_if_suspect(&self, owner: &str) -> Option<u8> {
-        let speed = self.owners.get(owner).filter(|it| it.trickles() && self.owners.len() >= LEAST_OWNERS)?;
-        let mean_s = self.summed_awaited.as_secs_f64() / self.summed_bytes as f64;
-        let share = mean_s / speed.seconds_a_byte();
-        (share * SUSPECT_IF_SLOWER_BY < 1.0).then_some((100.0 * share) as u8)
     }
 
     /// Whether senders should help with the `owed_bytes` that this owner has yet to give.
@@ -164,23 +143,18 @@ impl Speeds {
         } else {
             FAR_SLOWER_BY
         };
-        let awaited = speed.awaited - speed.judged_from.0;
-        let is_behind = |usual_s: f64| speed.seconds_a_byte() > factor * usual_s;
+        let (awaited, bytes) =
+            (speed.awaited - speed.judged_from.0, speed.bytes.saturating_sub(speed.judged_from.1));
+        let is_behind = |usual_s: f64| awaited.as_secs_f64() > factor * usual_s * bytes as f64;
         let is_slow = (is_judged_at_once || awaited > JUDGED_AFTER)
             && left_bytes > speed.recent_bytes_a_second() * slack.as_secs_f64()
             && self.median_seconds_a_byte().is_some_and(is_behind);
-        if is_slow {
-            self.warn_of(owner);
-        }
-        is_slow
-    }
-
-    pub fn warn_of(&mut self, owner: &str) {
-        if !std::mem::replace(&mut self.of(owner).was_slow, true) {
+        if is_slow && !std::mem::replace(&mut self.of(owner).was_slow, true) {
             tracing::warn!(
                 "worker {owner} is far slower than the others; senders will help with its samples"
             );
         }
+        is_slow
     }
 
     /// Of two in the middle, the quicker.

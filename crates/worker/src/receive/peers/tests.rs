@@ -111,7 +111,7 @@ fn copy_despite(
                 Action::Send { link, head, .. } => {
                     server.receive(now, link, &head[LENGTH_BYTES..], Some(&spec), None, &mut served)
                 }
-                Action::Close(link) => server.closed(now, link),
+                Action::Close(link) => server.closed(link),
                 _ => {}
             }
         }

@@ -17,7 +17,6 @@ use super::{
 };
 use crate::{
     cache::SampleCache,
-    reputation::SUSPICION_LASTS,
     serve::IDLE_CALLER_STAYS,
     tasks::{ArrivedBlock, BlockBytes},
 };
@@ -33,10 +32,7 @@ pub struct Visit {
     began_at: Time,
     /// Other callers have found the owner slow.
     is_known_slow: bool,
-    /// The owner has said so after its welcome, so requests may be under way.
-    was_found_slow: bool,
     has_complained: bool,
-    voice_suspicion_at: Time,
     link: LinkId,
     phase: Phase,
     /// Unanswered, oldest first.
@@ -67,7 +63,6 @@ pub enum Heard {
     /// The visit must end.
     Busy,
     AtItsCap,
-    FoundSlow,
     Answer(Answer),
 }
 
@@ -89,9 +84,7 @@ impl Visit {
             depth: 1,
             began_at: now,
             is_known_slow: false,
-            was_found_slow: false,
             has_complained: false,
-            voice_suspicion_at: now,
             link,
             phase,
             requests,
@@ -142,17 +135,6 @@ impl Visit {
 
     pub fn is_left_to_senders(&self, now: Time) -> bool {
         self.is_known_slow && !self.owner.senders_had_a_head_start && now < self.began_at + SENDERS_HEAD_START
-    }
-
-    pub fn was_found_slow(&self) -> bool {
-        self.was_found_slow
-    }
-
-    pub fn voice_suspicion(&mut self, now: Time, percent: u8, out: &mut Outbox) {
-        if !self.requests.is_empty() && !self.is_known_slow && now >= self.voice_suspicion_at {
-            self.voice_suspicion_at = now + SUSPICION_LASTS / 2;
-            out.send(self.link, &ToPeer::SeemsSlow { percent });
-        }
     }
 
     pub fn complain(&mut self, out: &mut Outbox) {
@@ -216,10 +198,6 @@ impl Visit {
             }
             (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
             (FromPeer::AtItsCap, []) => Ok(Heard::AtItsCap),
-            (FromPeer::FoundSlow, []) if self.phase != Phase::Greeting && !self.was_found_slow => {
-                (self.is_known_slow, self.was_found_slow) = (true, true);
-                Ok(Heard::FoundSlow)
-            }
             (FromPeer::Blocks(listed), tail)
                 if listed.iter().map(|&(length, _)| length as usize).sum::<usize>() == tail.len() =>
             {
