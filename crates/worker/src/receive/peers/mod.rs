@@ -340,7 +340,7 @@ impl Exchange {
             // While the cache is full, it is we who do not read.
             if visit.awaits_owner() && !cache.backlog_is_full() {
                 visit.owner.lag += waited;
-                speed.wait(waited);
+                speed.wait(now, waited);
             }
             if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
                 speed.visited += waited;

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshuffle_node::machine::ms;
+use reshuffle_node::{Time, machine::ms};
 
 const FAR_SLOWER_BY: f64 = 8.0;
 const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
@@ -47,6 +47,7 @@ pub struct Speed {
     arriving_bytes: u64,
     /// The time for which it was its turn to speak.
     awaited: Duration,
+    awaited_until: Time,
     /// That, and the time for which it was ours to ask for more, and we had room.
     pub visited: Duration,
     /// Exponentially weighted sums, over the time for which it was awaited.
@@ -61,7 +62,11 @@ pub struct Speed {
 }
 
 impl Speed {
-    pub fn wait(&mut self, waited: Duration) {
+    /// The time up to `now` counts once, however many connections lead to the owner.
+    pub fn wait(&mut self, now: Time, waited: Duration) {
+        if std::mem::replace(&mut self.awaited_until, now) == now {
+            return;
+        }
         let kept = (-waited.div_duration_f64(RECENT)).exp();
         self.awaited += waited;
         (self.recent_bytes, self.recent_s) =

@@ -182,3 +182,24 @@ fn an_owner_that_is_busy_for_far_longer_than_its_slice_takes_is_given_up() {
 fn an_owner_that_hangs_up_on_an_idle_caller_again_and_again_is_not_given_up() {
     copy_despite(Hindrance::IdleUntil(Time::from_secs(500)), 10, 1000, Some(400_000), None);
 }
+
+#[test]
+fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
+    for (samples, connections) in [(31, 1), (32, 2), (1000, OWNERS_AT_ONCE)] {
+        let rig = &mut Rig::wanting(Share { stream: Stream::Exchange, ..slice_of(1) }, samples, 1 << 20);
+        let all = Vec::from_iter((0..samples).map(SampleId));
+        let source = Source {
+            name: "w1".into(),
+            round: 0,
+            is_member: true,
+            doubles: Vec::new(),
+            samples: all.clone(),
+        };
+        let plan =
+            ExchangePlan { id: EXCHANGE, workers: 2, owners: 2, sources: vec![source], second_holders: None };
+        let owners = Exchange::new(Time::ZERO, JobId([0; 16]), Arc::new(plan), &mut rig.cache).waiting;
+        let mut asked = Vec::from_iter(owners.iter().flat_map(|owner| &owner.parts).map(|part| part.sample));
+        asked.sort();
+        assert_eq!((owners.len(), asked), (connections, all));
+    }
+}
