@@ -445,6 +445,11 @@ fn a_request_is_taken_back_though_its_trainers_death_is_seen_late() {
 }
 
 #[test]
+fn a_stream_that_is_only_slow_does_not_have_a_round_fetched_plain() {
+    assert_eq!(run(301_005_000_912).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }
@@ -481,6 +486,8 @@ fn a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back
         11_890_048_271,
         13_000_002_780,
         14_000_007_139,
+        14_000_019_302,
+        14_000_023_822,
     ] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
@@ -506,6 +513,13 @@ fn after_a_fork_no_worker_is_told_of_an_earlier_record_than_its_own() {
 #[test]
 fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
     assert_eq!(run(13_000_002_233).err(), None);
+}
+
+#[test]
+fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
+    for seed in [13_410_000_213, 13_400_000_102] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
 }
 
 #[test]
