@@ -23,8 +23,8 @@ const LEAST_BYTES: u64 = 32 << 20;
 /// A slower step shows that the kernel must compact memory, or that it waits for busy cores.
 const STEP_MAY_TAKE: Duration = Duration::from_millis(250);
 /// While a step is mapped it counts as the worker's memory, which bounds the product of these two.
-const STEP_BYTES: u64 = 8 << 20;
-const MOST_THREADS: u64 = 4;
+const STEP_BYTES: u64 = 4 << 20;
+const MOST_THREADS: u64 = 2;
 /// A huge page cannot be split while a read copies from it.
 const SPLIT_TRIES: usize = 1000;
 const SPLIT_AGAIN_AFTER: Duration = Duration::from_micros(200);
