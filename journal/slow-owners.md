@@ -38,6 +38,24 @@ Later callers need four round trips before their first byte, through a queue of 
 as if the owner were restarting. At 7 Mbit/s the first verdict did come after 1.2 s. But the queue then held over a second, the third came after 4.3 s, and the epoch took 10 s.
 So one caller's view is too poor a measure. The owner's own, such as the rate at which its sockets drain, was not tried.
 
+## Two more attempts
+
+A trace of each caller showed why the factor had not mattered. The first four get 0.45 to 0.6 MB/s from the slow owner, but their *median* owner gives only 1 to 2 MB/s, since many visits have just begun and TCP divides a port unevenly.
+Below are periods on a busy machine, one run each unless there are several. With all healthy, the period is 4.0 to 4.3 s.
+
+| | the epoch of the finding | on the link in a healthy epoch |
+|---|---|---|
+| as it is | 8.0 s | 0.1 MB, and now and then 2 to 3 |
+| a caller turns to senders once an owner is 4 times slower than the *mean* (`57d790fe`) | 7.5 s | |
+| the same at 3 times | **5.1 s** | **11 and 44 MB** |
+| callers only voice that suspicion. The owner judges, if no caller is content, and tells all at once (`40e73df3`) | 7.4, 7.9, 8.0 s | as it is |
+| suspicions from 2 times on, whose speeds the owner adds up (`cb0c0a10`) | 7.4, 7.7, 7.8 s | as it is |
+
+The third meets the aim of 1.3 periods, but puts 1 to 4% of the corpus on the link in a job with no fault, which `peers` exists to avoid. In traces of the owner's view, one of its four callers was lucky and stayed content, or one gave up before a third suspected it.
+Meanwhile healthy owners had up to four suspecting callers. So within the 1.2 s that the aim leaves, speeds do not tell the two apart. **None was kept.**
+
+The finding costs a few seconds, and not a multiple of the period. With `--samples 32000` that epoch took 18.7 s and the next 17.4, where the ports need 15.2: **at most 1.23 times** a healthy one.
+
 ## False alarms
 
 With three or four workers on a machine with ten times more threads than cores, the first rule for the tail fetched 1 to 3% of the samples from senders in a healthy job. It now needs half of the owners to be done,
