@@ -32,7 +32,7 @@ io_uring would do the same, but container runtimes refuse it. Where `io_setup` i
 
 Where the VM's host had yet to supply the memory, reserving took 1.5 with either. I expected a quarter more speed from this, and got 6 to 14% less CPU. It replaces the threads that wrote through a mapping, which had gained nothing.
 A step counts as the worker's memory while it is mapped: eight of 128 MiB took it to 850 MB. So there are two of 4 MiB, which adds 8 MiB to [its bound](bug-blocks-outside-the-backlog.md) on tmpfs.
-Each call also waits for the other cores, so the worker goes on with small pages after a step of over 250 ms.
+Each call also waits for the other cores, which halved a first epoch's speed on an overloaded machine. So the worker goes on with small pages once it falls behind 1.5 GB/s.
 
 **Opening a TLS record took three times as long as sealing it** in a profile, and writes to a buffer that another core has just read. Three cures saved 5% of the CPU at most, and were left out.
 

@@ -20,8 +20,9 @@ const HUGE_PAGE_BYTES: u64 = 2 << 20;
 const MADV_COLLAPSE: libc::c_int = 25;
 /// A smaller growth gets ordinary pages.
 const LEAST_BYTES: u64 = 32 << 20;
-/// A slower step shows that the kernel must compact memory, or that it waits for busy cores.
-const STEP_MAY_TAKE: Duration = Duration::from_millis(250);
+/// Small pages are reserved faster than this. Huge ones are not if the kernel must compact memory, or wait for busy cores.
+const LEAST_BYTES_PER_SECOND: f64 = 1.5e9;
+const MAY_LAG_BY: Duration = Duration::from_millis(100);
 /// While a step is mapped it counts as the worker's memory, which bounds the product of these two.
 const STEP_BYTES: u64 = 4 << 20;
 const MOST_THREADS: u64 = 2;
@@ -37,7 +38,7 @@ pub fn is_on_tmpfs(file: &File) -> bool {
     }
 }
 
-/// Lengthens the file over most of `bytes`, with huge pages for as long as the kernel has any. The caller must then
+/// Lengthens the file over most of `bytes`, with huge pages for as long as the kernel has them at hand. The caller must then
 /// reserve all of them. The file stays short of their end, so a worker that is killed here reserves again.
 pub fn grow(file: &File, bytes: Range<u64>) {
     let (start, end) =
@@ -45,14 +46,12 @@ pub fn grow(file: &File, bytes: Range<u64>) {
     if end < start + LEAST_BYTES || file.set_len(end).is_err() {
         return;
     }
-    let next = AtomicU64::new(start);
+    let (next, began) = (AtomicU64::new(start), Instant::now());
     let take_steps = || {
         while let Some(offset) = Some(next.fetch_add(STEP_BYTES, Relaxed)).filter(|&offset| offset < end) {
-            let began = Instant::now();
             let outcome = collapse(file, offset..end.min(offset + STEP_BYTES));
-            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock)
-                || began.elapsed() > STEP_MAY_TAKE
-            {
+            let due = MAY_LAG_BY + Duration::from_secs_f64((offset - start) as f64 / LEAST_BYTES_PER_SECOND);
+            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) || began.elapsed() > due {
                 next.store(end, Relaxed);
             }
         }
