@@ -450,6 +450,11 @@ fn a_stream_that_is_only_slow_does_not_have_a_round_fetched_plain() {
 }
 
 #[test]
+fn a_read_waits_for_a_later_leg_of_its_round() {
+    assert_eq!(run(300_140_082_054).err(), None);
+}
+
+#[test]
 fn a_master_that_completes_anothers_release_goes_on_with_coded_rounds() {
     assert_eq!(run(300_020_000_152).err(), None);
 }
@@ -518,6 +523,13 @@ fn a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled() {
 #[test]
 fn a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one() {
     for seed in [13_410_000_213, 13_400_000_102] {
+        assert_eq!(run(seed).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_reached() {
+    for seed in [13_320_002_430, 13_020_002_538] {
         assert_eq!(run(seed).err(), None, "seed {seed}");
     }
 }

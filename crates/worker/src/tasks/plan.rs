@@ -97,6 +97,8 @@ pub struct Begun {
     pub all_before: usize,
     /// A mixture has a few more.
     pub others: Vec<usize>,
+    /// The first position of the round that is arriving, if later legs have yet to bring some of it.
+    pub open_round_start: Option<usize>,
 }
 
 /// This worker's part of the validation split under one membership.
@@ -219,7 +221,7 @@ impl PlanTask {
         self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         // First, since working it out takes about as much memory as the share does.
         let coming = self.coming_slice();
-        let mut share = self.share();
+        let mut share = self.share(coming.as_ref().map(|it| &it.plan));
         let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
@@ -241,6 +243,16 @@ impl PlanTask {
             validation: self.validation(),
         };
         PlanOutcome { planner: self.planner, plan }
+    }
+
+    /// Works out only the slice of the readable release. The next plan takes it from the planner.
+    pub fn recall(mut self) -> Planner {
+        if let Some(release) = self.target.readable.clone() {
+            self.go_by(&self.spec.clone(), release.serial);
+            let (plan, portion, members) = (self.released_slice(), release.portion(), release.members);
+            self.planner.coming = plan.map(|plan| ComingSlice { spec: self.spec, portion, members, plan });
+        }
+        self.planner
     }
 
     /// Turns to the settings that the release with this serial has.
@@ -287,9 +299,13 @@ impl PlanTask {
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {
         let (portion, _) = self.target.goal.as_ref().filter(|_| self.target.is_filling)?;
         let (steps, round) = (released?.steps.as_ref()?, self.target.leg.round);
-        let all_before = steps.positions_before(Itinerary::new(&self.spec, portion.epoch).step_after(round)?);
+        let itinerary = Itinerary::new(&self.spec, portion.epoch);
+        let end_of = |round| Some(steps.positions_before(itinerary.step_after(round)?));
+        let is_open = self.spec.rounds() > 1 && self.target.leg < itinerary.end_of(round);
+        let open_round_start = is_open.then(|| round.checked_sub(1).and_then(end_of).unwrap_or(0));
+        let all_before = end_of(round).or(is_open.then_some(released?.samples.len()))?;
         let others = steps.early.iter().filter(|&&(position, of)| position >= all_before && of <= round);
-        Some(Begun { all_before, others: others.map(|&(position, _)| position).collect() })
+        Some(Begun { all_before, others: others.map(|&(position, _)| position).collect(), open_round_start })
     }
 
     fn validation(&self) -> Vec<ValidationPart> {
@@ -437,7 +453,7 @@ impl PlanTask {
         })
     }
 
-    fn share(&mut self) -> Result<Share, String> {
+    fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
         let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
@@ -449,7 +465,14 @@ impl PlanTask {
         if self.spec.rounds() == 1
             && let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker)
         {
-            return Ok(Share::of_rest(*stream, &slice.samples));
+            return Ok(Share::of_slice(*stream, slice.samples.iter().copied()));
+        }
+        if matches!(stream, Stream::Owners | Stream::Exchange)
+            && self.spec.grid.is_none()
+            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES)
+        {
+            // The layout would work the same samples out again, and each later pass would have to sort them.
+            return Ok(Share::of_slice(*stream, slice.ascending()));
         }
         let route = Route { stream: *stream, epoch: portion.epoch, leg: self.target.leg };
         let mut share = self.planner.layout_for(&self.spec, members).share(route, worker, &self.held);
@@ -496,6 +519,10 @@ fn training_samples(records: &[RecordId], spec: &JobSpec) -> Vec<SampleId> {
 }
 
 impl Planner {
+    pub fn last_slice(&self) -> Option<ComingSlice> {
+        self.coming.clone()
+    }
+
     fn layout_for(&mut self, spec: &JobSpec, members: &Membership) -> &mut dyn Layout {
         self.layout.take_if(|(built_for, _)| built_for != members);
         &mut *self.layout.get_or_insert_with(|| (members.clone(), reshuffle_plan::layout(spec, members))).1
