@@ -21,7 +21,7 @@
 
 **The read-back no longer keeps the writer out.** ext4 holds the file's lock for as long as a direct `pread` waits for the device, but for an asynchronous read only until it is submitted.
 So a check submits its read with `io_submit`, and waits for it at once. That gains 38%, with no change to the store's layout or to any task. Direct writes would have needed both, and would have sent trainers' reads to the device.
-io_uring would do the same, but container runtimes refuse it. Where `io_setup` is refused, as by the tests' model of a power cut, the worker uses `pread`. It also does for reads under 256 KiB, which were not timed.
+io_uring would do the same, but container runtimes refuse it. Where `io_setup` is refused, as by the tests' model of a power cut, the worker uses `pread`. It also does while nothing has been written since the last sync, and for reads under 256 KiB, which were not timed.
 
 **Huge pages save CPU, and no time.** `MADV_COLLAPSE` gives a file on tmpfs huge pages whatever the mount says. In a loop over 2 GiB on a busy machine, in CPU s a GB:
 

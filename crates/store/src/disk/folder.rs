@@ -145,7 +145,8 @@ impl Disk for FolderDisk {
     }
 
     fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        let read = if self.is_on_tmpfs { FileExt::read_at } else { aio::read_at };
+        let may_hold_up_writes = !self.is_on_tmpfs && self.files[File::Data as usize].is_dirty.load(SeqCst);
+        let read = if may_hold_up_writes { aio::read_at } else { FileExt::read_at };
         match self.direct_data.as_ref().map(|direct| read(direct, into, offset)) {
             Some(Ok(len)) if len == into.len() => return Ok(len),
             // Only the file's end excuses a short read.
