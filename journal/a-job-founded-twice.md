@@ -24,6 +24,8 @@ One fault now wipes them all.
 | a release was said to be unasked for | after an upgrade, records of two runs had one number, by which the judges know them | the simulation gives them different counts |
 | a rightful ballot was said to lack a quorum | under etcd, the judge counted a deposed master's copy of another run as a ledger | it counts only etcd |
 
+The first 55,000 seeds with that fault found the rest of these. After the fixes, 30,000 new ones passed. The rarest kinds had shown once each, so others may remain.
+
 ## What we did not do
 
 A worker could give up a founding that it never saw committed, as a ledger does. Seed 11140044272 would then need no operator. But the worker would keep its folder's and its process's ids,
