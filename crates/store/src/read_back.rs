@@ -7,7 +7,7 @@ use reshuffle_plan::hash::hash_each;
 
 use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
 
-/// The longest read. The file system keeps writers out of the file while one is under way.
+/// The longest read.
 const READ_BYTES: u64 = 1 << 20;
 /// Samples that lie closer than this are read together with what is between them.
 const NEAR_BYTES: u64 = 32 << 10;
