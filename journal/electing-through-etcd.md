@@ -40,3 +40,20 @@ The epoch grows by less than the takeover lasts because senders go on with the w
   renew through a second etcd member, so nodes now pass over a silent master for 1.5 s. None of the next 32 took over 5.6 s.
 - Some epochs showed 0 link bytes. The new master found every slice complete and released at once, before the relay had reported; the count
   was corrected in memory, and lost with the next fault. A relay's first count for a release already made is now saved.
+
+## A takeover against 0.2.0's
+
+`benchmarks/takeover.py` with three masters, in release builds without LTO, on a quiet 32-core VM. Each pair of columns was run alternately, three times. The figures are seconds, from the lowest to the highest.
+
+| | 0.2.0 | 3fc14f63 | 0.2.0 again | 65a43bbf |
+|---|---|---|---|---|
+| faults of each kind | 6 | 6 | 15 | 15 |
+| leader killed: until the takeover | 3.1 to 3.5 | 3.3 to 3.8 | 3.3 to 3.9 | 3.0 to 3.8 |
+| its epoch, which is 3.9 with no fault | 4.8 to 5.2 | 4.9 to 5.8 | 4.6 to 5.8 | 4.9 to 5.6 |
+| leader paused: until the takeover | 6.0 to 6.5 | 3.5 to 3.8 | | |
+
+The first pair looked like a loss of 0.2 s. Nodes put each call off by up to 0.1 s, or 1 s at 4,000 workers, so that they do not all come at once. With three masters, the slowest paid that three times in each round of the addresses.
+It is now paid once a round, which by arithmetic saves up to 0.2 s here and 2 s at 4,000 workers. The second pair has that change among others. It shows no loss, but 0.2.0 differs from itself by as much as the gain.
+
+Single takeovers still pass 3.3 s in both versions. The lease has 2.6 to 3.0 s left when its holder dies, and etcd looks for ended leases twice a second.
+A lease of 2 s would leave hardly any time to renew through a second member of etcd, so we did not try it.

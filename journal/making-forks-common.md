@@ -39,3 +39,7 @@ Now any holder that shows such a record stops the master from directing anybody,
 
 The first limit is now stated in one function. One slack is left: for a fork after an upgrade, a loss from before the upgrade counts whenever it happened.
 A seed stands for its case only until a node's timing changes, so the product's fix also has a test with no random choice.
+
+## How dry it is
+
+About 60,000 of these seeds ran in all. The last 13,700, at def282a8, had no breach of safety, and two waits, which are the table's last row. No new seeds ran after that row's fix, so the family is not shown to be dry.

@@ -39,3 +39,5 @@ are work that 0.2.0 did not do.
 Later fixes took the count to 4,124. We then read every file for what it says twice, and found 60 lines: a ballot's outcome was kept both in the ballot and beside it, and a record's rank, a master's run
 and the answer to a fetch were each spelled out in several places. The model and the master's tests pass without them. We found no whole rule that could go.
 The least pleasing ones, in `intake`, each answer [a seed that failed](bugs-of-runs-and-launches.md).
+
+The fixes for [forks](making-forks-common.md) and for [a job founded twice](a-job-founded-twice.md) then took it to 4,153. We made no third attempt.
