@@ -56,6 +56,6 @@ which is twice the size of these; the master warned of that at its start. So thi
 - The master peaked at 50 MB, a sender at 992 MB, and the workers that we looked at held 860 to 950 MB. The senders' machines were a fifth busy in later epochs, and the workers' 71%.
 - **Some node on each worker's machine peaked at 2.5 GB, and one at 4.5 GB.** The record does not say which. We presume the relay, which may queue 2 GiB for receivers that lag.
 - **The master gave a relay up 398 times,** each after 3 s of silence or a broken link. The relays shared machines with a load of 50 on 8 cores, where 1% of segments were sent again. Each came back by itself. Give relays cores of their own.
-- **`status` understated the progress.** It showed 24% of epoch 1 as sent when 67 of its 69 GB had been. We did not trace why.
+- **`status` understated the progress.** It showed 24% of epoch 1 as sent when 67 of its 69 GB had been. It counts finished segments, and 48 senders may have all 1,024 in hand at once.
 
 Not run at this size: multicast, and samples of a real size.
