@@ -97,4 +97,4 @@ as the new one's three. Its figures come first.
 | its master's | 42 s | 14 to 15 s |
 | its relay's | 26 s | **46 to 47 s** |
 
-No period is worse. The relay takes 1.4 to 1.8 times the CPU at these low rates, which is not traced. Whether a worker takes more from its trainers is open: the new figures lie between the old ones.
+No period is worse. The relay takes 1.4 to 1.8 times the CPU at these low rates, which [its threads caused](tcp-on-many-threads.md#when-threads-start). Whether a worker takes more from its trainers is open: the new figures lie between the old ones.

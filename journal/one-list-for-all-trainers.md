@@ -94,3 +94,28 @@ Against that, in one run on the shared machine, we took 82 µs where it and the 
 - `MADV_POPULATE_WRITE` before each read of 64 KiB or more (`69f3c5d6`) took 1 MB samples from 1,475 / 1,614 / 1,441 µs to 1,403 / 1,560 / 1,289, and did nothing that shows at 110 KB.
   With reused memory it went from 531 / 544 / 691 to 688 / 560 / 649. That is the usual case, so it was taken out.
 - What is left is probably that `pread` looks up each page of the file, which had 5% of the profile, where LitData keeps its chunks mapped. We still cannot map a file that may shrink.
+
+### Keeping freed memory
+
+The benchmark had been hiding most of those faults. LitData runs in the same process, and it probably raises glibc's limit on kept memory for both, by freeing a large block.
+Alone, our loader took 145 µs at 110 KB where the benchmark showed 48, and 70% of that was in the kernel.
+
+| option | outcome |
+|---|---|
+| fill a `bytes` again once only we refer to it | not built: sizes differ, and the stable ABI cannot shorten one |
+| `mallopt` | not built: it overrules the user's settings, and stops glibc from adapting for good |
+| **free one untouched block of 128 samples' size, at most 31 MiB** | chosen. glibc then keeps up to twice that, as it does after any such tensor |
+
+Each cell is µs a sample in three alternating runs on a busy machine, with our loader alone in its process, batches of 64 and no transform.
+
+| | 16 KB | 110 KB | 1 MB |
+|---|---|---|---|
+| each batch is freed before the next is read: before | 17 / 21 / 16 | 174 / 166 / 147 | 1,498 / 1,299 / 1,136 |
+| after | 13 / 14 / 15 | 70 / 56 / 62 | 442 / 370 / 425 |
+| a loop holds it meanwhile: before | 19 / 20 / 16 | 131 / 109 / 115 | 1,059 / 916 / 866 |
+| after | 17 / 17 / 18 | 69 / 65 / 75 | 648 / 600 / 669 |
+
+Peak memory was within 3 MB. Behind a transform that drops each sample, memory was reused already, so we expect no gain there.
+
+[Against LitData](../docs/benchmarks.md#a-loaders-cpu) plus the hash, three runs then gave 0.99, 0.92 and 0.97 at 1 MB, and **1.19, 1.20 and 0.93 at 110 KB, which still misses.**
+The rest there is the kernel's copy, which costs as much as the hash, and discards. The benchmark's slice is so short that a message goes for every ten samples, and those took 12% of a profile before this change.

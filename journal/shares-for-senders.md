@@ -44,6 +44,31 @@ The eight also share one VM's memory and disk: before the change they took 29 to
 We then cut the sort's three merges to two, wrote hashes in one piece, and merged in smaller batches. What that gained by itself is not known: the one comparison was spoilt, since only the older build had link-time optimisation.
 The next step is to divide the sort too, by ranges of ranks.
 
+## The serial part
+
+| part | on two cores | how we know |
+|---|---|---|
+| the launch: machines meet, nodes start, and Python starts | 0.8 s | the same benchmark on 10 MB |
+| each machine sorts 2 million samples and writes the manifest | about 40% of the time with eight | a timeline of a profile, on a busy machine |
+| reading and staging, which is divided | the rest. It keeps 14 of 16 cores busy | the same |
+
+With 21 s to divide, six times as fast allows 1.05 s for all that is not divided. The launch leaves a quarter of a second of that, or 0.25 µs of CPU a sample.
+So at this size even a sort that was divided by ranks would miss: every machine must still take in a manifest of 2 million entries, and sync it. We did not build that.
+
+Four smaller changes went in, and were not timed apart on a quiet machine:
+
+- A holder sends its log's parts as they lie, and the asker appends them. Both had decoded and encoded each sample.
+- A lone run, of up to 4 million samples, stays in memory. Its first version forgot to break ties, which the sorter's test caught.
+- A slot's width is counted without building and hashing the slot.
+- postcard appends to its vector directly, and a key goes in one piece.
+
+| three runs in turn, on an idle VM | one sender | eight | times as fast |
+|---|---|---|---|
+| `2bbd6b30` | 26.8, 23.6, 23.3 s | 7.8, 6.7, 5.8 s | 3.4, 3.5, 4.0 |
+| `cdff3dca` | 24.7, 24.1, 23.0 s | 6.3, 6.0, 6.1 s | 3.9, 4.0, 3.8 |
+
+**The aim of six is missed, and the gain lies within the old runs' spread.** Without LTO the same changes had gained a fifth, so that build overstates what serde costs.
+
 ## What is left
 
 - Every machine sorts the whole manifest, and keeps all of it.

@@ -57,3 +57,24 @@ The changes were timed apart only on an overloaded machine, once each. There a s
 - **Rows of 500 bytes** wait for the worker's loop, of which a third is cache misses in the tables of the store and the plan. Vouchers are 2% of it, and sockets less.
   A run without vouchers, on another such VM, took 2.85 s. So holding blocks for a verdict may cost a tenth; that was not isolated.
 - **1,000 workers**: trainers wait 11.4 s, which is what the bytes need, after reading for 0.8 s. So the stream seems not to get going while a thousand trainers and planners share 32 cores. Nothing was tried.
+
+## When threads start
+
+In whole jobs a relay took 1.4 to 1.8 times the CPU of 0.2.0's. The threads were the cause. They started at 200 MB/s, where the loop alone needs a third of a core, and one was then woken for each write of 32 KB.
+
+These are a relay's CPU seconds on a busy machine, without LTO. The capped job is `bench --workers 200 --samples 12000 --sample-size 32KB --rate 427Mbit --epochs 6`, with the variants side by side.
+The other is `bench --workers 8 --samples 16000 --sample-size 110KB --train-s 4 --discard --epochs 4`, with the variants in turn. Each figure is one run.
+
+| threads start | capped | not capped | its first epoch |
+|---|---|---|---|
+| at 200 MB/s | 5.7, 5.3 | 8.6, 8.9 | 2.5, 2.2 s |
+| never | 3.7, 3.6 | 6.0, 6.7 | 5.1, 5.2 s |
+| once the loop waits for under half of the time | 5.7 | 8.3, 8.1 | 2.4, 2.0 s |
+| **once it uses 0.6 of a core, measured again now and then** | 3.8 | | |
+| the same at 0.8 | 3.6 | | |
+
+The third row failed because a loop that is kept from its core does not wait either, and because one such window set a threshold that held for good.
+The kept rule reads the thread's CPU time, and its threshold creeps up until the loop has had a window alone.
+
+With 8 workers and 3,000 x 1 MB, not capped, later epochs took 0.48 to 0.70 s under the old rule, 0.43 to 0.78 s under the new one, and 0.49 to 0.99 s at 0.8, in two runs each.
+**Without a cap the relay still takes about 1.35 times the CPU of a loop alone.** That buys a first epoch over twice as fast, and a relay cannot know whether trainers are waiting.
