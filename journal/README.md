@@ -38,6 +38,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Lost frames: parity against resending](parity-against-resending.md): making lost frames good
 - [Multicast: the groups, the datagram, and the transport](multicast.md): the design
 - [One multicast sender at the roofline](one-multicast-sender.md): lanes, windows sized in time, and parity by FFT
+- [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
 - [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
@@ -58,6 +59,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [What bounds one worker](what-bounds-one-worker.md): its links and not its store; smaller tables, and a list that is made as the slice arrives
 - [Tiny samples in long slices](tiny-samples-in-long-slices.md): work in the order of ids and of writing, samples placed by their next owner, and the aims that are still missed
 - [Where a worker's time goes, at 1 MB](where-a-workers-time-goes.md): cores, `fallocate` and a file's lock, and the windows that are no bound
+- [A file's lock, and its pages](a-files-lock-and-its-pages.md): asynchronous read-back, huge pages on tmpfs, and what still bounds a worker
 - [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index
 - [When the index outgrows its allowance](when-the-index-outgrows-its-allowance.md): who pays for samples that lie in many pieces
 - [Writing a full disk in long runs](writing-in-runs.md): the cost of scattered writes
@@ -78,6 +80,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 ## Masters and launches
 
 - [One kind of ballot](one-kind-of-ballot.md): how the members and releases are agreed on
+- [Making forks common](making-forks-common.md): why sweeps kept ending with a few new failures
 - [A blank master that is killed before it leads](a-blank-master-that-dies-twice.md): when a lost record counts as found
 - [The size of agreement](the-size-of-agreement.md): why it did not shrink
 - [Four thousand workers](four-thousand-workers.md): a master that is idle, or short of CPU
@@ -302,6 +305,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [New machines forgot a drop](bug-new-machines-forgot-a-drop.md)
 - [A worker that was cut off served dropped samples](bug-a-cut-off-worker-served-dropped-samples.md)
 - [A dropped sample's bytes stayed on a disk](bug-dropped-bytes-stayed.md)
+- [The samples of an overruled addition stayed](bug-samples-of-an-overruled-addition.md)
 - [One `--dir` stood for two jobs, and a moved folder for none](bug-one-dir-stood-for-two-jobs.md)
 - [Three things that operators were told wrongly, or not at all](bug-what-operators-were-told.md)
 - [A healthy standby set off an alert](bug-a-standby-set-off-an-alert.md)

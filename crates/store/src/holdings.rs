@@ -4,7 +4,7 @@
 use std::{hash::BuildHasher, num::NonZeroU32, sync::mpsc};
 
 use hashbrown::HashTable;
-use reshuffle_plan::RecordId;
+use reshuffle_plan::{RecordId, sort_long_by_key};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
@@ -59,6 +59,7 @@ pub(crate) struct Holdings {
     keys_by_remainder: [u64; CELL_BYTES as usize],
     extents: u64,
     unverified: usize,
+    latest_removed: CopyId,
     watchers: Vec<mpsc::Sender<RecordId>>,
 }
 
@@ -105,6 +106,11 @@ impl Holdings {
         self.unverified > 0
     }
 
+    /// Whether this copy or a later one has been removed.
+    pub fn has_removed_any_from(&self, first: CopyId) -> bool {
+        self.latest_removed >= first
+    }
+
     pub fn mean_key_bytes(&self) -> f64 {
         self.key_bytes as f64 / self.len().max(1) as f64
     }
@@ -140,7 +146,7 @@ impl Holdings {
     /// In ascending order.
     pub fn samples(&self) -> impl Iterator<Item = (RecordId, u64)> + use<> {
         let mut samples = Vec::from_iter(self.rows.iter().map(|row| (row.sample, self.place_of(row).1)));
-        samples.sort_unstable_by_key(|&(sample, _)| sample);
+        sort_long_by_key(&mut samples, |&(sample, _)| sample);
         samples.into_iter()
     }
 
@@ -267,6 +273,7 @@ impl Holdings {
             self.irregular.remove(&sample);
         }
         self.unverified -= usize::from(held.verified_in.is_none());
+        self.latest_removed = self.latest_removed.max(held.copy);
         self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
         self.keys_by_remainder[usize::from(held.key_bytes) % CELL_BYTES as usize] -= 1;
@@ -274,7 +281,7 @@ impl Holdings {
         held
     }
 
-    fn row_number(&self, sample: RecordId) -> Option<usize> {
+    pub fn row_number(&self, sample: RecordId) -> Option<usize> {
         let is_its_row = |&number: &u32| self.rows[number as usize].sample == sample;
         Some(*self.row_numbers.find(hash_of(sample), is_its_row)? as usize)
     }
@@ -299,7 +306,7 @@ impl Holdings {
         (extents.first().map_or(0, |&(offset, _)| offset), total_len(extents))
     }
 
-    fn unpack(&self, number: usize) -> Held {
+    pub fn unpack(&self, number: usize) -> Held {
         let row @ &Row { sample, bits, first_cell, verified_in, .. } = &self.rows[number];
         let (extents, cells, key_bytes) = if bits & IS_IRREGULAR == 0 {
             let extent = self.place_of(row);

@@ -1,7 +1,7 @@
 //! An external merge sort, which puts samples in the order of their ids in bounded memory.
 //!
 //! Sorted *runs* go to a file in *pages*. The merge reads all pages in the order of their first ranks. Whatever ranks
-//! below the next page is then final, and what is left over is at most a page of each run.
+//! below the next page is then final, and what is left over is at most a page of each run. A lone run stays in memory.
 
 use std::{
     cmp::Ordering,
@@ -11,7 +11,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use rayon::prelude::*;
+use rayon::{iter::Either, prelude::*};
 use reshuffle_folder::no_follow;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -22,6 +22,8 @@ use crate::{
 
 /// A run takes about 450 MB. So do the pages left over, of 16 billion samples.
 const SHAPE: Shape = Shape { run_items: 4 << 20, page_items: 2048, pages_at_once: 64 };
+/// Sizes the batches of a run that stays in memory.
+const PAGES_A_THREAD: usize = 4;
 
 struct Shape {
     run_items: usize,
@@ -77,14 +79,22 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
     }
 
     pub fn finish(mut self) -> io::Result<Sorted<T>> {
+        if self.runs == 0 {
+            self.sort_run();
+            return Ok(Sorted(self));
+        }
         self.write_run()?;
         self.run = Vec::new();
         self.pages.par_sort_unstable_by_key(|page| page.first);
         Ok(Sorted(self))
     }
 
-    fn write_run(&mut self) -> io::Result<()> {
+    fn sort_run(&mut self) {
         self.run.par_sort_unstable_by_key(|(rank, _)| *rank);
+    }
+
+    fn write_run(&mut self) -> io::Result<()> {
+        self.sort_run();
         let write = |items: &[(Rank, T)]| {
             let sealed = seal(&items, 0);
             let offset = self.end.fetch_add(sealed.len() as u64, Relaxed);
@@ -99,9 +109,32 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
     }
 }
 
-impl<T: DeserializeOwned + Send + Sync> Sorted<T> {
+impl<T: Clone + DeserializeOwned + Send + Sync> Sorted<T> {
     /// All items in order, in batches. `break_tie` orders those of one rank.
     pub fn batches(
+        &self,
+        break_tie: impl Fn(&T, &T) -> Ordering + Sync,
+    ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
+        match self.0.runs {
+            0 => Either::Left(self.cut_lone_run(break_tie).map(Ok)),
+            _ => Either::Right(self.merge(break_tie)),
+        }
+    }
+
+    fn cut_lone_run(&self, break_tie: impl Fn(&T, &T) -> Ordering) -> impl Iterator<Item = Vec<(Rank, T)>> {
+        let batch_items = PAGES_A_THREAD * self.0.shape.page_items * rayon::current_num_threads();
+        let mut rest = &self.0.run[..];
+        iter::from_fn(move || {
+            let last = rest.get(batch_items - 1).or(rest.last())?.0;
+            let mut items = rest.split_off(..rest.partition_point(|(rank, _)| *rank <= last))?.to_vec();
+            for tied in items.chunk_by_mut(|a, b| a.0 == b.0) {
+                tied.sort_unstable_by(|a, b| break_tie(&a.1, &b.1));
+            }
+            Some(items)
+        })
+    }
+
+    fn merge(
         &self,
         break_tie: impl Fn(&T, &T) -> Ordering + Sync,
     ) -> impl Iterator<Item = io::Result<Vec<(Rank, T)>>> {
@@ -141,9 +174,14 @@ mod tests {
     #[test]
     fn any_runs_and_pages_give_the_order_of_a_sort_in_memory() {
         let dir = tempfile::tempdir().unwrap();
-        for (run_items, page_items, pages_at_once, ranks) in
-            [(1, 1, 1, 9), (50, 7, 3, 1), (50, 7, 3, 20), (64, 8, 1, 1 << 40), (999, 10, 99, 500)]
-        {
+        for (run_items, page_items, pages_at_once, ranks) in [
+            (1, 1, 1, 9),
+            (50, 7, 3, 1),
+            (50, 7, 3, 20),
+            (64, 8, 1, 1 << 40),
+            (999, 10, 99, 500),
+            (999, 1, 1, 7),
+        ] {
             let item = |number: u64| {
                 let drawn = tie_break(&number.to_le_bytes()) % ranks;
                 (Rank { is_validation: drawn % 5 == 4, size: drawn % 3, tie_break: drawn }, number)

@@ -3,7 +3,7 @@
 use reshuffle_node::Time;
 
 use super::{COMPLAIN_FOR, Mode, SampleCache, reservation::is_out_of_room};
-use crate::tasks::{CacheDone, DiskPool, Piece, Priority, Task};
+use crate::tasks::{CacheDone, DiskPool, Priority, Task};
 
 /// The most that one write takes out of the backlog.
 const WRITE_BYTES: u64 = 16 << 20;
@@ -63,15 +63,8 @@ impl SampleCache {
         let contents = &mut self.contents;
         let outcome = match done {
             CacheDone::Decode(decoded) => {
-                let pieces = decoded.blocks.iter().flat_map(|block| &block.pieces);
-                contents.plan.prefetch(&Vec::from_iter(pieces.map(|piece| piece.label().record)));
-                for block in &decoded.blocks {
-                    for &suspect in &block.suspects {
-                        self.checks.check_urgently(suspect);
-                    }
-                    for label in block.pieces.iter().map(Piece::label) {
-                        contents.plan.learn_size(label.record, label.size);
-                    }
+                for &suspect in decoded.blocks.iter().flat_map(|block| &block.suspects) {
+                    self.checks.check_urgently(suspect);
                 }
                 self.backlog.finish_decode(decoded);
                 Ok(())
@@ -132,7 +125,6 @@ impl SampleCache {
         if !room_check_is_due(self) {
             self.place_decoded_blocks(now, mode);
             if let Some(task) = self.contents.store.begin_write() {
-                self.arriving = self.checks.note_write(&task, &self.contents);
                 return Some(Task::Write(task));
             }
         }
@@ -141,9 +133,11 @@ impl SampleCache {
 
     /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
     fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
+        let most_pieces = (WRITE_BYTES / LEAST_BYTES_A_PIECE) as usize;
+        self.contents.store.expect_in_write(self.backlog.decoded_pieces().min(most_pieces));
         let mut bytes = 0;
         while bytes < WRITE_BYTES
-            && let Some(block) = self.backlog.peek_decoded()
+            && let Some(block) = self.backlog.next_decoded(&mut self.contents)
         {
             let contents = &mut self.contents;
             let segment =
@@ -173,11 +167,18 @@ impl SampleCache {
                     self.syncs.free_early(contents);
                 }
             }
-            let block = self.backlog.take_decoded(contents).expect("it was just seen");
+            let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
+            let placed_before = contents.store.placed().len();
             for completed in contents.place(block, self.checks.trust.round()) {
                 self.checks.check_arrival(completed);
+            }
+            for (sample, offset) in contents.store.placed_from(placed_before) {
+                if contents.plan.is_in_slice(sample) {
+                    self.checks.note_placed(sample, offset, &contents.store);
+                    self.arriving.push(sample);
+                }
             }
         }
     }

@@ -19,6 +19,7 @@
 //! | `rounds` | what to keep and how long a read waits, where the slice comes a round at a time |
 //! | `slice_listings` | which slices are listed, and when |
 //! | `validation` | the requests for the validation split, which touch none of the above |
+//! | `waiters` | the connections that wait for an answer, of either kind |
 
 mod answers;
 mod barrier;
@@ -35,6 +36,7 @@ mod repeats;
 mod rounds;
 mod slice_listings;
 mod validation;
+mod waiters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -43,7 +45,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
+use reshuffle_node::{LinkId, Outbox, Time, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
@@ -64,13 +66,20 @@ use self::{
     record_check::{RecordCheck, Ticket},
     rounds::Rounds,
     slice_listings::SliceListings,
+    waiters::Waiters,
 };
 pub use self::{
     discards::SavedDiscards, repeats::Repeats, rounds::ArrivingSlice, validation::ValidationSessions,
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
-const REASSURE_EVERY: Duration = ms(250);
+/// What the event loop lends to answer trainers with.
+pub struct Resources<'a> {
+    pub state: &'a EpochState,
+    pub cache: &'a mut SampleCache,
+    pub pool: &'a mut dyn DiskPool,
+    pub out: &'a mut Outbox,
+}
 
 pub struct TrainerSessions {
     name: String,
@@ -88,13 +97,11 @@ pub struct TrainerSessions {
     /// The local ranks that have been handed the released slice.
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
-    /// Positions that were discarded before the cache followed a plan for their slice.
-    early_discards: Vec<u32>,
     read_wait: ReadWait,
     pub record_check: RecordCheck,
     pub rounds: Rounds,
     pub missing_names: MissingNames,
-    waiters: BTreeMap<LinkId, Waiter>,
+    waiters: Waiters<Waiter>,
     /// The lease on the released slice that all of the above were last held against.
     known_lease: Option<Lease>,
     slice_use: SliceUse,
@@ -115,7 +122,6 @@ enum SliceUse {
 struct Waiter {
     request: Request,
     phase: LookupPhase,
-    reassure_at: Time,
     /// Of a request for a slice, while the worker may lack a drop from before it.
     ticket: Option<Ticket>,
 }
@@ -163,14 +169,13 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
-            early_discards: Vec::new(),
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
             record_check: RecordCheck::default(),
             rounds: Rounds::default(),
             missing_names: MissingNames::default(),
-            waiters: BTreeMap::new(),
+            waiters: Waiters::default(),
             known_lease: None,
             slice_use: SliceUse::NotBegun,
         }
@@ -206,10 +211,7 @@ impl TrainerSessions {
             }
         }
         let ticket = matches!(request, Request::Epoch { .. }).then(|| self.record_check.issue(now));
-        self.waiters.insert(
-            link,
-            Waiter { request, ticket, phase: LookupPhase::New, reassure_at: now + REASSURE_EVERY },
-        );
+        self.waiters.insert(now, link, Waiter { request, ticket, phase: LookupPhase::New });
     }
 
     pub fn note_holding(&mut self, holding: Holding) {
@@ -218,22 +220,26 @@ impl TrainerSessions {
 
     /// No local trainer expects to read these positions again, so their room may go to the next epoch.
     pub fn discard(&mut self, lease: Lease, positions: &[u32], state: &EpochState, cache: &mut SampleCache) {
-        let is_current = state.leased().is_some_and(|(_, current)| current == lease);
-        if is_current {
-            self.discards.announce(lease);
+        if state.leased().is_none_or(|(_, current)| current != lease) {
+            return;
         }
-        if state
-            .just_released()
-            .is_some_and(|plan| is_current && self.early_discards.len() < plan.samples.len())
-        {
-            self.early_discards.extend(positions);
+        self.discards.announce(lease);
+        if let Some(plan) = state.released().or(state.just_released()) {
+            self.discards.queue(positions, plan.samples.len());
         }
-        let Some(slice) = state.released_samples().filter(|_| is_current) else { return };
-        self.discards.add_all(positions, slice, cache);
+        self.apply_discards(state, cache);
+    }
+
+    /// Returns whether some are left for the next turn.
+    fn apply_discards(&mut self, state: &EpochState, cache: &mut SampleCache) -> bool {
+        let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) else { return false };
+        self.discards.follow(lease, slice, state.released_repeats());
+        self.discards.apply_queued(slice, cache);
+        self.discards.has_queued()
     }
 
     pub fn hung_up(&mut self, link: LinkId) {
-        self.waiters.remove(&link);
+        self.waiters.remove(link);
         self.barrier.hung_up(link);
     }
 
@@ -324,20 +330,11 @@ impl TrainerSessions {
 
     /// Answers whoever can be answered, once [`Self::update_barrier`] has been called. Returns whether it stopped
     /// early, and should be called again at once.
-    pub fn serve(
-        &mut self,
-        now: Time,
-        state: &EpochState,
-        cache: &mut SampleCache,
-        pool: &mut dyn DiskPool,
-        out: &mut Outbox,
-    ) -> bool {
+    pub fn serve(&mut self, now: Time, Resources { state, cache, pool, out }: Resources) -> bool {
         let lease = self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease);
         self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
-        if let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) {
-            self.discards.follow(lease, slice, state.released_repeats(), cache);
-            self.discards.add_all(&mem::take(&mut self.early_discards), slice, cache);
-        }
+        let has_discards_left = self.apply_discards(state, cache);
+        self.discards.end_turn();
         if let Some(slice) = state.arriving_slice() {
             cache.set_awaited_by_reads(self.waiting_reads(state).into_values().collect());
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
@@ -357,18 +354,18 @@ impl TrainerSessions {
             self.slice_use = SliceUse::Reading;
         }
         let mut waiters = mem::take(&mut self.waiters);
-        waiters.retain(|&link, waiter| {
+        waiters.answer_each(out, |link, waiter| {
             waiter.ticket.take_if(|&mut ticket| {
                 let is_reader = matches!(waiter.request, Request::Epoch { in_hand, .. } if in_hand == lease && lease != NO_LEASE);
                 state.spec.grid.is_none()
                     || self.record_check.is_confirmed(ticket)
                     || is_reader && ticket.has_reader_waited_enough(now)
             });
-            self.answer(link, waiter, state, cache).map(|it| it.send(link, out)).is_none()
+            self.answer(link, waiter, state, cache)
         });
         self.waiters = waiters;
         self.pin_some(state, cache);
-        self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty()
+        self.listings.begin_reads(cache, pool) || !self.to_pin.is_empty() || has_discards_left
     }
 
     /// The number of a `CheckRecord` that is due, for a trainer that asks for the released slice.
@@ -437,13 +434,8 @@ impl TrainerSessions {
 
     /// Tells those who wait how things stand, a few times a second.
     pub fn reassure(&mut self, now: Time, progress: impl Fn(&Self) -> local::Progress, out: &mut Outbox) {
-        if self.waiters.values().all(|waiter| now < waiter.reassure_at) {
-            return;
-        }
-        let response = Response::Waiting(progress(self));
-        for (&link, waiter) in &mut self.waiters {
-            waiter.reassure_at = now + REASSURE_EVERY;
-            out.send(link, &response);
+        if self.waiters.need_reassurance(now) {
+            self.waiters.reassure(now, progress(self), out);
         }
     }
 
@@ -470,7 +462,7 @@ impl TrainerSessions {
             self.missing_names = MissingNames::default();
             self.listings.forget_released();
             self.served_ranks.clear();
-            self.early_discards = Vec::new();
+            self.discards.forget_queued();
             self.barrier.holders.clear();
             self.to_pin = 0..0;
             for waiter in self.waiters.values_mut() {
@@ -502,7 +494,7 @@ impl TrainerSessions {
         let is_removed = self.is_removed(state);
         let is_refused = |ask: &Ask| is_removed || ask.portion.check_kind(&state.spec).is_err();
         self.barrier.withdraw(|ask| is_refused(ask) || ask.is_met(state));
-        for (&link, Waiter { request, .. }) in &self.waiters {
+        for (link, Waiter { request, .. }) in self.waiters.iter() {
             let (Request::Epoch { rank, .. }, Some(ask)) = (request, Ask::of(request)) else { continue };
             if ask.is_met(state) {
                 self.barrier.take_back(*rank, link);

@@ -112,10 +112,10 @@ impl DatagramStream {
 
     /// Takes a frame, whichever way it came.
     pub fn accept(&mut self, now: Time, frame: Frame<'_>, cache: &mut SampleCache) {
-        if !frame.sharding.is_for_datagrams() || frame.block.sender != self.sender {
+        if !frame.sharding.is_for_datagrams() {
             return;
         }
-        let number = frame.block.number;
+        let (frame, number) = (frame.sent_by(self.sender), frame.block.number);
         if !self.awaited.contains_key(&number) && frame.shard < frame.sharding.originals {
             self.unannounced.begin(number, frame.sharding.block_bytes);
         }
@@ -160,6 +160,11 @@ impl DatagramStream {
         if self.awaited.contains_key(&number) {
             self.answers.push_back((now, number));
         }
+    }
+
+    /// The sender has answered a probe, so what is still awaited holds up this worker's report.
+    pub fn probed(&mut self) {
+        self.reordering.end_stream();
     }
 
     /// Returns the requests that are due.

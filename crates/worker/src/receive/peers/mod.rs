@@ -284,7 +284,14 @@ impl PeerTransport {
 
 impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
-        let waiting = plan.sources.iter().map(|source| Owner::new(source, cache)).collect();
+        let mut waiting = VecDeque::from_iter(plan.sources.iter().map(|source| Owner::new(source, cache)));
+        // One thread at each end bounds a connection, so where owners are few, each is visited on several.
+        while waiting.len() < OWNERS_AT_ONCE
+            && let Some(half) =
+                waiting.iter_mut().max_by_key(|it| it.parts.len()).and_then(|it| it.split_off_half(cache))
+        {
+            waiting.push_back(half);
+        }
         let (visits, speeds, quarantine) = Default::default();
         Self {
             job,
@@ -333,7 +340,7 @@ impl Exchange {
             // While the cache is full, it is we who do not read.
             if visit.awaits_owner() && !cache.backlog_is_full() {
                 visit.owner.lag += waited;
-                speed.wait(waited);
+                speed.wait(now, waited);
             }
             if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
                 speed.visited += waited;
