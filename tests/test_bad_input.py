@@ -166,10 +166,11 @@ def test_a_worker_folder_of_another_job(up):
     # It may as well be the master that is wrong, so the worker says what it found and waits.
     ours.nodes["w0"]["argv"] = ["reshuffle", *map(str, with_flag(ours.nodes["w0"], "--dir", folder))]
     ours.restart("w0")
-    wait_until(lambda: "belongs to another job" in ours.log.read_text(), "the worker says so")
+    for said in ("waiting for this job's master", "the job waits: the master turns away w0"):
+        wait_until(lambda said=said: said in ours.log.read_text(), "the worker and `up` say so")
     time.sleep(3)
-    (line,) = [line for line in ours.log.read_text().splitlines() if "belongs to another job" in line]
-    assert "give the worker an empty --dir" in line
+    lines = [line for line in ours.log.read_text().splitlines() if "belongs to another job" in line]
+    assert ["give the worker an empty --dir" in line for line in lines] == [True, True]
     assert ours.worker_status("w0")["presence"] == "absent"
     assert ours.exit_status("w0") is None
     assert (folder / "reshuffle.data").read_bytes() == samples

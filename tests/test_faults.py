@@ -2,6 +2,7 @@
 
 import copy
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,10 +10,11 @@ from pathlib import Path
 import pytest
 
 import planted_bugs
+from cluster import wait_until
 from faults import run
 from faults.checker import Checker
 from faults.drills import DRILLS
-from faults.inject import FAULTS
+from faults.inject import FAULTS, killed
 
 
 @pytest.mark.parametrize(("seed", "scheme"), list(enumerate(run.SCHEMES, start=1)))
@@ -52,6 +54,22 @@ def assert_no_breach_without_relays(tmp_path, flags):
 @pytest.mark.parametrize("part", ["random_faults", "elastic_resumes", "blackout_at_an_acknowledgement"])
 def test_the_promises_hold_with_readers_and_stored_xors(tmp_path, part):
     assert run.PARTS[part](run.parse(["--seed", "1", "--readers", "12"]), tmp_path).breaches() == []
+
+
+def test_the_promises_hold_when_force_follows_the_loss_of_the_ledger_and_most_folders(tmp_path, monkeypatch):
+    def lose_most(job, rng, _passes):
+        job.await_epochs(2)
+        nodes = ["m0", *job.cluster.workers[:4]]
+        with killed(job, rng, *nodes):
+            job.record.write("record lost")
+            for node in nodes:
+                shutil.rmtree(job.folder(node))
+        job.note_lost_records(*nodes)
+        wait_until(lambda: '"forced"' in (job.records / "operator.jsonl").read_text(), "force is used")
+        job.await_epochs(3)
+
+    monkeypatch.setattr(run, "inject_rounds", lose_most)
+    assert run.random_faults(run.parse(["--seed", "1"]), tmp_path).breaches() == []
 
 
 def test_the_promises_hold_under_every_fault_from_an_early_start(tmp_path):

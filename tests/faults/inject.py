@@ -77,12 +77,14 @@ def lose_record(job, rng, master):
             record.unlink(missing_ok=True)
         else:
             record.write_bytes(rng.randbytes(100))
+    job.note_lost_records(master)
 
 
 @fault("worker")
 def wipe(job, rng, worker):
     with killed(job, rng, worker):
         shutil.rmtree(job.folder(worker))
+    job.note_lost_records(worker)
 
 
 @fault("worker")
@@ -93,6 +95,7 @@ def wipe_while_running(job, rng, worker):
         (job.folder(worker) / DATA_FILE).unlink(missing_ok=True)
     wait_until((job.folder(worker) / DATA_FILE).exists, f"{worker} starts afresh")
     job.restarted_at[worker] = time.time()
+    job.note_lost_records(worker)
 
 
 @fault("worker")
@@ -116,6 +119,7 @@ def swap_disks(job, rng, one, other):
         temporary.rename(job.folder(other))
         for worker in (one, other):
             job.disks.make_durable(job.folder(worker))
+    job.note_lost_records(one, other)
 
 
 @fault("worker")
@@ -124,6 +128,7 @@ def damage_while_down(job, rng, worker):
         for path in store_files(job.folder(worker)):
             if rng.random() < 0.7:
                 corrupt(path, rng)
+    job.note_lost_records(worker)
 
 
 @fault("worker")
@@ -132,6 +137,7 @@ def damage_while_running(job, rng, worker):
         for path in store_files(job.folder(worker)):
             corrupt(path, rng)
         time.sleep(rng.uniform(0, 0.3))
+    job.note_lost_records(worker)
 
 
 @fault("worker")
@@ -245,9 +251,11 @@ def needs_operator(job, status, worker, all_caught_up_at):
     """Whether the master asks for the worker's removal, and is right to.
 
     With no etcd, workers that were restarted meanwhile cannot catch up unless the rest are a majority.
+    With etcd they can, if a majority have kept their folders.
     """
     voters = status["released_members"] or status["members"]
     others = set(voters) & set(status["members"]) - {worker}
-    steady = [name for name in others if job.restarted_at.get(name, 0) <= all_caught_up_at]
+    struck_at = job.restarted_at if job.etcd is None else job.record_lost_at
+    steady = [name for name in others if struck_at.get(name, 0) <= all_caught_up_at]
     asks = (status["next"]["blocked"] or "").endswith(f" remove {worker}`")
-    return asks and job.etcd is None and 2 * len(steady) <= len(voters)
+    return asks and 2 * len(steady) <= len(voters)

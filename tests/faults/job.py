@@ -52,6 +52,7 @@ class RecordedJob:
         self.status, self._trainer_flags, self._status_lock = None, [], threading.Lock()
         self._trainers, self._statuses = Processes(), StatusRecorder(self.record)
         self.restarted_at = {}
+        self.record_lost_at, self._released_at = {}, 0
         self._stopping = threading.Event()
         self._watchers = [threading.Thread(target=watch) for watch in (self._watch_disks, self._watch_status)]
 
@@ -108,6 +109,9 @@ class RecordedJob:
             self.restarted_at[node] = time.time()
         wait_until(lambda: all(map(Path.exists, self.folders(nodes))), "the nodes have their folders")
 
+    def note_lost_records(self, *nodes):
+        self.record_lost_at.update(dict.fromkeys(nodes, time.time()))
+
     def start_trainer(self, worker, rank):
         argv = [sys.executable, trainer.__file__, self.cluster.socket(worker)]
         argv += [self.records / f"{worker}.{rank}.jsonl", *self._trainer_flags]
@@ -161,7 +165,22 @@ class RecordedJob:
 
     def _watch_status(self):
         while not self._stopping.wait(0.1):
-            self.live_status()
+            status = self.live_status()
+            if status and self._needs_force(status) and self._run_command("members", "keep", "--force"):
+                self.record.write("forced")
+
+    def _needs_force(self, status):
+        """Whether the master asks for force, and is right to: since the last release, the faults have taken
+        the job record from a master and from most workers.
+        """
+        self._released_at = max([self._released_at, *(it["released_unix_s"] for it in status["epochs"])])
+        lost = {node for node, at in self.record_lost_at.copy().items() if at > self._released_at}
+        lists = [status["members"], status["released_members"] or []]
+        return (
+            (status["next"]["blocked"] or "").endswith(" keep --force`")
+            and bool(lost - set(self.cluster.workers))
+            and any(2 * len(lost & set(voters)) > len(voters) for voters in lists)
+        )
 
     def _watch_disks(self):
         with (self.records / "disks.jsonl").open("w") as file:
