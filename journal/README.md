@@ -58,6 +58,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A worker's pipeline, and long slices](a-workers-pipeline.md): writes, memory for each sample, and the aims that were missed
 - [What bounds one worker](what-bounds-one-worker.md): its links and not its store; smaller tables, and a list that is made as the slice arrives
 - [Tiny samples in long slices](tiny-samples-in-long-slices.md): work in the order of ids and of writing, samples placed by their next owner, and the aims that are still missed
+- [Restarting with a long slice](restarting-with-a-long-slice.md): the slice before the plan, a scan on several threads, the longest turn, and what memory holds
 - [Where a worker's time goes, at 1 MB](where-a-workers-time-goes.md): cores, `fallocate` and a file's lock, and the windows that are no bound
 - [A file's lock, and its pages](a-files-lock-and-its-pages.md): asynchronous read-back, huge pages on tmpfs, and what still bounds a worker
 - [A store that never outgrows its samples](a-store-that-never-outgrows-its-samples.md): the data file and its index

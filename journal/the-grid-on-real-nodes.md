@@ -130,6 +130,9 @@ Planning the web-scale job (`cargo run --release --example layout_speed`), in se
 |---|---|---|---|---|
 | at first | 0.26 | 1.48 | 1.36 | 2.2 to 2.4 |
 | each thread sorts a range of bands, and a permutation takes four readers at once | 0.30 | 0.82 | 0.64 | 1.1 to 1.2 |
+| at `f7986474` on a quiet machine, three runs | 0.20 to 0.23 | 0.38 to 0.50 | 0.25 to 0.32 | 0.59 to 0.68 |
+
+So a newcomer plans for 0.60 to 0.75 s in all, where the aim is 1 s. The last row owes that to the quiet machine, as the grid's planner has only gained a sort on more threads.
 
 We did not time the two changes apart. Before them, the one sort was 8% of the CPU but all on one thread, and the permutations, whose rounds wait for each other, were 65%.
 

@@ -1,7 +1,7 @@
 # Tiny samples in long slices
 
 [The last attempt](what-bounds-one-worker.md#a-slice-of-2-million) left `bench --transport peers --workers 16 --samples 4000000 --sample-size 500`, on tmpfs, at 2.65 s an epoch, where `64043b3a` took 4.19.
-The aim is a quarter of that. **It is still missed: we are at about a half.** So are three aims for a slice of 2 million.
+The aim is a quarter of that. **It is still missed.** The changes below brought it to about a half, and [a second round](#a-second-round) to 0.36.
 
 ## The bound
 
@@ -36,7 +36,34 @@ The placement applies to at most 32 workers with the job's own spare of 1 or mor
 **What is left.** The loop still parses, queues, places and lists each sample by itself. One answer would have to be one object from the socket to the index, with one row for each sample in place of the plan's and the store's.
 That was not built. Trainers also need a system call for each sample, 9% of all CPU, since a mapping of the data file would turn a shrink into a signal.
 
+## A second round
+
+A profile by thread showed two phases: 0.7 s to plan and turn, and 2.2 s in which the loop was the busiest thread. Its time went into cache misses. Each sample was some hundred bytes of structs and two allocations, which went through
+four queues and two other threads, and had gone cold at each. The plan was prefetched for it six times.
+
+| commit | change | period, s | workers' CPU s in four epochs |
+|---|---|---|---|
+| `b7fafaee` | | 3.30, 2.58, 2.72 | 178, 167, 177 |
+| `5cd72162` | About fifty short samples from a peer are one block of the cache. Keys of up to 40 bytes are inline. Sizes are learnt just before placing. | 2.64, 2.22 | 160, 159 |
+| `3864f5b4` | A sample is asked for with no lookup where there is room, and filed for checks while its rows are warm. The slice is worked out once, not twice, owners four at a time, and a turn goes in the order of the ids. | 2.20, 1.97 | 135, 138 |
+
+Those ran in turn at a load of 300 to 550, so trust the CPU more than the periods. The third round was broken off, and the last row's changes were not timed apart. On a quiet machine of 32 cores, in turn:
+
+| | median period of each run, s | worst epoch | workers' CPU s | largest worker |
+|---|---|---|---|---|
+| `64043b3a` | 4.62, 3.96, 4.33 | 5.05 | 317 to 382 | 347 MB |
+| `f7986474` | **1.59, 1.56, 1.47** | 1.82 | 132 to 141 | 208 MB |
+
+That is **2.8 times as fast, not four.** Part of it is still the change of `bench`'s trainers above. In every run of ours each epoch was slower than the one before, from 1.42 s to 1.6 or more, which is not traced.
+
+A whole answer as one block was considered, and not built: room in the index is checked once a block, and 1,024 long keys could pass its allowance.
+
+**What bounds it now.** The aim is 1.08 s, and the trainers alone take 0.7 to 0.9 s of half the cores to read a slice, two thirds of it in the kernel. Of all CPU they have 29%, the loop 27% where it had 39%, and tasks 41%.
+No function of ours has over 2%. Planning the next exchange during the present one would take about a quarter off the period only where cores are idle, and was not built.
+
 ## A slice of 2 million
+
+[A later entry](restarting-with-a-long-slice.md) has today's figures.
 
 One run of `make bench-worker` with 8 workers and samples of 2,000 bytes, on tmpfs and the quiet machine, at `5dbe15ed`. Under `ring` that worker holds 5.2 million samples.
 
