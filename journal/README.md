@@ -395,3 +395,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A forecast for large samples](bug-a-forecast-for-large-samples.md)
 - [Tiny rows cost over half](bug-tiny-rows-over-half.md)
 - [Heavy tails cost over half](bug-heavy-tails-over-half.md)
+- [The fault run demanded progress where the job must wait](bug-the-fault-run-had-no-operator.md): it now acts as the operator
