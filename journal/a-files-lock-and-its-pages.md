@@ -1,6 +1,6 @@
 # A file's lock, and its pages
 
-[The last entry](where-a-workers-time-goes.md) traced a worker's misses at 1 MB to its feeders, to `fallocate` and to the data file's lock. This one takes each on.
+[The last entry](where-a-workers-time-goes.md) traced a worker's misses at 1 MB to its feeders, to `fallocate` and to the data file's lock. This one takes each on. A worker on a disk gained about 40%, and **every aim is still missed.**
 
 ## Each change by itself
 
@@ -45,3 +45,33 @@ That second had hidden behind `fallocate`, which took as long. They now dial, an
 
 In a timeline of the row between peers, each of the worker's two incoming links kept a thread busy for most of the time, and at an epoch's end only one ran. A worker copies from four owners at once,
 so where it has fewer, it now halves the longest list until it has four connections, as long as each gets 16 MiB. That concerns jobs of up to four workers.
+
+## All together
+
+Three alternating runs on 32 cores of a noisy host, in order. The later commit also has that day's changes to senders and relays.
+
+| | `b7fafaee` | `49ef6402` | share of the bare loop | aim |
+|---|---|---|---|---|
+| coded, Gbit/s | 20.2, 19.0, 15.6 | 19.7, 17.0, 20.7 | 0.42, 0.46, 0.36 | 0.65 |
+| between peers | 12.0, 11.9, 10.0 | 13.2, 10.0, 14.9 | 0.22, 0.20, 0.19 | 0.65 |
+| first epoch | 10.4, 10.2, 8.8 | 16.2, 13.9, 17.3 | 0.24, 0.22, 0.24 | 0.65 |
+| on a disk | 6.7, 6.5, 6.0 | 9.1, 7.9, 9.4 | 0.40, 0.47, and 0.71 beside a slow bare loop | 0.8 |
+| whole job, s | 1.85, 1.25, 1.26 | 1.22, 1.42, 1.53 | | 0.93 |
+
+- **The whole job shows no gain, and may have lost.** The VM waited longest for its host in the candidate's runs, which also followed a sender's benchmark. Huge pages alone had changed nothing. That was not traced.
+- The gain of more connections is within the noise, and was not timed by itself. They take about 20 MB.
+- The first epoch's gain is of the benchmark's change and of huge pages together, which were not timed apart.
+
+## What bounds the misses
+
+**On tmpfs, most likely the machine's memory.** Variants that saved CPU left every rate where it was, and cores stay idle. On that VM, 32 processes that only copy memory reach 35 to 37 GB/s together.
+
+| | copies of each byte | at the measured rate |
+|---|---|---|
+| whole job: into and out of a socket, side information, the write, the read-back, the trainer, and a sixth of the sender's link | 5.6 | 37 GB/s |
+| between peers, for each of three workers: the read, sealing, the socket twice, opening, the write and the read-back | 7.2 | 35 GB/s |
+
+The counts are computed, and some of those copies stay in a cache, so the match is no proof. If it holds, the aims need fewer copies, or peers and feeders on other machines.
+A lasting mapping would spare two or three copies, but counts the store as the worker's memory, and turns a shrink into a signal. The coded row and the first epoch now run at about the same rate, with feeders that take most of their 16 cores.
+
+**On a disk, the read-back.** The device reads 1.25 bytes for each that the worker stores, and the bare loop only writes. If both share its speed, that ends at 0.44.
