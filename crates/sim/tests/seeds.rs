@@ -555,3 +555,8 @@ fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
 fn a_worker_that_learns_of_forgotten_releases_serves_no_earlier_slice() {
     assert_eq!(run(10_890_041_626).err(), None);
 }
+
+#[test]
+fn a_flipped_byte_may_be_found_in_the_very_turn_of_a_handover() {
+    assert_eq!(run(5_890_200_502).err(), None);
+}
