@@ -99,7 +99,11 @@ impl World {
                 {
                     true
                 }
-                Some(_) => runs.any(|run| run != status.run) && self.judge.forgetting.has_lost_a_folder(),
+                Some(_) => {
+                    runs.any(|run| run != status.run)
+                        && (self.judge.forgetting.has_lost_a_folder()
+                            || self.has_emptied_most_members(status))
+                }
                 None => false,
             }
         };
@@ -114,6 +118,16 @@ impl World {
 
     fn record_in_folder(&self, worker: usize) -> Option<JobRecord> {
         WorkerRecord::read(&self.folders[worker].disk).ok()??.holder.record().cloned()
+    }
+
+    /// Whether faults have left most members with no record, going by their disks and not by what they have said.
+    fn has_emptied_most_members(&self, status: &Status) -> bool {
+        let emptied = (0..self.folders.len()).filter(|&worker| {
+            status.members.contains(&Host::Worker(worker).to_string())
+                && self.judge.forgetting.was_tampered_with(worker)
+                && self.record_in_folder(worker).is_none()
+        });
+        2 * emptied.count() > status.members.names().len()
     }
 
     /// Whether the run has no name, and is in no ledger and in under half as many folders as the job began with.

@@ -560,3 +560,8 @@ fn a_worker_that_learns_of_forgotten_releases_serves_no_earlier_slice() {
 fn a_flipped_byte_may_be_found_in_the_very_turn_of_a_handover() {
     assert_eq!(run(5_890_200_502).err(), None);
 }
+
+#[test]
+fn force_lets_a_job_go_on_whose_only_member_was_emptied_in_an_upgrade() {
+    assert_eq!(run(11_390_201_514).err(), None);
+}

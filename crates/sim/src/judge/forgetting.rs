@@ -60,6 +60,10 @@ impl Forgetting {
         self.tampered_with.insert(Host::Worker(worker));
     }
 
+    pub fn was_tampered_with(&self, worker: usize) -> bool {
+        self.tampered_with.contains(&Host::Worker(worker))
+    }
+
     /// `after` is absent if the ledger was wiped.
     pub fn ledger_went_back(&mut self, ledger: Host, before: HolderSummary, after: Option<HolderSummary>) {
         let kind = if after.is_some() { LossKind::OldLedger } else { LossKind::WipedLedger };
