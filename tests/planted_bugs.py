@@ -154,6 +154,7 @@ BUGS = {
     ],
     "let a trainer read what is not durable yet": [
         ("worker/src/trainers/listing.rs", "store().is_durable(sample)", "store().is_written(sample)"),
+        ("worker/src/trainers/listing.rs", "cache.store().is_row_durable(row) && ", ""),
     ],
     "fetch for a read what the stream is about to bring": [
         (CACHE, " && !self.plan().is_on_its_way(sample)", ""),
