@@ -159,9 +159,13 @@ Somebody who had written none of them read each change to a judge, to the simula
 | `2f9a2382`: dropped samples are sought in XORs too | Stricter, **but it excused the rest of an epoch, where the product did keep them.** `c542d91c` mended the product and took the excuse out. |
 | `dec1da1f`: a record with no release ends the slice in hand | **Too loose,** as it held with no fork too. `f290a042` asks for one. |
 | `051d3f7e`, `c5651daf`, `8a725926`, `8d846534`, `4781403c` | Right. Each new excuse, and each new act of the operator, needs the first limit or a fork that was itself excused. |
+| `27e1ab80`, `223b8963`, `b7c65eca` | Right. The operator obeys two more lines of `status`, each only if the disks bear it out. |
+| the test disk refuses `io_setup`, where it had trapped | Safe, as no write can go that way. But the fault run never takes the asynchronous read. |
+| `9fcd6d21`: the fault run removes a member under etcd, or uses force, if `status` asks | Looser, as is the promise. A master that asks still fails unless faults have struck enough folders since the last release. Damage and a deleted data file count as such, though they may leave the record whole. |
 
 **Planted bugs.** The judges of dropped samples had none, and now have three. A worker that hands a slice over without asking a master passed 400 ordinary jobs with changes. It fails 2 of 400 that also fork, from seed 413,000,000,000.
 
 After `dec1da1f` the simulation caught 68 of 69. "Keep a release from before a launch" passed 1,000 jobs with launches and 1,500 with forks: it skipped a line whose work the next assignment repeats. Now it really keeps the release, and at `df4e7368` all 69 were caught.
+At `49ef6402` they were again, once the read before a sync had also been planted where the listing now asks.
 The thinnest catch is the pacing of a repeated sample, 1 seed of 440. The fault run was not repeated with them.
 To save 68 builds, all were compiled into one program, each behind a test of an environment variable.
