@@ -162,6 +162,8 @@ Somebody who had written none of them read each change to a judge, to the simula
 | `27e1ab80`, `223b8963`, `b7c65eca` | Right. The operator obeys two more lines of `status`, each only if the disks bear it out. |
 | the test disk refuses `io_setup`, where it had trapped | Safe, as no write can go that way. But the fault run never takes the asynchronous read. |
 | `9fcd6d21`: the fault run removes a member under etcd, or uses force, if `status` asks | Looser, as is the promise. A master that asks still fails unless faults have struck enough folders since the last release. Damage and a deleted data file count as such, though they may leave the record whole. |
+| `502b5804`: a handover may lack a place whose copy has a flipped byte | Slightly looser: it would also excuse a flip that was found in an earlier turn. With `8a83d979` undone and no spare records, 17 of 20 jobs with damage fail. With it only undone, its seed 200140060668 passes under the old judge too, so **that seed no longer guards the fix.** |
+| `89f0528c`: the operator sees emptied folders on the disks | Right. It takes a ledger without the run, and most members emptied by faults. |
 
 **Planted bugs.** The judges of dropped samples had none, and now have three. A worker that hands a slice over without asking a master passed 400 ordinary jobs with changes. It fails 2 of 400 that also fork, from seed 413,000,000,000.
 
