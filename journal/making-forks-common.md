@@ -43,3 +43,15 @@ A seed stands for its case only until a node's timing changes, so the product's 
 ## How dry it is
 
 About 60,000 of these seeds ran in all. The last 13,700, at def282a8, had no breach of safety, and two waits, which are the table's last row. No new seeds ran after that row's fix, so the family is not shown to be dry.
+
+## The sweep after the nodes' last change
+
+The aim was 300,000 new seeds with no failure. At b7fafaee, 15 of 300,400 had failed, and all of those now pass. Of the first 139,700 on the nodes of 65a43bbf, in 19 families, three failed.
+
+| seed | what the judge said | cause |
+|---|---|---|
+| 5890200502 | an epoch begins without a sample | The judge. The worker handed the slice over, and found a flipped byte later in that turn. The judge reads the list only after the turn. |
+| 11390201514 | no release | The simulated operator. The only member's disk was emptied in an upgrade, and a ledger was blank. `status` rightly asked for force, but the judge had not noted the loss. |
+| 14390201673 | no release | The product, past the fault model's first and third limits. Everything was lost twice, and an old disk brought a lost run back. One master follows that run, and neither names the other. It is a known issue. |
+
+Seed 200140060668 now passes even without its fix, since the nodes' timing has changed.
