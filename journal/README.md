@@ -51,6 +51,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 ## The worker and its disk
 
+- [Four minutes with loss and a wipe](four-minutes-with-loss-and-a-wipe.md): a shorter header, no pause for a restart, and the last repair
 - [The grid on real nodes](the-grid-on-real-nodes.md): stored XORs under one disk policy, legs and rounds, and the price
 - [A worker that never waits](a-worker-that-never-waits.md): the event loop and its pool of threads
 - [Reading back](reading-back.md): finding damage on the disk before a release

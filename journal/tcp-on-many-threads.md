@@ -78,3 +78,6 @@ The kept rule reads the thread's CPU time, and its threshold creeps up until the
 
 With 8 workers and 3,000 x 1 MB, not capped, later epochs took 0.48 to 0.70 s under the old rule, 0.43 to 0.78 s under the new one, and 0.49 to 0.99 s at 0.8, in two runs each.
 **Without a cap the relay still takes about 1.35 times the CPU of a loop alone.** That buys a first epoch over twice as fast, and a relay cannot know whether trainers are waiting.
+
+In [the job of 1,000 workers](four-thousand-workers.md#a-thousand-workers), one run at `84ca28bd` on an idle VM gave the relay 27.1 CPU s, where it had taken 46 to 47, and 0.2.0 took 26.
+Its periods were 11.86 and 11.77 s, so **that job still misses 11.7 s.** Trainers waited as long as the bytes need, after 0.43 s in which they read. Its workers took 461 CPU s, against 389 to 394 at `3c5fa86d` on another VM, which was not traced.

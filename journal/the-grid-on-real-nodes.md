@@ -93,7 +93,7 @@ Scaled whole, 12.31 s are **246 s**. If the two pauses do not grow with the job 
 - With credentials, an epoch in which a worker is replaced took 10.05 s in two smaller jobs whose bytes needed 5.5 and 3.6. That fits the 10 s for which a name is kept for its last holder.
 - Frames in datagrams need no checksum, version or sender. Without them a block for 8 to 12 receivers has shards of 1,408 bytes and not 1,344, which saves 1.0% (computed). That is commit `50319074`.
   It passed the simulation but was not kept: it fails two of the frames' own tests. In one, a flipped bit in another frame's version makes it pass for the form with no checksum.
-- The stream pauses for a worker that restarts, though among 240 that worker would miss only 3% of the bytes sent meanwhile. Not pausing was not tried.
+- The stream pauses for a worker that restarts, though among 240 that worker would miss only 3% of the bytes sent meanwhile. Both changes [were made later](four-minutes-with-loss-and-a-wipe.md).
 
 Rings in two rounds were said to reach the same bytes with no XORs. With the braids filtered out of `grid/choice.rs`, 16 workers and 20,000 x 8 KB sent these MB. So they do, but only
 with half a slice more of disk, for the second round in hand.
