@@ -778,7 +778,8 @@ def test_a_master_outlives_the_loss_of_its_folder(up, corpus, fault):
     cluster.epoch(0)
     folder = Path(cluster.nodes["m0"]["dir"])
     if fault == "deleted":
-        shutil.rmtree(folder)
+        # The master may be saving, which would put a file back into a folder that is being emptied.
+        shutil.rmtree(folder.rename(folder.with_name("deleted")), ignore_errors=True)
     else:
         # Neither file can be read or written while it is a folder.
         names = ["job.json", "job.json.next"]
