@@ -571,3 +571,9 @@ fn force_lets_a_job_go_on_whose_only_member_was_emptied_in_an_upgrade() {
 fn workers_gather_at_one_master_though_an_old_disk_has_brought_back_a_lost_run() {
     assert_eq!(run(14_390_201_673).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_with_rounds_lists_only_intact_samples_on_a_disk_that_is_often_damaged() {
+    assert_eq!(run(300_140_202_270).err(), None);
+}
