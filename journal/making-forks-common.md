@@ -55,3 +55,5 @@ The aim was 300,000 new seeds with no failure. At b7fafaee, 15 of 300,400 had fa
 | 14390201673 | no release | The product, past the fault model's first and third limits. Everything was lost twice, and an old disk brought a lost run back. One master follows that run, and neither names the other. It is a known issue. |
 
 Seed 200140060668 now passes even without its fix, since the nodes' timing has changed.
+
+Our first fix of the judge also applied to early starts and rounds. There it took a sample that the worker had rightly dropped for a listed one, and so failed five of the next 95,000 seeds. It now leaves those jobs as they were.

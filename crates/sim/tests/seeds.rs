@@ -573,7 +573,6 @@ fn workers_gather_at_one_master_though_an_old_disk_has_brought_back_a_lost_run()
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_with_rounds_lists_only_intact_samples_on_a_disk_that_is_often_damaged() {
     assert_eq!(run(300_140_202_270).err(), None);
 }

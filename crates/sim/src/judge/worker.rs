@@ -594,6 +594,9 @@ impl WorkerWatch {
                 self.check_header(header, &request, slices)?;
                 // The list is read only after the worker's turn, whose last step may have found a flipped byte.
                 let as_handed_over = |position| {
+                    if self.may_have_started_early() {
+                        return listed(position);
+                    }
                     let (entry, sample) = (listed(position)?, *self.process.served.1.get(position)?);
                     let place = || list.as_ref()?.with_entry(position, |it| it.extents);
                     let extents = entry.extents.or_else(|| {
