@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use reshuffle_folder::{create_parents, no_follow};
+use reshuffle_folder::{create_parents, open_or_create};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IndexStage {
@@ -95,7 +95,7 @@ impl<'a> ProgressMeter<'a> {
     /// Takes the lock on this file, and reports if that means waiting. It is held until dropped.
     pub fn lock(&self, path: &Path) -> io::Result<fs::File> {
         create_parents(path)?;
-        let file = no_follow().write(true).create(true).truncate(false).open(path)?;
+        let file = open_or_create(path, fs::File::options().write(true))?;
         if file.try_lock().is_err() {
             self.begin(IndexStage::Waiting, 0, 0);
             file.lock()?;

@@ -9,8 +9,8 @@ pub use self::{
     claim::{ClaimError, Parents},
     handle::Folder,
     owner::{
-        belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_output,
-        refuse_planted, refuse_taken_name, withhold, write_output,
+        belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_input,
+        open_or_create, open_output, read_input, refuse_planted, refuse_taken_name, withhold, write_output,
     },
     swap::overwrite,
 };

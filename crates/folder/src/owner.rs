@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -50,14 +50,61 @@ fn create_on_the_way_to(path: &Path, folder: &Path, mode: u32) -> io::Result<()>
 /// in another user's link. The path need not exist.
 ///
 /// Any other folder on the way may be somebody else's, as a team's often is: an administrator has put it there.
+///
+/// Another user can take a free name just after this check, so read a file with [`open_input`].
 pub fn refuse_planted(path: &Path) -> io::Result<()> {
-    walk(path, |step, path| {
-        let (Ok(found), Some(parent)) = (step.symlink_metadata(), step.parent()) else { return Ok(()) };
-        let is_exposed = fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0
-            || (found.is_symlink() && step == path && !is_trusted_link(step, &found));
-        let is_planted = is_exposed && !is_ours(step, &found) && !may_be_roots_on_the_way(step, path);
-        if is_planted { Err(not_ours(step)) } else { Ok(()) }
-    })
+    walk(path, |step, path| step.symlink_metadata().map_or(Ok(()), |found| check_step(step, &found, path)))
+}
+
+/// Refuses what was `found` at one name on the way to `path`, if just anybody could have put it there.
+fn check_step(step: &Path, found: &Metadata, path: &Path) -> io::Result<()> {
+    let Some(parent) = step.parent() else { return Ok(()) };
+    let is_exposed = fs::metadata(parent)?.mode() & WRITABLE_BY_ALL != 0
+        || (found.is_symlink() && step == path && !is_trusted_link(step, found));
+    let is_planted = is_exposed && !is_ours(step, found) && !may_be_roots_on_the_way(step, path);
+    if is_planted { Err(not_ours(step)) } else { Ok(()) }
+}
+
+/// Opens an existing file, and refuses what [`refuse_planted`] does, even if another user renames things meanwhile.
+///
+/// A name that is free when it is checked gives [`ErrorKind::NotFound`], and is never opened. The owner is then checked
+/// again on the open file.
+pub fn open_input(path: &Path, options: &OpenOptions) -> io::Result<File> {
+    let (mut real_name, mut names_a_descriptor) = (None, false);
+    walk(path, |step, path| match step.symlink_metadata() {
+        Ok(found) => {
+            if found.is_symlink() {
+                names_a_descriptor |= fs::metadata("/proc/self").is_ok_and(|it| it.dev() == found.dev());
+            } else if !found.is_dir() {
+                real_name = Some(step.to_owned());
+            }
+            check_step(step, &found, path)
+        }
+        // A path such as /dev/stdin may lead to a pipe or a deleted file, and neither has a name.
+        Err(_) if names_a_descriptor => Ok(()),
+        Err(error) => refuse_planted(path).and(Err(error)),
+    })?;
+    let file = options.open(path)?;
+    if let Some(name) = real_name {
+        check_step(&name, &file.metadata()?, &name)?;
+    }
+    Ok(file)
+}
+
+/// Reads all of a file, as [`open_input`] opens it.
+pub fn read_input(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open_input(path, File::options().read(true))?.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Opens a file, or creates it. Refuses a link, and a file that another user has planted, even just after the check.
+pub fn open_or_create(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    refuse_planted(path)?;
+    let file = without_links(options).create(true).open(path)?;
+    let name = std::path::absolute(path)?;
+    check_step(&name, &file.metadata()?, &name)?;
+    Ok(file)
 }
 
 /// Refuses a path on which another user has taken a name in a folder that all users share, as its sticky bit shows.
@@ -71,7 +118,7 @@ pub fn refuse_taken_name(path: &Path) -> io::Result<()> {
 }
 
 /// Checks each name on the way, and on the way to what links lead to. `check` also gets the path that it is part of.
-fn walk(path: &Path, check: impl Fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
+fn walk(path: &Path, mut check: impl FnMut(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
     let (mut paths, mut links) = (vec![std::path::absolute(path)?.components().collect::<PathBuf>()], 0);
     while let Some(path) = paths.pop() {
         for step in path.ancestors().filter(|step| step.file_name().is_some()) {
@@ -111,18 +158,21 @@ pub fn withhold(path: &Path, permissions: u32) -> io::Result<()> {
 /// Options that refuse to open a link, which would lead our writes into somebody's file. Whatever the umask, a
 /// new file is not writable by all.
 pub fn no_follow() -> OpenOptions {
-    let mut options = File::options();
-    options.custom_flags(OFlags::NOFOLLOW.bits() as i32).mode(0o666 & !WRITABLE_BY_ALL);
-    options
+    without_links(&mut File::options()).clone()
+}
+
+fn without_links(options: &mut OpenOptions) -> &mut OpenOptions {
+    options.custom_flags(OFlags::NOFOLLOW.bits() as i32).mode(0o666 & !WRITABLE_BY_ALL)
 }
 
 /// Opens a file that the user has named for writing, and keeps what it holds. It may be a link of the user's own, such
 /// as `/dev/stdout`, but none that was planted, even just after the check.
 pub fn open_output(path: &Path) -> io::Result<File> {
-    let is_own_link = path.symlink_metadata().is_ok_and(|found| is_trusted_link(path, &found));
+    if !path.symlink_metadata().is_ok_and(|found| is_trusted_link(path, &found)) {
+        return open_or_create(path, File::options().write(true));
+    }
     refuse_planted(path)?;
-    let mut options = if is_own_link { File::options() } else { no_follow() };
-    options.write(true).create(true).truncate(false).open(path)
+    File::options().write(true).create(true).truncate(false).open(path)
 }
 
 /// Replaces what the file holds, as [`open_output`] opens it.

@@ -98,7 +98,7 @@ pub fn note_as_chosen(path: &Path) {
 
 /// Whether there is a sound manifest at this path that somebody may have chosen.
 pub fn is_chosen(path: &Path) -> bool {
-    let found = fs::read(path.with_added_extension("as-found"));
+    let found = reshuffle_folder::read_input(&path.with_added_extension("as-found"));
     Manifest::open(path).is_ok_and(|manifest| !found.is_ok_and(|it| it.is_empty() || it == manifest.digest()))
 }
 

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays};
-use reshuffle_folder::{create_anew, refuse_planted};
+use reshuffle_folder::{create_anew, read_input};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
@@ -100,7 +100,7 @@ impl ManifestPlace {
     /// `None` if nobody has written it.
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         match self {
-            Self::Path(path) => match refuse_planted(path).and_then(|()| fs::read(path)) {
+            Self::Path(path) => match read_input(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
                 outcome => outcome.map(Some).map_err(|cause| CorpusError::reading(path, cause)),
             },

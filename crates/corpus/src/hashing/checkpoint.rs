@@ -13,7 +13,7 @@ use std::{
     sync::Mutex,
 };
 
-use reshuffle_folder::{create_parents, no_follow, refuse_planted};
+use reshuffle_folder::{create_parents, open_or_create};
 
 use super::indexed_file::IndexedFile;
 use crate::{
@@ -81,8 +81,7 @@ impl Checkpoint {
         let settings = (selection.within_a_file(), manifest::VERSION, reshuffle_compression::compressor());
         let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
         let path = beside(manifest_path, ".checkpoint");
-        let file =
-            refuse_planted(&path).and_then(|()| no_follow().read(true).append(true).create(true).open(&path));
+        let file = open_or_create(&path, fs::File::options().read(true).append(true));
         let file = file.map_err(CorpusError::writing(&path))?;
         let mut reader = BufReader::new(&file);
         match read_version(&mut reader) {

@@ -23,7 +23,7 @@ use crate::{
     error::shown,
     key::{evenly_spaced, printable},
     seal::unseal,
-    source::open_without_blocking,
+    source::without_blocking,
 };
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
@@ -51,16 +51,14 @@ pub(super) struct Allowance {
 impl Manifest {
     /// Reads only the summary, whatever the number of samples.
     pub fn open(path: &Path) -> Result<Self, CorpusError> {
-        let file = reshuffle_folder::refuse_planted(path)
-            .and_then(|()| open_without_blocking(path))
-            .map_err(|cause| {
-                let remedy = "run `reshuffle index` on the corpus";
-                CorpusError::unusable(
-                    format!("manifest {}", shown(path)),
-                    format!("cannot be opened: {cause}"),
-                    remedy,
-                )
-            })?;
+        let file = reshuffle_folder::open_input(path, &without_blocking()).map_err(|cause| {
+            let remedy = "run `reshuffle index` on the corpus";
+            CorpusError::unusable(
+                format!("manifest {}", shown(path)),
+                format!("cannot be opened: {cause}"),
+                remedy,
+            )
+        })?;
         let bytes = file.metadata().map_or(0, |metadata| metadata.len());
         Self::within(path, file.into(), 0..bytes)
     }

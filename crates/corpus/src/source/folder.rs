@@ -31,8 +31,8 @@ pub struct Folder {
 }
 
 /// Opens a file for reading. A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
-pub fn open_without_blocking(path: &Path) -> io::Result<fs::File> {
-    fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path)
+pub fn without_blocking() -> fs::OpenOptions {
+    fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).clone()
 }
 
 impl Folder {
@@ -75,7 +75,7 @@ impl Folder {
             return Err(self.changed(&file.path, Change::Removed));
         }
         let failed = |cause| self.failure(file, cause);
-        let opened = open_without_blocking(&self.full_path(&file.path)).map_err(failed)?;
+        let opened = without_blocking().open(self.full_path(&file.path)).map_err(failed)?;
         let metadata = opened.metadata().map_err(failed)?;
         if !metadata.is_file() || metadata.len() > file.stamp.bytes {
             Err(self.changed(&file.path, Change::Modified))

@@ -4,7 +4,7 @@ mod folder;
 mod interface;
 mod objects;
 
-pub use folder::open_without_blocking;
+pub use folder::without_blocking;
 pub use interface::{File, Patience, Source, Stamp};
 pub use objects::{LoneObject, store_bytes, store_requests};
 

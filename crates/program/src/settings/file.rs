@@ -1,11 +1,11 @@
 //! The settings file. A key at the top serves every command that has such a flag; a key under `[worker]`,
 //! say, serves that command alone. The whole file is checked, whichever command reads it.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
+use std::{collections::BTreeMap, ffi::OsString, fs::File, io, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, Command};
-use reshuffle_folder::refuse_planted;
+use reshuffle_folder::open_input;
 use toml::{Table, Value};
 
 use super::{Setting, flags, names};
@@ -20,8 +20,8 @@ pub struct SettingsFile {
 impl SettingsFile {
     pub fn read(path: &Path, program: &Command) -> Result<Self> {
         let mut file = Self { path: path.display().to_string(), values: BTreeMap::new() };
-        let text = refuse_planted(path)
-            .and_then(|()| fs::read_to_string(path))
+        let text = open_input(path, File::options().read(true))
+            .and_then(io::read_to_string)
             .map_err(|error| anyhow!("cannot read the settings in {}: {error}; check --config", file.path))?;
         file.parse(&text, program).with_context(|| path.display().to_string())?;
         Ok(file)

@@ -16,7 +16,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
-use reshuffle_folder::{create_folder, refuse_planted};
+use reshuffle_folder::{create_folder, read_input, refuse_planted};
 use reshuffle_master::Sealer;
 use reshuffle_wire::access::Role;
 use rustls::{
@@ -175,8 +175,7 @@ fn configure(
 
 fn read<T: PemObject>(part: &Path, name: &str) -> Result<T, String> {
     let path = part.join(name);
-    let pem =
-        refuse_planted(&path).and_then(|()| fs::read(path)).map_err(|error| format!("{name}: {error}"))?;
+    let pem = read_input(&path).map_err(|error| format!("{name}: {error}"))?;
     T::from_pem_slice(&pem).map_err(|_| format!("{name} is damaged"))
 }
 
