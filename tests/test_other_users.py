@@ -50,6 +50,19 @@ def give_away(*paths):
         os.lchown(path, OTHER_USER, OTHER_USER)
 
 
+@contextlib.contextmanager
+def about_to_open(path, trace, *command):
+    """Runs a command under strace, which holds each opening of the path back. Enters at the first, or at its exit."""
+    strace = ("strace", "-f", "-o", trace, "-P", path, "--trace=openat", "--inject=openat:delay_enter=3s")
+    words = list(map(str, [*strace, "timeout", PATIENCE_S, "reshuffle", *command]))
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(
+            lambda: process.poll() is not None or (trace.exists() and "openat" in trace.read_text()),
+            "it opens the path",
+        )
+        yield process
+
+
 @pytest.fixture
 def public(tmp_path):
     """A folder like /tmp."""
@@ -162,28 +175,61 @@ def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
 
 @pytest.mark.root
 def test_no_output_follows_a_link_that_is_planted_just_after_the_check(up, tmp_path, public, precious):
-    """strace holds each opening of the path back, and the link comes meanwhile."""
     plan = ("plan", "--corpus", tmp_path / "corpus", "--workers", 2, "--svg")
     for command in [("report", up(1).run, "--output"), plan]:
         output, trace = public / command[0], tmp_path / f"{command[0]}.trace"
-        strace = (
-            "strace",
-            "-f",
-            "-o",
-            trace,
-            "-P",
-            output,
-            "--trace=openat",
-            "--inject=openat:delay_enter=3s",
-        )
-        with subprocess.Popen(list(map(str, [*strace, "reshuffle", *command, output]))) as process:
-            wait_until(
-                lambda trace=trace: trace.exists() and "openat" in trace.read_text(), "it opens the path"
-            )
+        with about_to_open(output, trace, *command, output) as process:
+            assert "openat" in trace.read_text()
             (public / "link").symlink_to(precious)
             give_away(public / "link")
             (public / "link").rename(output)
             process.wait(PATIENCE_S)
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("name", ["job.toml", "keys/monitor/ca.pem", "manifest"])
+def test_no_file_is_read_that_another_user_plants_just_after_the_check(corpus, tmp_path, public, name):
+    (public / "job.toml").touch()
+    assert reshuffle("credentials", public / "keys").returncode == 0
+    assert reshuffle("index", tmp_path / "corpus", "--manifest", public / "manifest").returncode == 0
+    # Without the sticky bit, anybody may replace the file.
+    (path := public / name).parent.chmod(0o777)
+    give_away(theirs := shutil.copy(path, public / "theirs"))
+    command = {
+        "job.toml": ("status", "127.0.0.1:1", "--config", path),
+        "ca.pem": ("status", "127.0.0.1:1", "--credentials", path.parent),
+        "manifest": (
+            "sender",
+            "--corpus",
+            tmp_path / "corpus",
+            "--master",
+            "127.0.0.1:1",
+            "--manifest",
+            path,
+        ),
+    }[path.name]
+    with about_to_open(path, tmp_path / "trace", *command) as process:
+        os.rename(theirs, path)
+        assert f"{path} belongs to another user" in process.communicate(timeout=PATIENCE_S)[1]
+
+
+@pytest.mark.root
+def test_a_change_file_that_was_missing_at_the_check_is_not_read(corpus, tmp_path, public):
+    assert reshuffle("index", tmp_path / "corpus", "--manifest", public / "manifest").returncode == 0
+    (theirs := public / "theirs").write_text("a launch that reads this calls it damaged")
+    give_away(theirs)
+    job = ("--corpus", tmp_path / "corpus", "--readers", 2, "--manifest", public / "manifest")
+    launch = ("run", *job, "--dir", tmp_path / "disk", "--port", launch_port(), "--", "true")
+    with about_to_open(public / "manifest.change-1", tmp_path / "trace", *launch) as process:
+        theirs.rename(public / "manifest.change-1")
+        said = process.communicate(timeout=PATIENCE_S)[1]
+        assert process.returncode == 0, said
+
+
+def test_settings_can_come_through_a_pipe():
+    command = ["reshuffle", "status", "127.0.0.1:1", "--config", "/dev/stdin"]
+    done = subprocess.run(command, input="no-such-setting = 1", capture_output=True, text=True, check=False)
+    assert "no-such-setting" in done.stderr
 
 
 @pytest.mark.root
