@@ -30,8 +30,8 @@ pub struct LabelChecker {
 }
 
 impl LabelChecker {
-    pub fn new(key: VoucherKey) -> Self {
-        let (open, waiting, waiting_claims, under_way, finished) = Default::default();
+    pub fn new() -> Self {
+        let (key, open, waiting, waiting_claims, under_way, finished) = Default::default();
         Self {
             key,
             open,
@@ -43,8 +43,8 @@ impl LabelChecker {
         }
     }
 
-    pub fn key(&self) -> VoucherKey {
-        self.key
+    pub fn set_key(&mut self, key: VoucherKey) {
+        self.key = key;
     }
 
     pub fn accept(
@@ -57,7 +57,7 @@ impl LabelChecker {
         if self.waiting_claims < MAX_WAITING_CLAIMS {
             self.waiting_claims += claims.len();
             self.open.insert(id);
-            self.waiting.push_back(LabelCheckTask { id, key: self.key, claims, verdict: None });
+            self.waiting.push_back(LabelCheckTask { id, key: self.key.clone(), claims, verdict: None });
         } else {
             transport.send_verdict(id, None, out);
         }

@@ -97,6 +97,7 @@ pub struct SenderConfig {
 pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 
 pub struct Sender {
+    voucher_secret: [u8; 32],
     incarnation: Incarnation,
     corpus: [u8; 32],
     wanted_manifest: Option<[u8; 32]>,
@@ -135,6 +136,7 @@ impl Sender {
             incarnation: config.identity.incarnation,
             transport_kind: TransportKind::Relays,
             corpus: config.corpus,
+            voucher_secret: config.secret,
             wanted_manifest: None,
             jobs_paths: None,
             sizes: config.sizes,
@@ -148,7 +150,7 @@ impl Sender {
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
-            labels: LabelChecker::new(VoucherKey::new(&config.secret, &config.corpus)),
+            labels: LabelChecker::new(),
             repairs: RepairCache::new(config.memory),
             read_errors: ReadErrors::default(),
             watchdog: ReadWatchdog::new("corpus"),
@@ -197,13 +199,9 @@ impl Sender {
                 Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
             }
             TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
-            TransportKind::Peers => Box::new(UnicastTransport::new(
-                spec.id(),
-                self.incarnation,
-                self.memory,
-                self.labels.key(),
-                out,
-            )),
+            TransportKind::Peers => {
+                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
+            }
         };
         self.transport_kind = link.transport();
         Ok(())
@@ -222,6 +220,9 @@ impl Sender {
                     return out.fail(line);
                 }
                 self.transport.welcomed(now, &link);
+                let key = VoucherKey::new(&self.voucher_secret, &spec);
+                self.transport.vouch_with(&key);
+                self.labels.set_key(key);
                 self.last_report.address = None;
                 self.sizes.clone_from(&spec.sizes);
                 (self.on_goal)(&spec, None);

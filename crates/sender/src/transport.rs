@@ -12,7 +12,7 @@ use reshuffle_wire::{
     multicast::Announcement,
     relay::{Address, FetchList, Receivers},
     repair::RepairRequest,
-    voucher::{Claim, Verdict},
+    voucher::{Claim, Verdict, VoucherKey},
 };
 
 use super::one_pass::OnePass;
@@ -85,6 +85,9 @@ pub enum Departure {
 pub trait Transport {
     /// A master has welcomed this sender.
     fn welcomed(&mut self, _now: Time, _link: &LinkSettings) {}
+
+    /// Comes with each welcome, since the job may have added a source.
+    fn vouch_with(&mut self, _key: &VoucherKey) {}
 
     /// Takes an order of the master's that is not for the sender itself.
     fn obey(&mut self, order: Order, out: &mut Outbox);

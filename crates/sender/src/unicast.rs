@@ -59,17 +59,11 @@ impl Waiting {
 }
 
 impl UnicastTransport {
-    pub fn new(
-        job: JobId,
-        incarnation: Incarnation,
-        memory: Memory,
-        key: VoucherKey,
-        out: &mut Outbox,
-    ) -> Self {
+    pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
         Self {
             listener: Listener::open(out),
             links: WorkerLinks::new(job, Workers::new(incarnation.0.into(), memory)),
-            vouching: Vouching::new(key),
+            vouching: Vouching::default(),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
             waiting_bytes: 0,
@@ -185,6 +179,10 @@ impl Transport for UnicastTransport {
 
     fn closed(&mut self, _: Time, link: LinkId) {
         self.links.remove(link);
+    }
+
+    fn vouch_with(&mut self, key: &VoucherKey) {
+        self.vouching.set_key(key.clone());
     }
 
     fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {

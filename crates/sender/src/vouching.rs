@@ -17,6 +17,7 @@ use super::transport::Burst;
 /// Vouchers are needed only in the next epoch, so they are gathered into few messages.
 const GATHER_FOR: Duration = ms(10);
 
+#[derive(Default)]
 pub struct Vouching {
     key: VoucherKey,
     unsent: BTreeMap<Address, Vec<(SampleId, Voucher)>>,
@@ -24,8 +25,8 @@ pub struct Vouching {
 }
 
 impl Vouching {
-    pub fn new(key: VoucherKey) -> Self {
-        Self { key, unsent: BTreeMap::new(), due_at: None }
+    pub fn set_key(&mut self, key: VoucherKey) {
+        self.key = key;
     }
 
     /// What everybody has is never passed on, and needs none.

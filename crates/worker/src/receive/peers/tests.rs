@@ -96,7 +96,7 @@ fn copy_despite(
                     match message::decode(&head[LENGTH_BYTES..]) {
                         Ok(ToRelay::CheckLabels { number, claims }) => {
                             let verdict = Some(
-                                VoucherKey::new(&[1; 32], &[2; 32])
+                                VoucherKey::new(&[1; 32], &spec)
                                     .judge(&claims, |id| Some(sample(id.0, size).0)),
                             );
                             taker.hear(now, &FromRelay::LabelsChecked { number, verdict }, rig);
