@@ -33,6 +33,8 @@ if [ -z "${RESHUFFLE_DIR:-}" ]; then
         trap : TERM USR1 USR2; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
 fi
 
+# Slurm signals this shell too. It must outlast the step, whose nodes need the credentials until the last checkpoint.
+trap : TERM USR1 USR2
 srun --label --kill-on-bad-exit "${task[@]}" \
     reshuffle run --job "${RESHUFFLE_JOB:-${SLURM_JOB_NAME:-reshuffle}}" --report "reshuffle-$SLURM_JOB_ID.html" -- \
     "${PYTHON:-python3}" -m torch.distributed.run "$@"

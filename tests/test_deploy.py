@@ -129,3 +129,17 @@ def test_the_batch_script_makes_credentials_unless_insecure_is_on(tmp_path, inse
     environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     said = subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True)
     assert ("reshuffle-7.credentials" in said) == has_credentials
+
+
+@pytest.mark.parametrize("signal", ["TERM", "USR1", "USR2"])
+def test_the_batch_script_keeps_its_credentials_until_a_signalled_step_has_ended(tmp_path, signal):
+    step = f'kill -{signal} $PPID; sleep 1; ls -d "$RESHUFFLE_CREDENTIALS"; exit 3'
+    for name, script in {"srun": step, "reshuffle": 'mkdir "$2"'}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {"SLURM_JOB_ID": "7", "SLURM_SUBMIT_DIR": str(tmp_path)}
+    environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    ended = subprocess.run(["bash", DEPLOY / "train.sbatch"], env=environment, text=True, capture_output=True)
+    credentials = tmp_path / "reshuffle-7.credentials"
+    assert (ended.returncode, ended.stdout) == (3, f"{credentials}\n")
+    assert not credentials.exists()
