@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
+.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -65,6 +65,10 @@ test-root: root-tools develop tools
 
 test-slow: root-tools develop tools
 	$(VENV)/bin/python -m pytest -m slow $(PYTEST_ARGS)
+
+# The scripts of tests/bugs, which `make test-slow` runs too. Some judge a wait, so few run at once.
+test-bugs: root-tools develop tools
+	$(VENV)/bin/python -m pytest -m slow tests/test_open_bugs.py --numprocesses 6
 
 ROOT_PACKAGES := btrfs-progs e2fsprogs iproute2 nftables strace util-linux
 root-tools:

@@ -1,7 +1,7 @@
-"""The list of open bugs, tests/bugs/open.txt, and docs/known-issues.md, which names them.
+"""The list of open bugs, tests/bugs/open.txt, and the README's known issues, which name them.
 
 python tests/open_bugs.py ENTRY ...    # strikes fixed bugs from both
-python tests/open_bugs.py              # strikes from that page whatever the list does not name
+python tests/open_bugs.py              # strikes from the README whatever the list does not name
 """
 
 import re
@@ -13,7 +13,7 @@ import pytest
 
 ROOT = Path(__file__).absolute().parents[1]
 LIST = ROOT / "tests/bugs/open.txt"
-PAGE = ROOT / "docs/known-issues.md"
+PAGE = ROOT / "README.md"
 
 ISSUE = re.compile(r"^(- .*) <sub>(.*)</sub>\n", re.MULTILINE)
 
@@ -30,13 +30,17 @@ class Bug:
         if not (words := line.partition("#")[0].split()):
             return None
         name, *marks = words
-        assert "::" in name, f"{LIST}: {line}"
+        assert "::" in name or name.startswith("tests/bugs/"), f"{LIST}: {line}"
         assert marks in ([], ["+chance"]), f"{LIST}: {line}"
         return cls(name, is_chance=bool(marks))
 
     @property
     def is_rust(self):
         return ".rs::" in self.name
+
+    @property
+    def is_script(self):
+        return "::" not in self.name
 
     @property
     def file(self):

@@ -1,8 +1,9 @@
-"""Each open bug still shows, and docs/known-issues.md tells of it. See tests/bugs/README.md."""
+"""Each open bug still shows, and the README tells of it. See tests/bugs/README.md."""
 
 import os
 import re
 import subprocess
+import sys
 
 import pytest
 
@@ -17,14 +18,9 @@ class BugShows(Exception):
     """The only failure that is expected. Any other means that the test could not judge."""
 
 
-def pytest_generate_tests(metafunc):
-    if "bug" in metafunc.fixturenames:
-        params = [
-            pytest.param(bug, marks=bug.expected_failure(raises=BugShows), id=bug.name)
-            for bug in BUGS
-            if bug.is_rust
-        ]
-        metafunc.parametrize("bug", params)
+def each(bugs):
+    params = [pytest.param(bug, marks=bug.expected_failure(raises=BugShows), id=bug.name) for bug in bugs]
+    return pytest.mark.parametrize("bug", params)
 
 
 def run(argv, log):
@@ -46,6 +42,20 @@ def run(argv, log):
     return process.returncode, printed
 
 
+@pytest.mark.slow
+@pytest.mark.root
+@pytest.mark.timeout(LIMIT_S + 60)
+@each(bug for bug in BUGS if bug.is_script)
+def test_script(bug, tmp_path):
+    argv = ["OMP_NUM_THREADS=1", f"PYTHON_EXEC={sys.executable}", "RESHUFFLE_ON_DISKS_ONLY=1", sys.executable]
+    code, printed = run([*argv, "-B", "-u", bug.file], tmp_path / "log")
+    # Python also exits with 1 if the script itself is broken.
+    if code == 1 and not re.search(r"^(ModuleNotFound|Import|Name|Syntax)Error.*\n\Z", printed, re.MULTILINE):
+        raise BugShows(bug.name)
+    assert code == 0, "the script could not judge"
+
+
+@each(bug for bug in BUGS if bug.is_rust)
 def test_ignored_rust_test(bug, tmp_path):
     argv = ["cargo", "test", "--workspace", "--all-targets", "--", "--ignored", bug.function]
     code, printed = run(argv, tmp_path / "log")
@@ -62,7 +72,11 @@ if not any(bug.is_rust for bug in BUGS):
 def test_the_list_names_each_test_once_and_none_that_is_gone():
     assert len({bug.name for bug in BUGS}) == len(BUGS)
     for bug in BUGS:
-        assert re.search(rf"\b(def|fn) {bug.function}\(", bug.file.read_text()), bug.name
+        assert bug.is_script or re.search(rf"\b(def|fn) {bug.function}\(", bug.file.read_text()), bug.name
+
+
+def test_the_list_names_just_the_scripts_that_are_kept():
+    assert {bug.file for bug in BUGS if bug.is_script} == set(open_bugs.LIST.parent.glob("*/[a-z]*.py"))
 
 
 def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
@@ -75,7 +89,11 @@ def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
 
 
 def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
-    page = open_bugs.PAGE.read_text()
+    page = (
+        open_bugs.PAGE.read_text()
+        .partition("\n## Known issues\n")[2]
+        .partition("\n### With no test yet\n")[0]
+    )
     issues = open_bugs.ISSUE.findall(page)
     assert len(issues) == len(re.findall(r"^- ", page, re.MULTILINE)), "a known issue names no test"
     assert len(set(issues)) == len(issues)

@@ -1,0 +1,149 @@
+"""What a user may expect, and a stated limit denies. Each test is one of the README's known issues."""
+
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import reshuffle
+from cluster import describe_copy, output_of, run_group, run_reshuffle, wait_until, write_corpus
+from test_launch import evicting_launch, train
+from test_two_masters import slices_within, status_of
+
+
+@pytest.fixture
+def changing(up, corpus, tmp_path, monkeypatch):
+    """A job whose corpus may change, in its first epoch."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    cluster = up(2, "--job", "a", "--readers", 4, "--manifest", tmp_path / "manifest")
+    cluster.epoch(0)
+    return cluster
+
+
+def drop(cluster, key):
+    (keys := cluster.run.with_suffix(".keys")).write_text(key)
+    cluster.command("corpus", "drop", "--keys", keys)
+
+
+def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, tmp_path):
+    cluster, pair = up(3, "--evict-after", "3s"), ["w0", "w1"]
+    folders = {Path(cluster.nodes[name]["dir"]): tmp_path / f"{name}.old" for name in ("m0", *pair)}
+    cluster.epoch(0)
+    for name in cluster.nodes:
+        cluster.kill(name)
+    for folder, backup in folders.items():
+        shutil.copytree(folder, backup, ignore=shutil.ignore_patterns("*.sock"))
+    for name in cluster.nodes:
+        cluster.restart(name)
+    wait_until(lambda: status_of(cluster, "m0").get("leads"), "the job goes on")
+    cluster.kill("w2")
+    first = cluster.epoch(1, pair)["w0"].members
+
+    for name in set(cluster.nodes) - {"w2"}:
+        cluster.kill(name)
+    for folder, backup in folders.items():
+        shutil.rmtree(folder)
+        backup.rename(folder)
+    for name in cluster.nodes:
+        cluster.restart(name)
+    assert all(part.members == first for part in slices_within(cluster, 1, cluster.workers, 60) if part)
+
+
+def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "elastic")
+    left.pop("c").cut_power()
+    train(network.launch("de"), 1, corpus)
+    for machine in left.values():
+        machine.tell(1)
+    wait_until(lambda: left["a"].process.poll() or left["a"].status()["epoch"], "it ends or goes on")
+    assert left["a"].status()["epoch"] == 0
+
+
+def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
+    for name in ["a.jpg", "b.jpg"]:
+        (folder / name).write_bytes(b"x" * 512)
+    subprocess.run(["tar", "-cf", "0.tar", "--remove-files", "a.jpg", "b.jpg"], cwd=folder, check=True)
+    whole = (folder / "0.tar").read_bytes()
+    (folder / "0.tar").write_bytes(whole[:1024].ljust(len(whole), b"\0"))
+    assert run_reshuffle("index", folder).returncode == 2
+
+
+def test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down(up, tmp_path):
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.kill("w2")
+    describe_copy(cluster, "w2", "other", name="w2", dir=tmp_path / "other")
+    cluster.nodes["other"]["socket"] = tmp_path / "other/worker.sock"
+    cluster.restart("other")
+    assert not any(slices_within(cluster, 1, ["w0", "w1", "other"], 90))
+
+
+def test_a_manifest_does_not_keep_the_key_of_a_dropped_sample(changing, tmp_path):
+    drop(changing, "class0/0.bin")
+    for epoch in (1, 2, 3):
+        changing.epoch(epoch)
+    assert b"class0/0.bin" not in (tmp_path / "manifest").read_bytes()
+
+
+def test_a_dropped_file_can_be_corrected_and_added_under_its_own_name(changing, tmp_path):
+    write_corpus(tmp_path / "news", 8)
+    changing.command("corpus", "add", f"news={tmp_path / 'news'}")
+    drop(changing, "news/class0/0.bin")
+    (tmp_path / "news/class0/0.bin").write_bytes(b"corrected")
+    added = json.loads(changing.command("corpus", "add", f"news={tmp_path / 'news'}", "--json"))
+    assert any(b"corrected" in list(part) for part in changing.epoch(added["from_epoch"]).values())
+
+
+def test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers(changing):
+    changing.kill("m0")
+    trainer = "import reshuffle, sys; reshuffle.connect(sys.argv[1]).epoch(0, timeout=10)"
+    assert subprocess.run([sys.executable, "-c", trainer, changing.socket("w0")]).returncode == 0
+
+
+def test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not(up, etcd):
+    cluster = up(3, "--masters", 2, "--etcd", etcd.url)
+    cluster.epoch(0)
+    for name in cluster.nodes:
+        cluster.signal(name, signal.SIGSTOP)
+    for name in cluster.nodes:
+        cluster.kill(name)
+    for name in set(cluster.nodes) - {"m1"}:
+        cluster.restart(name)
+    assert all(slices_within(cluster, 1, cluster.workers, 20))
+
+
+def test_a_job_with_no_spare_takes_short_rows_under_a_long_path(up, folder):
+    (folder / f"{'k' * 100}.jsonl").write_text("".join(f'{{"x": "{n:0200}"}}\n' for n in range(80_000)))
+    cluster = up(2, "--spare", 0, corpus=folder)
+    assert all(slices_within(cluster, 0, cluster.workers, 20)), cluster.log.read_text()
+
+
+def count_samples(rank, socket):
+    from reshuffle.torch import Dataset
+
+    try:
+        (dataset := Dataset(socket, tail="pad")).set_epoch(0)
+    except reshuffle.Error:
+        return
+    Path(socket).with_name(f"rank{rank}").write_text(str(len(dataset)))
+
+
+def test_padding_serves_machines_with_unequal_numbers_of_ranks(up, corpus, tmp_path):
+    cluster = up(2)
+    run_group(tmp_path, count_samples, [cluster.socket(name) for name in ("w0", "w1", "w1")])
+    samples = sum(int(count.read_text()) for count in cluster.run.rglob("rank?"))
+    assert len(corpus) <= samples <= len(corpus) + 3
+
+
+def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site, corpus):
+    place = {"NODE_RANK": 0, "WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1"}
+    flags = ("--launch-timeout", "5s")
+    runs = [site.start("a", *flags, command=["true"], RANK=gpu, LOCAL_RANK=gpu, **place) for gpu in (0, 1)]
+    for run in runs:
+        run.exit_code()
+        assert "already in use" not in run.log.read_text()
