@@ -106,14 +106,35 @@ class _Pack(_HoldingStage):
             while len(tokens) - used >= room:
                 pieces.append(tokens[used : used + room])
                 used += room
-                batch = np.concatenate(pieces).reshape(self.batch_size, self.length)
+                batch = _joined(pieces).reshape(self.batch_size, self.length)
                 pieces, room = [], batch_tokens
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
                 after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
-                yield item.new_tensor(batch) if hasattr(item, "new_tensor") else batch, after
+                yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)
                 room -= len(tokens) - used
+
+
+def _of_kind(item: Any, batch: Any) -> Any:
+    """The batch as a tensor, if the item is one. It keeps its own type, which holds every item's tokens."""
+    if not hasattr(item, "new_tensor"):
+        return batch
+    import torch
+
+    return torch.from_numpy(batch)
+
+
+def _joined(pieces: list[Any]) -> Any:
+    """NumPy would join uint64 and signed integers as floats, which round large ones."""
+    import numpy as np
+
+    joined = np.concatenate(pieces)
+    if joined.dtype.kind != "f" or any(it.dtype.kind == "f" for it in pieces):
+        return joined
+    if any(int(it.max()) >= 2**63 for it in pieces):
+        raise _BadItem("no type holds the tokens of all these items; give them one in the dataset's transform")
+    return np.concatenate(pieces, dtype=np.int64, casting="unsafe")
 
 
 @dataclass(frozen=True)

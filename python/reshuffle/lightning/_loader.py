@@ -13,9 +13,10 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
 from reshuffle._marks import Mark, Staged
-from reshuffle._position import Position, Saved
+from reshuffle._position import Position, Saved, Span
 from reshuffle.lightning._steps import Steps, epochs_done
 from reshuffle.torch._framework_loader import FrameworkLoader
+from reshuffle.torch._lightning_length import pass_on_length
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
@@ -231,22 +232,21 @@ class TrainerLoader(FrameworkLoader):
         """Waits for the epoch on every rank, so that a hook may peek on one. Returns its length."""
         if epoch != self._course.epoch:
             self.set_epoch(epoch)
-        rest = self.next_pass_length()
-        self._pass_on_length()
-        if rest:
+        if rest := self.next_pass_length():
             return rest
         # Give a peek the next epoch's batches.
         self.load_state_dict(Saved(Position.edge(self._job, epoch, is_over=True)).as_dict())
         self.next_pass_length()
         return 0
 
-    def _pass_on_length(self) -> None:
-        """Lightning asks for the length once, but epochs of a job with readers may differ."""
-        trainer, known, self._length_known = self.trainer, self._length_known, len(self)
-        if trainer.fit_loop.max_batches == known:
-            trainer.fit_loop.max_batches = len(self)
-        if trainer.val_check_batch == known:
-            trainer.val_check_batch = len(self)
+    def _open_span(self, epoch: int) -> Span:
+        span = super()._open_span(epoch)
+        if self._length_known == len(self):
+            return span
+        self._length_known = len(self)
+        if self.trainer.fit_loop._combined_loader is not None and self.trainer.fit_loop._data_fetcher:
+            pass_on_length(self.trainer)
+        return super()._open_span(epoch)  # `limit_train_batches` may now end it elsewhere
 
     def _hear_of_epoch(self, epoch: int) -> None:
         self._start_epoch(epoch)

@@ -20,8 +20,10 @@ from reshuffle.torch import _state
 from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
 from reshuffle.torch._checks.lightning import check_resume
+from reshuffle.torch._checks.stack import fetching_trainer
 from reshuffle.torch._failures import Batches, Failure
 from reshuffle.torch._group import Flags
+from reshuffle.torch._lightning_length import pass_on_length
 from reshuffle.torch._spans import SpanReader
 
 # Each job, worker and local rank of which a loader in this process has read an epoch through.
@@ -61,7 +63,7 @@ class EpochLoader:
         self.dataset, self.batch_size = self._reader.dataset, loader.batch_size
         self._reading: Reading | None = None
         job = self.dataset._await_job()
-        self._job, self._rank = job.id, self.dataset._rank_name()
+        self._job, self._has_readers, self._rank = job.id, bool(job.readers), self.dataset._rank_name()
         self._is_alone = self.dataset._ranks.total(len(job.members)) == 1
         self._course = Course(self._job)
         self._lengths = LengthCheck(self._reader.epoch_batches)
@@ -323,6 +325,8 @@ class EpochLoader:
             self._lengths.check_end(*self._end_of(last), has_gone_on=True)
         length = self._pass_length(current)
         goes_by_length = self._is_checked and reading is not self._hinted
+        if self._has_readers and not course.is_led and (trainer := fetching_trainer()) and trainer.training:
+            pass_on_length(trainer)
         if self._is_checked:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
         if goes_by_length and (current.is_named or not reading.is_marked):

@@ -4,6 +4,7 @@ import json
 import math
 import os
 import re
+import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -14,6 +15,7 @@ import torch
 import transformers
 from accelerate import Accelerator
 from accelerate.utils import extract_model_from_parallel
+from torch.optim.lr_scheduler import LambdaLR
 from torch.utils.data import DataLoader
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.trainer import TRAINER_STATE_NAME
@@ -144,6 +146,8 @@ class Trainer(transformers.Trainer):
     _untrained: int | None = None
     _latest_loader: EpochLoader | None = None
     _steps: Steps | None = None  # while it trains
+    _makes_schedule = False
+    _expected_epochs = 0
     _losses: _Losses | None = None
     _evaluated: _CountedBatches
     _samples_of_loss: int | None = None  # from a batch's prediction until its loss is gathered
@@ -186,6 +190,7 @@ class Trainer(transformers.Trainer):
             self._steps = self._latest_loader = None
 
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
+        self._makes_schedule = self.lr_scheduler is None or self._created_lr_scheduler
         prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
         for callback in self.callback_handler.callbacks:
             if isinstance(callback, ReshufflePosition):
@@ -201,16 +206,41 @@ class Trainer(transformers.Trainer):
     def _run_epoch(self, model: Any, epoch: int, train_dataloader: Any, *args: Any, **options: Any) -> Any:
         if self._steps:
             given, train_dataloader = train_dataloader, self._steps.begin_epoch(epoch, train_dataloader)
-            if self._steps.loader.dataset.part._table and has_length(given):
-                self._follow_length(epoch, len(given), options)
+            if self._steps.loader._has_readers and has_length(given):
+                self._follow_length(epoch, len(given), self._steps.batches or 0, options)
         return super()._run_epoch(model, epoch, train_dataloader, *args, **options)  # type: ignore[no-untyped-call]
 
-    def _follow_length(self, epoch: int, batches: int, options: dict[str, Any]) -> None:
-        """The stock Trainer asks for the length once, but epochs of a job with readers may differ."""
-        steps = math.ceil(batches / self.args.gradient_accumulation_steps)
-        if self.args.max_steps <= 0 and not (self._resumed and epoch == self._start[0]):
-            self.state.max_steps += steps - options["num_update_steps_per_epoch"]
+    def _follow_length(self, epoch: int, batches: int, left: int, options: dict[str, Any]) -> None:
+        """The stock Trainer asks for the length once, but epochs of a job with readers may differ.
+
+        Later epochs are taken to be as long as this one, of whose `batches` some are `left`.
+        """
+        state, accumulation = self.state, self.args.gradient_accumulation_steps
+        steps = math.ceil(batches / accumulation)
         options.update(steps_in_epoch=batches, num_update_steps_per_epoch=steps)
+        before = state.global_step + math.ceil(left / accumulation) - steps
+        if self.args.max_steps > 0:
+            state.num_train_epochs = epoch + math.ceil((state.max_steps - before) / max(steps, 1))
+            return
+        max_steps = before + math.ceil(self.args.num_train_epochs * steps) - epoch * steps
+        if max_steps != state.max_steps:
+            state.max_steps = max_steps
+            state.compute_steps(self.args, max_steps)  # type: ignore[no-untyped-call]
+            self._refit_schedule(max_steps)
+
+    def _refit_schedule(self, max_steps: int) -> None:
+        """Fits a schedule that the Trainer has made itself to a new number of steps, as a resume does."""
+        schedule = getattr(self.lr_scheduler, "scheduler", self.lr_scheduler)
+        if not (self._makes_schedule and isinstance(schedule, LambdaLR)):
+            return
+        in_use, self.lr_scheduler = self.lr_scheduler, None
+        self.create_scheduler(num_training_steps=max_steps, optimizer=schedule.optimizer)
+        # Callbacks and DeepSpeed hold the first object, so that one takes the new curve.
+        schedule.lr_lambdas, self.lr_scheduler = cast(LambdaLR, self.lr_scheduler).lr_lambdas, in_use
+        schedule.last_epoch -= 1
+        with warnings.catch_warnings():  # of a scheduler's step before the optimizer's first
+            warnings.simplefilter("ignore")
+            schedule.step()
 
     def get_train_dataloader(self) -> Any:
         # A second loader would take the dataset away from the one that is being trained on.
@@ -312,10 +342,11 @@ class Trainer(transformers.Trainer):
         return len(dataloader) * total_batch_size
 
     def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
-        epochs, *others = self._initial_values(args, dataloader)
+        epochs, *others, max_steps = self._initial_values(args, dataloader)
+        self._expected_epochs = epochs
         # Epochs of a job with readers may be shorter than the Trainer thinks, and must last for `max_steps`.
-        may_run_out = args.max_steps > 0 and self._steps and self._steps.loader.dataset._await_job().readers
-        return 2 * epochs - self._start[0] if may_run_out else epochs, *others
+        may_run_out = args.max_steps > 0 and self._steps and self._steps.loader._has_readers
+        return sys.maxsize if may_run_out and epochs > self._start.epoch else epochs, *others, max_steps
 
     def _initial_values(self, args: Any, dataloader: Any) -> Any:
         """On a resume, counts the steps that remain from the loader's position.
@@ -324,7 +355,6 @@ class Trainer(transformers.Trainer):
         machines and the batch size stay the same.
         """
         values = super().set_initial_training_values(args, dataloader)
-        epochs, epoch_steps, *unchanged, max_steps = values
         self._start = _Start(0, 0)
         # A wrapper may pass on our loader's methods, or hide the one that `get_train_dataloader` made.
         owner = getattr(getattr(dataloader, "state_dict", None), "__self__", None)
@@ -342,6 +372,9 @@ class Trainer(transformers.Trainer):
         if self._steps is None or saved["loader"] is None:
             raise PositionUnknown(f"a wrapper hides the EpochLoader from the Trainer. To fix it, {TO_COMMIT}")
         epoch, rest = self._steps.resume(saved["loader"], self._untrained)
+        # The resumed epoch may have another length than the loader had before it.
+        values = super().set_initial_training_values(args, dataloader)
+        epochs, epoch_steps, *unchanged, max_steps = values
         self._start, accumulation = _Start(epoch, 0), args.gradient_accumulation_steps
         if not has_length(dataloader):
             return epoch if self._resumed.global_step >= max_steps else epochs, *values[1:]
@@ -358,4 +391,5 @@ class Trainer(transformers.Trainer):
 
     def _init_training_state(self, *args: Any, **options: Any) -> tuple[int, int]:
         super()._init_training_state(*args, **options)
+        self.state.num_train_epochs = self._expected_epochs
         return self._start

@@ -36,8 +36,8 @@ class Steps(TrainerCallback):
         self._lost_counts, self._control = lost_counts(loader), TrainerControl()
         self._tally: Tally[Mark] | None = None
         self._trained, self._has_lost_count = 0, False
-        # How many batches the Trainer will take in this epoch, if that is known.
-        self._batches: int | None = None
+        self.batches: int | None = None
+        """How many batches the Trainer will take in this epoch, if that is known."""
 
     def resume(self, state: Mapping[str, Any], untrained: int | None) -> tuple[int, int]:
         """Returns the epoch, and how many of the Trainer's batches it has left."""
@@ -54,7 +54,7 @@ class Steps(TrainerCallback):
     def begin_epoch(self, epoch: int, given: Any) -> Iterable[Any]:
         """Returns the batches for the Trainer to read."""
         (given if hasattr(given, "set_epoch") else self.loader).set_epoch(epoch)
-        self._trained, self._has_lost_count, self._batches = 0, False, self._batches_left()
+        self._trained, self._has_lost_count, self.batches = 0, False, self._batches_left()
         batches: Any = iter(given)
         is_ours = type(given).__iter__ in (EpochLoader.__iter__, Staged.__iter__)
         self._tally = batches.tally if is_ours else None
@@ -82,7 +82,7 @@ class Steps(TrainerCallback):
         self._trained, self._control = self._trained + 1, control
         loader, tally = self.loader, self._tally
         ranks_may_differ = regroups(self._given)
-        if self._trained == self._batches:
+        if self._trained == self.batches:
             self._end_epoch_if(True)
         elif tally and tally.count == self._trained and not self._has_lost_count:
             loader._commit(tally.mark(self._trained), is_own=ranks_may_differ)
