@@ -1,62 +1,126 @@
-"""Ties a saved state to the changes that its job's corpus had had.
+"""Ties a saved state to the changes that its job's corpus had had. See journal/what-a-count-means.md.
 
 On machines that are all new, with neither etcd nor `--manifest`, the same flags found a job with the same id
-and none of its `corpus add` and `drop`. So a state names its job as "ID+N", after N changed samples.
+and none of its `corpus add` and `drop`. So a state names its job as "ID+STAMP". The worker makes the stamp:
+crates/plan/src/grid/stamp.rs has its form. In a state of 0.3.0 it is the number of changed samples.
 """
 
+import zlib
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
+from reshuffle._slice import Slice
 from reshuffle.errors import StateMismatch
 
-# By job: the count and the lease file of this process's last slice, and the count of a state loaded since.
-_of_slice: dict[str, tuple[int, Path]] = {}
-_of_state: dict[str, int] = {}
+
+class Addition(NamedTuple):
+    source: int
+    samples: int
+    epoch: int
+    digest: int
 
 
-def stamped(state: Mapping[str, Any]) -> dict[str, Any]:
-    job = state.get("job", "")
-    changed = max(_of_state.get(job, 0), _changed_by_now(job))
-    return {**state, "job": f"{job}+{changed}"} if changed else dict(state)
+class Changes(NamedTuple):
+    """What a stamp says."""
+
+    samples: int
+    """How many have been added or dropped."""
+    additions: tuple[Addition, ...] = ()
+    dropped: int = 0
+    digest: int = 0
+    witnesses: tuple[int, ...] = ()
+
+    @classmethod
+    def parse(cls, stamp: str) -> "Changes":
+        try:
+            if ";" not in stamp:
+                return cls(int(stamp or 0))
+            added, (drops,), witnesses = (filter(None, it.split(",")) for it in stamp.split(";"))
+            additions = tuple(Addition(*map(int, it.split(":"))) for it in added)
+            dropped, digest = map(int, drops.split(":"))
+            samples = dropped + sum(it.samples for it in additions)
+            return cls(samples, additions, dropped, digest, tuple(map(int, witnesses)))
+        except (TypeError, ValueError) as error:
+            raise StateMismatch(f"the state is damaged ({error!r}); load an earlier one") from error
+
+    def by_source(self) -> Counter[int]:
+        return sum((Counter({it.source: it.samples}) for it in self.additions), Counter[int]())
 
 
-def _changed_by_now(job: str) -> int:
-    """The corpus may have changed since the slice was handed over. The worker notes that after the lease."""
-    if job not in _of_slice:
-        return 0
-    changed, lease_file = _of_slice[job]
-    with suppress(OSError):
-        return max(changed, int.from_bytes(lease_file.read_bytes()[8:16], "little"))
-    return changed
+class ChangeWatch:
+    """Gives one dataset's states their stamp, and holds its slices to the stamp of a loaded state."""
 
+    def __init__(self) -> None:
+        self.loaded = ""
+        """The stamp of the state that was loaded last."""
+        self._unchecked = self._of_slice = ""
+        self._lease_file: Path | None = None
 
-def unstamped(state: Mapping[str, Any]) -> dict[str, Any]:
-    """The next slice of that job is then held to the stamp."""
-    job, _, changed = str(state.get("job")).partition("+")
-    if not changed:
-        return dict(state)
-    _of_state[job] = int(changed)
-    return {**state, "job": job}
+    def expect(self, stamp: str) -> None:
+        """Every slice is refused from now on, until one is of a job that has these changes."""
+        Changes.parse(stamp)
+        self.loaded = self._unchecked = stamp
 
-
-def check_steps(epoch: int, saved: int, now: int) -> None:
-    """Raises if the epoch has gained or lost samples since a state was saved within it."""
-    if saved != now:
-        raise StateMismatch(
-            f"the state was saved within epoch {epoch}, which then had {saved} steps and now has {now}: "
-            "`reshuffle corpus add` has changed that epoch since, as when the job had gone back to an "
-            "earlier one. Resume from a later state, or from one that was saved at an epoch's end"
+    def check(self, part: Slice) -> None:
+        native = part._native
+        saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
+        has_drops = (
+            not saved.dropped
+            or (saved.dropped, saved.digest) in native.drops
+            or (saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses)))
         )
+        if not (has_drops and saved.samples <= own.samples and saved.by_source() <= own.by_source()):
+            known = own.samples if own.samples < saved.samples else "other changes"
+            raise StateMismatch(
+                f"the state was saved after {saved.samples} samples had been added or dropped, and this job "
+                f"knows of {known}: it has lost its record, as on machines that are all new. Launch with one "
+                "of its earlier machines. Or repeat each `reshuffle corpus add` and `drop`, in their order, "
+                "before training begins; after an addition, resume from a state that was saved between epochs"
+            )
+        self._unchecked = ""
+        self.note(part)
+
+    def note(self, part: Slice) -> None:
+        self._of_slice, self._lease_file = part._native.stamp, part._native.lease_file
+
+    def stamp(self) -> str:
+        """It never waits. The corpus may have changed since the slice came, which the lease file tells."""
+        if self._unchecked or not self._lease_file:
+            return self._unchecked
+        with suppress(OSError, ValueError, StateMismatch):
+            said = self._lease_file.read_bytes()
+            while said != (again := self._lease_file.read_bytes()):  # the worker was writing it
+                said = again
+            latest, is_whole, _ = said[8:].decode().partition("\n")
+            if is_whole and Changes.parse(latest).samples > Changes.parse(self._of_slice).samples:
+                self._of_slice = latest  # a worker that restarts empties the file for a while
+        return self._of_slice
 
 
-def check_slice(job: str, changed: int, lease_file: Path) -> None:
-    _of_slice[job] = changed, lease_file
-    if changed < (saved := _of_state.pop(job, 0)):
+def stamped(state: Mapping[str, Any], stamp: str) -> dict[str, Any]:
+    return {**state, "job": f"{state['job']}+{stamp}"} if stamp and state.get("job") else dict(state)
+
+
+def unstamped(state: Mapping[str, Any]) -> tuple[dict[str, Any], str]:
+    job, _, stamp = str(state.get("job")).partition("+")
+    return {**state, "job": job} if stamp else dict(state), stamp
+
+
+def order_of(part: Slice) -> int:
+    """A digest of the additions that an epoch has. A source's order depends on the epoch that it joined."""
+    additions = Changes.parse(part._native.stamp).additions
+    return zlib.crc32(repr([tuple(it) for it in additions if it.epoch <= part.epoch]).encode())
+
+
+def check_order(part: Slice, steps: int | None, order: int | None) -> None:
+    """Raises if the epoch's samples have moved since a state was saved within it. Old states know less."""
+    if part._table and not (steps in (None, part._table.steps.stop) and order in (None, order_of(part))):
         raise StateMismatch(
-            f"the state was saved after {saved} samples had been added or dropped, and this job knows of "
-            f"{changed}: it has lost its record, as on machines that are all new. Launch with one of its "
-            "earlier machines. Or repeat `reshuffle corpus add` and `drop` before training begins; after an "
-            "addition, resume from an epoch's start"
+            f"the state was saved within epoch {part.epoch}, which then had {steps} steps and now has "
+            f"{part._table.steps.stop} in another order: `reshuffle corpus add` has changed that epoch "
+            "since, as when it is repeated on new machines. Launch with one of its earlier machines, "
+            "or resume from a state that was saved between epochs"
         )

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from dataclasses import asdict, dataclass, fields, replace
+from dataclasses import asdict, dataclass, field, fields, replace
 from typing import Any
 
 from reshuffle._changes import stamped, unstamped
@@ -107,19 +107,23 @@ class Saved:
     """What had been handed out, if nothing was committed. The position then means nothing."""
     ranks: list[dict[str, Any]] | None = None
     """Each position with the ranks that it is of, unless one position serves for all."""
+    ranks_per_worker: list[int] | None = None
+    """With a batch sampler, those among which these positions divide each global batch."""
+    stamp: str = field(default="", compare=False)
+    """The changes of the corpus. See `_changes`."""
 
     @classmethod
     def parse(cls, state: Mapping[str, Any]) -> "Saved":
         position = Position(**state)
-        inner = unstamped(position.dataset_state)
+        inner, stamp = unstamped(position.dataset_state)
         inner.pop("at_step", None)  # a note of 0.2.0
         notes = {it.name: inner.pop(it.name) for it in fields(cls) if it.name in inner}
-        return cls(replace(position, dataset=json.dumps(inner) if inner else ""), **notes)
+        return cls(replace(position, dataset=json.dumps(inner) if inner else ""), stamp=stamp, **notes)
 
     def as_dict(self) -> dict[str, Any]:
-        values = ((it, getattr(self, it.name)) for it in fields(self) if it.name != "position")
+        values = ((it, getattr(self, it.name)) for it in fields(self) if it.name not in ("position", "stamp"))
         notes = {it.name: value for it, value in values if value != it.default}
-        inner = stamped(self.position.dataset_state) | notes
+        inner = stamped(self.position.dataset_state, self.stamp) | notes
         return asdict(replace(self.position, dataset=json.dumps(inner) if inner else ""))
 
     @classmethod
@@ -139,7 +143,8 @@ class Saved:
         while trained > len(spans[0]):
             trained -= len(spans.pop(0))
         position = spans[0].position_after(trained)
-        return Saved(position, read_epoch=read_epoch, has_left=read_epoch >= position.next_epoch)
+        has_left = read_epoch >= position.next_epoch
+        return Saved(position, read_epoch=read_epoch, has_left=has_left, stamp=self.stamp)
 
     def by_rank(self) -> dict[str, Position]:
         return {rank: Position(**it["position"]) for it in self.ranks or () for rank in it["of"]}

@@ -172,8 +172,14 @@ class Slice(Samples):
 
     @cached_property
     def divided_samples(self) -> int:
-        """How many samples the members divide: the whole corpus, or what the checkpoint has left."""
-        return rest[1] if (rest := self._native.rest) else self.corpus_samples
+        """How many samples the members divide: the whole epoch's, or what the checkpoint has left.
+
+        In a job with readers, what is left is counted with its holes.
+        """
+        if rest := self._native.rest:
+            return rest[1]
+        table = self._table
+        return len(table.steps) * table.job_readers - table.all_holes if table else self.corpus_samples
 
     @cached_property
     def is_padding(self) -> bool:

@@ -133,7 +133,9 @@ def _joined(pieces: list[Any]) -> Any:
     if joined.dtype.kind != "f" or any(it.dtype.kind == "f" for it in pieces):
         return joined
     if any(int(it.max()) >= 2**63 for it in pieces):
-        raise _BadItem("no type holds the tokens of all these items; give them one in the dataset's transform")
+        raise _BadItem(
+            "no type holds the tokens of all these items; give them one in the dataset's transform"
+        )
     return np.concatenate(pieces, dtype=np.int64, casting="unsafe")
 
 

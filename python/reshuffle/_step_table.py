@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from copy import copy
 from itertools import chain
 
 
@@ -65,6 +66,15 @@ class StepTable:
         if drops >= len(self.drops):
             return self
         return self._with(sorted(set(self.holes).difference(*self.drops[drops:])), self.drops[:drops])
+
+    def laid_out(self, drops: int, most_holes: int) -> "StepTable":
+        """This table as if it had been released with only the first so many drops."""
+        if (drops, most_holes) == (len(self.released.drops), self.most_holes):
+            return self
+        table, released = copy(self), copy(self.as_of(drops))
+        table.released = released.released = released
+        table.most_holes = released.most_holes = most_holes
+        return table
 
     def emptied_since(self, earlier: "StepTable") -> list[int]:
         """The positions in an earlier form of this table whose samples have been dropped since, in order."""

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._changes import check_slice
 from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
@@ -130,7 +129,6 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        check_slice(native.job, native.changed_samples, native.lease_file)
         return Slice(self.socket, native, saved_in)
 
     def validation(

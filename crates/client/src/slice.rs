@@ -11,7 +11,7 @@ use std::{
 use reshuffle_list::ListEntry;
 use reshuffle_plan::{
     Epoch, JobId, Membership,
-    grid::{DroppedCells, StepTable},
+    grid::{ChangeSummary, DroppedCells, StepTable},
     hash::{self, hash_each},
 };
 use reshuffle_wire::local::{
@@ -113,11 +113,11 @@ impl Slice {
         &self.header.worker
     }
 
-    pub fn changed_samples(&self) -> u64 {
-        self.header.changed_samples
+    pub fn changes(&self) -> &ChangeSummary {
+        &self.header.changes
     }
 
-    /// It says how many samples have changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
+    /// It says what has changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
     pub fn lease_file(&self) -> &Path {
         &self.header.lease_file
     }

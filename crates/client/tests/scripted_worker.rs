@@ -82,6 +82,7 @@ impl Machine {
             count: 1,
             corpus_samples: 2,
             changed_samples: 0,
+            changes: Box::default(),
             rest: None,
             steps: None,
             dropped: Default::default(),

@@ -160,8 +160,32 @@ impl Slice {
     }
 
     #[getter]
-    fn changed_samples(&self) -> u64 {
-        self.0.changed_samples()
+    fn stamp(&self) -> &str {
+        &self.0.changes().stamp
+    }
+
+    /// The count and the digest of the dropped samples after each drop.
+    #[getter]
+    fn drops(&self) -> Vec<(u64, u64)> {
+        self.0.changes().drops.clone()
+    }
+
+    fn has_dropped_all(&self, py: Python<'_>, samples: Vec<u64>) -> bool {
+        py.detach(|| {
+            self.0.changes().has_dropped_all(samples.into_iter().map(reshuffle_plan::SampleId).collect())
+        })
+    }
+
+    /// The most holes of any reader before each drop that the release was made with.
+    #[getter]
+    fn most_holes_before(&self) -> &[u32] {
+        &self.0.dropped().most_holes_before
+    }
+
+    /// (steps, most holes of any reader)
+    #[getter]
+    fn next_epoch(&self) -> Option<(u32, u32)> {
+        self.0.steps().map(|it| it.next_epoch)
     }
 
     #[getter]

@@ -7,12 +7,12 @@
 //!
 //! Any change to these messages, the list or the lease file needs a new [version](crate::version::TRAINERS).
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use reshuffle_agreement::newtype;
 use reshuffle_plan::{
     Checkpoint, Classes, Epoch, JobId, Membership, Portion,
-    grid::{DroppedCells, StepTable},
+    grid::{ChangeSummary, DroppedCells, StepTable},
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,16 +33,16 @@ newtype! {
 pub const NO_LEASE: Lease = Lease(0);
 
 /// What the lease file says.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LeaseNote {
     pub lease: Lease,
-    /// As [`SliceHeader::changed_samples`], but up to date. A checkpoint names it, and must not wait for the worker.
-    pub changed_samples: u64,
+    /// As [`ChangeSummary::stamp`], but up to date. A checkpoint names it, and must not wait for the worker.
+    pub stamp: Arc<str>,
 }
 
 impl LeaseNote {
-    pub fn to_bytes(self) -> Vec<u8> {
-        [self.lease.0, self.changed_samples].map(u64::to_le_bytes).concat()
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.lease.0.to_le_bytes(), self.stamp.as_bytes(), b"\n"].concat()
     }
 }
 
@@ -167,6 +167,7 @@ pub struct SliceHeader {
     pub corpus_samples: u64,
     /// How many samples have been added to the job or dropped from it.
     pub changed_samples: u64,
+    pub changes: Box<ChangeSummary>,
     pub rest: Option<RestHeader>,
     /// Present for the training slice of a job with readers.
     pub steps: Option<StepTable>,

@@ -165,6 +165,10 @@ class TrainerLoader(FrameworkLoader):
             else None
         )
 
+    def _next_batches(self) -> int:
+        """Lightning hears of that epoch's length only as it opens."""
+        return len(self)
+
     def _lengths_given(self) -> list[int | None]:
         """Of the Trainer's loaders, one of which is this one or its wrapper."""
         combined = self.trainer.fit_loop._combined_loader

@@ -1,6 +1,6 @@
 """How a machine's ranks divide its slice in a job with readers. See journal/batches-by-step.md.
 
-All three ways have the methods of `RankPositions`. Their memory goes by the holes, and not by the slice.
+All these ways have the methods of `RankPositions`. Their memory goes by the holes, and not by the slice.
 
 A rank that asks for its slice after a `corpus drop` lacks samples that other ranks' slices may still have. So
 no drop since the release changes the number of steps, nor which rank any other sample goes to.
@@ -16,6 +16,8 @@ from reshuffle._step_table import Gaps, StepTable
 from reshuffle.torch._positions import RankPositions, Tail
 from reshuffle.torch._ranks import Ranks
 
+NO_SAMPLE = -1
+
 
 class EqualShare:
     """For a plain DataLoader under "drop" or "pad", whose batches have no room for a hole.
@@ -23,12 +25,15 @@ class EqualShare:
     Ranks take turns through the cells. Each reader fills its holes with samples of its own, so the steps do
     not depend on the membership. Under "drop" those are its last, and the epoch ends so early that all can.
     A sample that was dropped after the release is padded under either tail.
+
+    Args:
+        fills: Whether the last samples fill the holes, in an epoch that may have begun under another tail.
     """
 
-    def __init__(self, table: StepTable, ranks: Ranks, tail: Tail) -> None:
-        self._table, pads = table, tail == "pad"
+    def __init__(self, table: StepTable, ranks: Ranks, tail: Tail, *, fills: bool | None = None) -> None:
+        self._table, pads = table, tail == "pad" if fills is None else not fills
         cells = max(len(table.cells) - (not pads) * table.most_holes * len(table.readers), 0)
-        length = in_parts(cells, ranks.local_ranks, tail)
+        length = None if tail == "uneven" else in_parts(cells, ranks.local_ranks, tail)
         self._turns = RankPositions(ranks.local_rank, ranks.local_ranks, cells, length)
         moved = {} if pads else dict(_last_samples(table.released))
         emptied = set(table.holes).difference(() if pads else table.released.holes)
@@ -83,20 +88,26 @@ class EqualShare:
 
 
 class UnevenShare:
-    """For a plain DataLoader under "uneven". Ranks take turns through the samples, the dropped included."""
+    """For a plain DataLoader under "uneven". Ranks take turns through the samples, the dropped included.
 
-    def __init__(self, table: StepTable, ranks: Ranks) -> None:
+    Args:
+        drops: How many drops have made later samples move up, if not all. The others leave `NO_SAMPLE`.
+    """
+
+    def __init__(self, table: StepTable, ranks: Ranks, drops: int | None = None) -> None:
         whole = table.as_of(0)
         emptied = table.emptied_since(whole)
+        closed = emptied if drops is None else table.as_of(drops).emptied_since(whole)
         self._turns = range(ranks.local_rank, whole.position(whole.cells.stop), ranks.local_ranks)
-        self._emptied = Gaps(emptied)
-        self._lost_turns = Gaps([self._turns.index(it) for it in emptied if it in self._turns])
+        self._emptied, self.gaps = Gaps(emptied), set(emptied).difference(closed)
+        self._lost_turns = Gaps([self._turns.index(it) for it in closed if it in self._turns])
 
     def __len__(self) -> int:
         return self._lost_turns.others_before(len(self._turns))
 
     def position(self, index: int) -> int:
-        return self._emptied.others_before(self._turns[self._lost_turns.other(index)])
+        turn = self._turns[self._lost_turns.other(index)]
+        return NO_SAMPLE if turn in self.gaps else self._emptied.others_before(turn)
 
     def positions(self, run: range) -> Sequence[int]:
         return list(map(self.position, run))
@@ -118,7 +129,7 @@ class UnevenShare:
         return positions
 
     def never_read_from(self, start: int) -> Iterable[int]:
-        return map(self.position, range(min(start, len(self))))
+        return (it for it in map(self.position, range(min(start, len(self)))) if it != NO_SAMPLE)
 
 
 class GlobalBatches(NamedTuple):
@@ -239,6 +250,49 @@ class BatchShare:
             return len(positions)
         times, more = divmod(self._width, len(cells))
         return times * len(positions) + self._table.position(cells[more]) - positions.start
+
+
+class FilledBatchShare:
+    """For a batch sampler, in an epoch that began with a `batch_size` under "drop".
+
+    Some of its last samples have filled holes already, so the rest keeps the steps of that `EqualShare`.
+    """
+
+    def __init__(self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int) -> None:
+        first, end = table.steps.start, max(table.steps.stop - table.most_holes, table.steps.start)
+        self._ranks, self._filled = ranks, EqualShare(table, Ranks(0, 1), "drop")
+        without_holes = StepTable(table.job_readers, table.readers, first, end, (), 0, 0)
+        self._share = BatchShare(without_holes, ranks, batches, start)
+        self.batches, self.samples_before = self._share.batches, self._share.samples_before
+        self._read_again = set(map(self._filled.position, self._share._read_again))
+
+    def __len__(self) -> int:
+        return len(self._share)
+
+    def position(self, index: int) -> int:
+        return self._filled.position(self._share.position(index))
+
+    def positions(self, run: range) -> Sequence[int]:
+        return list(map(self._filled.position, self._share.positions(run)))
+
+    def dropped(self) -> list[int]:
+        return self._together(self._share.dropped(), self._filled.dropped())
+
+    def repeated(self) -> list[int]:
+        return self._together(self._share.repeated(), self._filled.repeated())
+
+    def is_read_once(self, position: int) -> bool:
+        return position not in self._read_again and self._filled.is_read_once(position)
+
+    def read_once(self, positions: Sequence[int]) -> Iterable[int]:
+        return filter(self.is_read_once, positions)
+
+    def never_read_from(self, start: int) -> Iterable[int]:
+        return self.read_once(self._together(self._share.never_read_from(start), self._filled.dropped()))
+
+    def _together(self, of_share: Iterable[int], of_machine: list[int]) -> list[int]:
+        own = of_machine[self._ranks.local_rank :: self._ranks.local_ranks]
+        return [*map(self._filled.position, of_share), *own]
 
 
 def in_parts(total: int, size: int, tail: Tail) -> int:

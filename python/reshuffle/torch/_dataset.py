@@ -1,6 +1,7 @@
 """One rank's samples of its machine's slice, as a map-style dataset."""
 
 import copy
+import json
 import logging
 import operator
 import os
@@ -9,6 +10,7 @@ import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from operator import itemgetter
 from typing import Any, TypeVar, get_args
@@ -16,21 +18,22 @@ from typing import Any, TypeVar, get_args
 import torch.distributed as dist
 from torch.utils.data import get_worker_info
 
-from reshuffle import DividedTwice, Error, Progress, SampleDropped, Slice, StateMismatch, Worker
-from reshuffle._changes import stamped
+from reshuffle import DividedTwice, Error, Progress, SampleDropped, Slice, SliceExpired, StateMismatch, Worker
+from reshuffle._changes import ChangeWatch
 from reshuffle._checkpoint import MAX_COUNT
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
-from reshuffle.torch._by_steps import BatchShare, GlobalBatches, in_parts
+from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatches, in_parts
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.shares import Peers
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
+from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
 from reshuffle.torch._replicas import Replica
-from reshuffle.torch._shared import Cursor, Shared
+from reshuffle.torch._shared import Cursor, Shared, Text
 from reshuffle.torch._view import GlobalBatchSampler, View, counted_in
 
 T = TypeVar("T")
@@ -91,10 +94,14 @@ class Dataset(WorkerDataset[T]):
         self._tail, self._elastic, self._early_start, self._group = tail, elastic, early_start, group
         self._discards = Discards() if discard else None
         self._cursor = Shared(Cursor())
+        # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
+        self._layout = Shared(Text())
+        self._changes = ChangeWatch()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
         self._last_view: View | None = None
+        self._viewed_at = 0
         self._has_rounds = False
         self._loaded_state: dict[str, Any] | None = None
         # The state that the present epoch was resumed from, and whether other ranks may not share its count.
@@ -150,7 +157,7 @@ class Dataset(WorkerDataset[T]):
         if batches != self._batches:
             self._batches = batches
             if cursor.has_epoch:
-                self._start_at(self.part, cursor.start)
+                self._start_at(self._view())
         share, length = partial(self._batch_share, batches), partial(self._batch_count, batches)
         return GlobalBatchSampler(self, global_batch, steps, share, length)
 
@@ -228,11 +235,41 @@ class Dataset(WorkerDataset[T]):
                 "with the number of samples that this rank has trained on since",
                 stacklevel=2,
             )
+        return _state.to_save(self._state_after(consumed, alone=alone), self._changes.stamp())
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
+
+        Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
+        """
+        state, has_epoch = _state.loaded(state), self._cursor.get().has_epoch
+        if state and Meaning.parse(state["tail"]).is_count_stale:
+            raise StateMismatch(
+                f"the loader's count in this state is of the epoch before {state['epoch']}, so its own "
+                f"load_state_dict() would skip samples. {_state.TO_TELL_FIRST}"
+            )
+        if not (state and has_epoch and state["trained"] is None):
+            return self._load(state)
+        # A StatefulDataLoader has drawn its indices by the time that it passes on the state.
+        before = self._view()
+        self._load(state | {"may_shorten_batches": state["tail"] == before.division.tail})
+        if len(self._view().positions) != len(before.positions) and self._view().layout != before.layout:
+            raise StateMismatch(
+                f"samples have been dropped since the state was saved. {_state.TO_TELL_FIRST}"
+            )
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
+        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None}
+
+    # States.
+
+    def _state_after(self, consumed: int | None, *, alone: bool) -> _state.State:
         if not self._cursor.get().has_epoch:
-            return stamped(self._loaded_state or _state.before_any_epoch())
+            return self._loaded_state or _state.before_any_epoch()
         view = self._view()
         if consumed is None:
-            return stamped(view.state(0 if self._is_unread() else None))
+            return self._state_for_a_loader(view)
         if consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
         length, loader = len(view.positions), self._checks.latest_loader()
@@ -241,38 +278,55 @@ class Dataset(WorkerDataset[T]):
         # A count of global batches holds for every rank, so none is asked.
         has_others = self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()
         if self._batches or not has_others:
-            return stamped(view.state(consumed))
+            return view.state(consumed)
         size = loader.batch_size if loader and not loader.is_iterable else None
         is_whole = not 0 < consumed < length - view.start or bool(size and consumed % size == 0)
-        part, trained, is_by_steps = view.part, int(view.start + consumed), is_whole and not self._may_differ
+        part, is_by_steps = view.part, is_whole and not self._may_differ
+        trained, length = int(view.start + consumed) - view.origin, max(length - view.origin, 0)
         own = _counts.Count(self._rank_name(part.worker), part.job, part.epoch, trained, length, is_by_steps)
-        return stamped(_counts.state_of_group(view.division, own, self._group, alone=alone))
+        return _counts.state_of_group(view.division, own, self._group, alone=alone)
 
-    def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
+    def _state_for_a_loader(self, view: View) -> _state.State:
+        """A StatefulDataLoader keeps the count. But if it has read nothing of this epoch, that is stale."""
+        last, place = self._last_read, self._cursor.get().place
+        if last is None or get_worker_info():
+            return view.state(None)
+        is_unread = last != place and not self._checks.latest_loader()
+        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
+        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
+        is_stale = self._checks.check_loaders_count(place, is_overruled=is_unread)
+        state = view.state(0 if is_unread else None)
+        return state | {"tail": str(Meaning.parse(state["tail"])._replace(is_count_stale=is_stale))}
 
-        Never changes the epoch itself: StatefulDataLoader also loads the state of an epoch that is over.
-        """
+    def _load(self, state: dict[str, Any]) -> None:
         self._part_from_other_ranks()
-        state = self._loaded_state = _state.loaded(state)
-        self._last_read = None
+        self._loaded_state, self._last_read = state, None
+        if state and self._cursor.get().has_epoch and self._cursor.get().epoch == state["epoch"]:
+            _state.check_job(state, self.part.job)
+        self._expect(state.get("stamp", ""))
         if not self._cursor.get().has_epoch:
             self._asked_epoch = self._checks.told_epoch = state.get("resume_at", state.get("epoch"))
             return
         if not state or (part := self.part).epoch != state["epoch"]:
             return
+        is_other = _state.Division.saved_in(state).in_outline != self._view().division.in_outline
+        lacks_drops = part._table and not has_drops_of(Meaning.parse(state["tail"]), part)
         # A loader process must not ask for an epoch, so there another division can only raise.
-        may_ask = (self._elastic or part._table) and get_worker_info() is None
-        if may_ask and _state.Division.saved_in(state) != self._view().division:
+        if (self._elastic or part._table) and get_worker_info() is None and (is_other or lacks_drops):
             self._set_epoch(part.epoch, part.members)
             self._loaded_state = state
         else:
-            _state.check_epoch(state, part)
-            self._resume(part, state)
+            self._resume(part, state, is_same_slice=True)
 
-    def __getstate__(self) -> dict[str, Any]:
-        """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None}
+    def _expect(self, stamp: str) -> None:
+        """Holds the job to the changes that a loaded state names: at once, if a slice is in hand."""
+        self._changes.expect(stamp)
+        if stamp and (cursor := self._cursor.get()).has_epoch:
+            with suppress(SliceExpired):
+                try:
+                    self._changes.check(self.part)
+                except StateMismatch:  # the changes may have come after the slice
+                    self._changes.check(Slice.reopen(self._socket, cursor.lease))
 
     # Moving to an epoch.
 
@@ -282,7 +336,7 @@ class Dataset(WorkerDataset[T]):
         try:
             suspicion = self._checks.check_finished_epoch()
         except DividedTwice:  # ranks compare their reads by generation, so every call counts
-            self._start_at(self.part, self._view().start)
+            self._start_at(self._view())
             raise
         late = self._latecomer(epoch, saved) if members is None else None
         if members is None and self._elastic:
@@ -293,7 +347,7 @@ class Dataset(WorkerDataset[T]):
         checkpoint, state = self._resume_point(saved, epoch, members) if saved else (None, None)
         start = int(state["start"]) if state else 0
         if self._elastic and ranks.by_worker:
-            is_common = state and self._tail != "uneven" and not _state.is_by_rank(state)
+            is_common = state and (self._batches or self._tail != "uneven") and not _state.is_by_rank(state)
             check_ranks_agree((epoch, checkpoint, start if is_common else 0), self._group)
         if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
             ranks.check_equal(self._tail)
@@ -305,9 +359,7 @@ class Dataset(WorkerDataset[T]):
         _survivors.note_slice(self._socket, part)
         if part._table and not self._cursor.get().has_epoch:
             self._has_rounds = self._job_in_time().rounds > 1
-        if saved:
-            _state.check_epoch(saved, part)
-        self._resume(part, state)
+        self._resume(part, saved if state or checkpoint else None, is_same_slice=bool(state))
         self._loaded_state, self._loader_resumes, self._resumed_from = None, None, saved
         own = self._view().positions
         if dropped := len(own.dropped()):
@@ -339,6 +391,7 @@ class Dataset(WorkerDataset[T]):
             progress=ranks.local_rank == 0,
             on_wait=MembershipWatch(worker, ranks, is_named=members is not None, then=on_wait),
         )
+        self._changes.check(part)
         ranks.check_membership(epoch, part.members)
         return part
 
@@ -377,24 +430,29 @@ class Dataset(WorkerDataset[T]):
             among = members or sorted(ranks.by_worker or job.members)
             counted = counted_in(ranks, self._tail, self._batches)
             here = _state.Division(job.id, epoch, state["checkpoint"], among, *counted)
-            if here != _state.Division.saved_in(state)._replace(tail=state["tail"].split()[0]):
+            if here != _state.Division.saved_in(state).in_outline:
                 return _state.checkpoint_for(state, here, job.readers), None
-            # Spare the link the earlier rounds, unless other machines may be reading on in the same slices.
-            if job.rounds > 1 and (ranks.by_worker or job.epoch != epoch) and here.tail != "uneven":
+            # Spare the link the earlier rounds, if all ranks resume together and so ask for the same steps.
+            is_together = ranks.by_worker or (job.epoch != epoch and ranks.total(len(among)) == 1)
+            if job.rounds > 1 and is_together and here.tail != "uneven":
                 with suppress(StateMismatch):
                     return _state.checkpoint_for(state, here, job.readers), None
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
-    def _resume(self, part: Slice, state: _state.State | None) -> None:
-        whole = View(part, 0, self._ranks, self._tail, self._batches)
-        start, self._may_differ = whole.start_of(state, self._rank_name(part.worker)) if state else (0, False)
-        self._start_at(part, start)
+    def _resume(self, part: Slice, state: _state.State | None, *, is_same_slice: bool) -> None:
+        view = View(part, 0, self._ranks, self._tail, self._batches)
+        if state:
+            _state.check_epoch(state, part)
+            view = view.resumed(state, is_same_slice=is_same_slice)
+        self._may_differ = bool(state and _state.is_by_rank(state))
+        self._start_at(view)
 
-    def _start_at(self, part: Slice, start: int) -> None:
-        view = View(part, start, self._ranks, self._tail, self._batches)
+    def _start_at(self, view: View) -> None:
+        part, start = view.part, view.start
         if len(view.positions) and not (len(part) or part._table):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
-        self._last_view = view
+        self._last_view, self._viewed_at = view, self._generation + 1
+        self._layout.set(Text(json.dumps(view.kept_layout).encode()))
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
         if self._discards:
@@ -404,7 +462,9 @@ class Dataset(WorkerDataset[T]):
         """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
         if self._trainer_pid != os.getpid() and get_worker_info() is None:
             self._trainer_pid = os.getpid()
-            self._cursor, self._checks = copy.deepcopy((self._cursor, self._checks))
+            self._cursor, self._layout, self._checks = copy.deepcopy(
+                (self._cursor, self._layout, self._checks)
+            )
 
     # Reading.
 
@@ -418,14 +478,17 @@ class Dataset(WorkerDataset[T]):
         if not cursor.has_epoch:
             epoch = self._loaded_state["epoch"] if self._loaded_state else "epoch"
             raise Error(f"this dataset has no epoch yet; call set_epoch({epoch}) first")
-        part = (
-            view.part
-            if view and view.part.lease == cursor.lease
-            else Slice.reopen(self._socket, cursor.lease)
-        )
-        inputs = part, cursor.start, self._ranks, self._tail, self._batches
-        if view is None or (view.part, view.start, view.ranks, view.tail, view.batches) != inputs:
-            view = self._last_view = View(*inputs)
+        if view is None or self._viewed_at != cursor.generation:
+            is_open = view and view.part.lease == cursor.lease
+            part = view.part if view and is_open else Slice.reopen(self._socket, cursor.lease)
+            layout = json.loads(self._layout.get().padded.rstrip(b"\0"))
+            view = View(
+                part, cursor.start, self._ranks, self._tail, self._batches, layout and Layout(*layout)
+            )
+            self._changes.note(part)
+            self._last_view, self._viewed_at = view, cursor.generation
+        if (view.ranks, view.batches) != (self._ranks, self._batches):
+            view = self._last_view = replace(view, ranks=self._ranks, batches=self._batches)
         return view
 
     def _read(self, indices: Sequence[int]) -> list[T]:
@@ -449,35 +512,26 @@ class Dataset(WorkerDataset[T]):
                 size = sum(map(len, map(itemgetter(1), pairs))) if may_gather else None
                 self._discards.add(view.part, read, size)
         # Samples that were dropped while the read waited leave the batch as holes would.
-        least = min(1, len(positions)) if self._batches or self._tail == "uneven" else len(positions)
+        least = min(1, len(indices)) if self._batches or self._tail == "uneven" else len(indices)
         if len(items) < least:
-            items += self._checked_items([_stand_in(view.part, positions[0])] * (least - len(items)))
+            items += self._checked_items(
+                [_stand_in(view.part, next(iter(positions), 0))] * (least - len(items))
+            )
         return items
 
-    def _is_unread(self) -> bool:
-        """Whether this process has read an earlier epoch, and nothing of this one.
-
-        A StatefulDataLoader still has that epoch's count then, which the dataset's state must overrule.
-        """
-        last, place = self._last_read, self._cursor.get().place
-        if last is None or get_worker_info():
-            return False
-        is_unread = last != place and not self._checks.latest_loader()
-        # A wrapper reads single samples, and may begin a pass with others' samples. It first asks the length.
-        is_unread &= self._was_read_as_a_batch or self._measured_at != self._generation
-        self._checks.check_loaders_count(place, is_overruled=is_unread)
-        return is_unread
-
-    def _whole_length(self, part: Slice | None = None) -> int:
+    def _whole_length(self, epochs_on: int | None = None) -> int:
         """This rank's samples in an epoch that is not resumed, or with a batch sampler its steps.
 
-        Not for "uneven" without one. Epochs of a job with readers may differ, unless a slice names one.
+        Not for "uneven" without one. Epochs of a job with readers may differ, so `epochs_on` can name
+        the present one, by 0, or the next, by 1.
         """
         members: Sized
         readers: int | None
-        if part is not None and (table := part._table):
-            members, readers = part.members, table.job_readers
-            steps = table.steps.stop - table.most_holes * (self._tail == "drop" and not self._batches)
+        if epochs_on is not None and (table := (view := self._view()).part._table):
+            members, readers = view.part.members, table.job_readers
+            steps = table.steps.stop - view.layout.filled_steps
+            if epochs_on and (coming := view.part._native.next_epoch):
+                steps = coming[0] - coming[1] * (self._tail == "drop" and not self._batches)
             samples = steps * readers
         else:
             job = self._await_job()
@@ -492,7 +546,7 @@ class Dataset(WorkerDataset[T]):
             per_worker = [max(dist.get_world_size() // len(members), 1)]
         return samples_per_rank(self._tail, samples, len(members), per_worker)
 
-    def _batch_share(self, batches: GlobalBatches) -> BatchShare:
+    def _batch_share(self, batches: GlobalBatches) -> BatchShare | FilledBatchShare:
         if batches != self._batches:
             raise Error("a batch_sampler with another global_batch has taken this one's place")
         return self._view().batch_share
@@ -512,7 +566,7 @@ class Dataset(WorkerDataset[T]):
         """Sets the epoch, and returns the state before its first sample."""
         if state:
             own = _state.for_ranks(state, {self._rank_name(): state["trained"]}) if is_own else state
-            self._loaded_state = _state.loaded(own)
+            self._loaded_state = _state.loaded(own) | {"stamp": self._changes.loaded}
         self._is_beginning = True
         try:
             self.set_epoch(epoch)

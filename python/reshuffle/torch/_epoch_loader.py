@@ -137,7 +137,7 @@ class EpochLoader:
                 "call loader.gather() on every rank before saving",
                 stacklevel=2,
             )
-        return saved.as_dict()
+        return replace(saved, stamp=self.dataset._changes.stamp()).as_dict()
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines.
@@ -162,6 +162,7 @@ class EpochLoader:
                 "so it needs the same machines and batch size; resume from a step that is a multiple of a "
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
+        self.dataset._expect(saved.stamp)
         self.dataset._take_asked_epoch()
         self.dataset._loader_resumes = saved
         self._load(saved)
@@ -291,6 +292,10 @@ class EpochLoader:
         """After how many batches a whole epoch ends, if that is early."""
         return None
 
+    def _next_batches(self) -> int:
+        """Of the epoch that owed batches lead."""
+        return self._reader.next_batches
+
     def _attempts(self, span: Span) -> Generator[Any, None, None]:
         """Yields each batch of a span, or its `Failure`."""
         batches = self._reader.read(span)
@@ -387,7 +392,7 @@ class EpochLoader:
         return range(max([current.start.epoch, *past]), current.epoch + 1)
 
     def _pass_length(self, current: Pass) -> int:
-        epochs, whole = self._epochs_of(current), self._most_batches() or self._reader.epoch_batches
+        epochs, whole = self._epochs_of(current), self._most_batches() or self._next_batches()
         passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
         return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 

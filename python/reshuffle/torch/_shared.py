@@ -37,6 +37,12 @@ class Cursor(NamedTuple):
         return self[:3]
 
 
+class Text(NamedTuple):
+    """A few words, which the zeros after them bring to a fixed size."""
+
+    padded: bytes = bytes(2**14)
+
+
 class Shared(Generic[Numbers]):
     """A tuple of unsigned integers and bytes in shared memory. That has no name, so a crash leaves nothing.
 

@@ -8,7 +8,6 @@ from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
 
-from reshuffle import Slice
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle._position import Position, Span
 from reshuffle.torch._dataset import Dataset
@@ -28,8 +27,8 @@ class SpanReader:
         self.layout = json.dumps({"batch_size": self.batch_size, "workers": replica and replica.layout})
         if self._machines > 1 and loader.batch_size is None:
             raise ValueError("a batch_sampler needs each replica on one machine; give a batch_size instead")
-        self.epoch_batches = self._whole_batches()
-        """In a job with readers, those of the epoch that was opened last."""
+        self.epoch_batches = self.next_batches = self._whole_batches()
+        """In a job with readers, those of the epoch that was opened last, and of the one after it."""
         self._span: Span | None = None
         self._opened_for: list[tuple[Position, int | None]] = []
         self._generation = 0
@@ -63,7 +62,7 @@ class SpanReader:
         self._span, self._first, self._after_first, self._iterators = None, [], None, 0
         state = self.dataset._begin(start.epoch, start.dataset_state if start.is_mid_epoch else None, is_own)
         if self.dataset.part._table:
-            self.epoch_batches = self._whole_batches(self.dataset.part)
+            self.epoch_batches, self.next_batches = map(self._whole_batches, (0, 1))
         batches = max(len(self._loader) * self._machines - start.turn, 0)
         if most is not None:
             batches = min(batches, max(most - (self.epoch_batches - batches), 0))
@@ -87,9 +86,9 @@ class SpanReader:
         rest, self._after_first = self._after_first, None
         yield from rest or islice(self._read_anew(span), len(first), None)
 
-    def _whole_batches(self, part: Slice | None = None) -> int:
+    def _whole_batches(self, epochs_on: int | None = None) -> int:
         drops_last = self._loader.drop_last if self._loader.batch_size else self.dataset.tail == "drop"
-        whole, short = divmod(self.dataset._whole_length(part), self.batch_size)
+        whole, short = divmod(self.dataset._whole_length(epochs_on), self.batch_size)
         return (whole + bool(short and not drops_last)) * self._machines
 
     def _read_anew(self, span: Span) -> Iterator[Any]:

@@ -1,18 +1,22 @@
 """A dataset's saved state, and where it resumes: in the same slice, or in the epoch's rest divided anew."""
 
 import json
-import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from reshuffle import PositionUnknown, Slice, StateMismatch, checkpoint
-from reshuffle._changes import check_steps, unstamped
+from reshuffle._changes import check_order, stamped, unstamped
 from reshuffle._checkpoint import MAX_COUNT, at_step
+from reshuffle.torch._layout import Meaning
 
 VERSION = 2
 TO_DIVIDE_THE_REST = (
     "make the dataset with elastic=True to divide its rest, and give a StatefulDataLoader's state to "
     "reshuffle.torch.load_loader_state()"
+)
+TO_TELL_FIRST = (
+    "Give a StatefulDataLoader's state to reshuffle.torch.load_loader_state(), and load any other before "
+    "set_epoch()"
 )
 
 State = Mapping[str, Any]
@@ -29,20 +33,16 @@ class Division(NamedTuple):
     local_ranks: list[int]
     """For each member, or one number for all."""
     tail: str
-    """The dataset's, or "steps" with a batch sampler. With readers, words follow that tell a changed corpus:
-    "uneven past holes and 2 drops in 19"."""
-
-    @classmethod
-    def of(cls, part: Slice, local_ranks: list[int], tail: str) -> "Division":
-        if tail == "uneven" and (table := part._table) and (table.all_holes or table.drops):
-            tail += f" past holes and {len(table.drops)} drops"
-        if part._table:
-            tail += f" in {part._table.steps.stop}"
-        return cls(part.job, part.epoch, part.checkpoint, list(part.members), local_ranks, tail)
+    """The text of a `Meaning`."""
 
     @property
     def kind_of_tail(self) -> str:
         return self.tail.split()[0]
+
+    @property
+    def in_outline(self) -> "Division":
+        """Without what `View.resumed` can take a count across."""
+        return self._replace(tail=self.kind_of_tail)
 
     @classmethod
     def saved_in(cls, state: State) -> "Division":
@@ -92,7 +92,21 @@ def loaded(state: State) -> dict[str, Any]:
             f"the state has version {version}, and this reshuffle reads only up to version {VERSION}; "
             "install the reshuffle that saved it, or skip load_state_dict() to redo its epoch"
         )
-    return {"checkpoint": None, "trained": None, **unstamped(state)} if state.get("epoch") is not None else {}
+    if state.get("epoch") is None:
+        return {}
+    plain, stamp = unstamped(state)
+    return {"checkpoint": None, "trained": None, "stamp": stamp, **plain}
+
+
+def to_save(state: State, stamp: str) -> dict[str, Any]:
+    """With the stamp, and without what only a loaded state has."""
+    return stamped({name: state[name] for name in before_any_epoch() if name in state}, stamp)
+
+
+def has_begun(state: State) -> bool:
+    """Whether some rank may have trained on a part of its epoch."""
+    layout = Meaning.parse(state["tail"]).layout
+    return bool(state["trained"] != 0 or state["checkpoint"] or (layout and layout.legs))
 
 
 def start_of(state: State, rank: str) -> int:
@@ -113,31 +127,22 @@ def start_of(state: State, rank: str) -> int:
 def start_in(state: State, division: Division, rank: str) -> int:
     """As `start_of`, but raises if the state is of another division."""
     check_job(state, division.job)
-    for name in Division._fields:
-        value = getattr(division, name)
-        # `drops_in` says how to take a count across the drops since.
-        if state[name] != value and not (name == "tail" and state[name].split()[0] == value.split()[0]):
+    outline = Division.saved_in(state).in_outline._asdict()
+    for name, value in division.in_outline._asdict().items():
+        if outline[name] != value:
             other_way = TO_DIVIDE_THE_REST
             if name == "members" and len(value) == len(state[name]):
                 other_way = f"launch with `reshuffle run --members {','.join(state[name])}`, or {other_way}"
-            raise _mismatch(state, name, value, other_way)
-    if state["trained"] is None and drops_in(state) != drops_in(division._asdict()):
-        other_way = "give a StatefulDataLoader's state to reshuffle.torch.load_loader_state()"
-        raise _mismatch(state, "tail", division.tail, other_way)
+            raise _mismatch(outline, name, value, other_way)
     return start_of(state, rank)
-
-
-def drops_in(state: State) -> int:
-    """After how many `corpus drop`s a state counted its samples under "uneven"."""
-    return int(found[1]) if (found := re.search(r"(\d+) drops", state["tail"])) else 0
 
 
 def check_epoch(state: State, part: Slice) -> None:
     """Raises if samples have been added to the epoch that the state has begun."""
     check_job(state, part.job)
-    has_begun = state["trained"] != 0 or state["checkpoint"]
-    if has_begun and state["resume_at"] == part.epoch and part._table:
-        check_steps(part.epoch, int(state["tail"].split()[-1]), part._table.steps.stop)
+    if part._table and has_begun(state) and state["resume_at"] == part.epoch:
+        meaning = Meaning.parse(state["tail"])
+        check_order(part, meaning.steps, meaning.order)
 
 
 def checkpoint_for(state: State, division: Division, readers: int | None) -> str | None:
@@ -168,11 +173,13 @@ def checkpoint_for(state: State, division: Division, readers: int | None) -> str
 
 def _steps_taken(state: State, readers: int) -> int:
     first, trained, ranks = int(state["checkpoint"] or 0), int(state["trained"]), state["local_ranks"]
-    if Division.saved_in(state).kind_of_tail == "steps" or trained in (0, MAX_COUNT):
+    meaning = Meaning.parse(state["tail"])
+    has_legs = meaning.layout and meaning.layout.legs
+    if meaning.kind == "steps" or trained == MAX_COUNT or not (trained or has_legs):
         return first + trained
     steps, beyond = divmod(trained * int(ranks[0]) * len(state["members"]), readers)
     # Ranks that pass over holes are at different steps after equal counts of samples.
-    if beyond or "holes" in state["tail"] or len(set(ranks)) > 1 or readers % len(state["members"]):
+    if beyond or meaning.passes_holes or len(set(ranks)) > 1 or readers % len(state["members"]):
         raise _not_between_steps(readers)
     return first + steps
 

@@ -12,8 +12,11 @@ from typing import Any, cast
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import StateMismatch
+from reshuffle.torch import _state
 from reshuffle.torch._checks.stack import parts_of
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._layout import Meaning
+from reshuffle.torch._view import GlobalBatchSampler
 
 
 def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
@@ -35,17 +38,40 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         )
     if state and _is_count_of_an_earlier_pass(state) and isinstance(loader.sampler, Sized):
         load({})
-        cast(Any, dataset).load_state_dict(state["dataset_state"])
+        own = deepcopy(state["dataset_state"])
+        for it in _states_in(own):
+            it["tail"] = it["tail"] and str(Meaning.parse(it["tail"])._replace(is_count_stale=False))
+        cast(Any, dataset).load_state_dict(own)
         return
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
         load(state)
+        if state:
+            _tell_datasets(loader, state)
         if state and not state["_iterator_finished"] and isinstance(loader.sampler, Sized):
             cast(Any, loader)._get_iterator = partial(_first_iterator, loader, state)
             cast(Any, loader).state_dict = partial(_state_until_then, loader, state)
         return
     load({})
     # After a whole pass the dataset's part may be of the next epoch already.
-    dataset.load_state_dict({} if state["_iterator_finished"] else _counted(state, loader.batch_size or 1))
+    if state["_iterator_finished"]:
+        dataset.load_state_dict({})
+        _tell_datasets(loader, state)
+    else:
+        dataset.load_state_dict(_counted(state, loader))
+
+
+def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
+    """Gives each dataset what cannot wait for the loader: its job's changes, and its epoch's layout."""
+    states = list(filter(None, map(_state.loaded, _states_in(_parts(state)[0]))))
+    is_in_a_pass = not state["_iterator_finished"] and isinstance(loader.sampler, Sized)
+    for dataset in (it for it in parts_of(loader.dataset) if isinstance(it, Dataset)):
+        job = dataset._await_job()
+        for own in (it for it in states if job.readers and it["job"] == job.id):
+            if is_in_a_pass:
+                is_bare = dataset is loader.dataset and type(dataset).__getitem__ is Dataset.__getitem__
+                dataset._load(own | {"may_shorten_batches": is_bare and loader.batch_sampler is not None})
+            else:
+                dataset._expect(own["stamp"])
 
 
 def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
@@ -72,7 +98,9 @@ def _states_in(own: object) -> Iterator[dict[str, Any]]:
 
 
 def _reads_in_order(loader: DataLoader[Any]) -> bool:
-    has_own_batches = loader.batch_size is None and loader.batch_sampler is not None
+    has_own_batches = loader.batch_size is None and not isinstance(
+        loader.batch_sampler, GlobalBatchSampler | None
+    )
     is_sequential = type(loader.sampler) is SequentialSampler and not has_own_batches
     return is_sequential and getattr(loader, "in_order", True)
 
@@ -98,13 +126,21 @@ def _is_count_of_an_earlier_pass(state: Mapping[str, Any]) -> bool:
     return any(it.get("trained") == it["start"] for it in _states_in(state["dataset_state"]))
 
 
-def _counted(state: Mapping[str, Any], batch_size: int) -> Mapping[str, Any]:
+def _counted(state: Mapping[str, Any], loader: DataLoader[Any]) -> Mapping[str, Any]:
     """The dataset's state within the loader's, moved on by the samples that the loader had handed out."""
     own, main = _parts(state)
     if not own or own.get("epoch") is None or own.get("trained") is not None:
         return own or {}
-    steps = main["_sampler_iter_yielded"]
-    samples = (main["_sampler_iter_state"] or {}).get("samples_yielded", steps)
+    steps, since = main["_sampler_iter_yielded"], state.get("_steps_since_snapshot", 0)
+    meaning, of_sampler = Meaning.parse(own["tail"]), main["_sampler_iter_state"] or {}
+    if (steps or since) and "generator" in of_sampler.get("sampler_iter_state", of_sampler):
+        raise StateMismatch("a loader that shuffles has saved this state; finish its epoch with shuffle=True")
     # The batch size may have changed since, so go by the state's own where it shows.
-    samples += state.get("_steps_since_snapshot", 0) * (samples // steps if steps else batch_size)
+    if meaning.kind == "steps":
+        samples = (steps + since) * (meaning.batch_steps or getattr(loader.batch_sampler, "steps", 0))
+    else:
+        samples = of_sampler.get("samples_yielded", steps)
+        samples += since * (samples // steps if steps else loader.batch_size or loader.batch_sampler is None)
+    if (steps or since) and not samples:
+        raise StateMismatch("the state does not say how large its batches were; resume with the same ones")
     return {**own, "start": own["start"] + samples, "trained": own["start"] + samples}

@@ -225,7 +225,7 @@ class Trainer(transformers.Trainer):
         max_steps = before + math.ceil(self.args.num_train_epochs * steps) - epoch * steps
         if max_steps != state.max_steps:
             state.max_steps = max_steps
-            state.compute_steps(self.args, max_steps)  # type: ignore[no-untyped-call]
+            state.compute_steps(self.args, max_steps)
             self._refit_schedule(max_steps)
 
     def _refit_schedule(self, max_steps: int) -> None:

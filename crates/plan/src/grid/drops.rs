@@ -14,6 +14,8 @@ pub struct DroppedCells {
     pub released: Vec<Vec<u64>>,
     /// For each removal since: the cells of the slice whose samples it has dropped.
     pub later: Vec<Vec<u64>>,
+    /// What [`StepTable::most_holes`] was before each of the `released`.
+    pub most_holes_before: Vec<u32>,
 }
 
 impl DroppedCells {
@@ -28,7 +30,11 @@ impl DroppedCells {
         let columns = order.of(&table.readers);
         let with_sample =
             |&cell: &u64| Some((cell, columns.draw((cell % width) as usize, (cell / width) as u32)?.sample));
-        Self { released: by_removal(removals, table.holes.iter().filter_map(with_sample)), later: Vec::new() }
+        Self {
+            released: by_removal(removals, table.holes.iter().filter_map(with_sample)),
+            later: Vec::new(),
+            most_holes_before: whole.most_holes_before(epoch, removals),
+        }
     }
 
     /// With the removals that the job has had since that slice was planned.
@@ -37,7 +43,7 @@ impl DroppedCells {
             None | Some([]) => Vec::new(),
             Some(removals) => by_removal(removals, table.filled_cells().zip(slice.iter().copied())),
         };
-        Self { released: self.released.clone(), later }
+        Self { later, ..self.clone() }
     }
 
     /// The positions in the released slice that the later removals have emptied, in order.

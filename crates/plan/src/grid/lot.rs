@@ -175,8 +175,15 @@ impl Lot {
         ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))))
     }
 
+    /// Of those of these samples, in rising order, that are the lot's.
+    pub(super) fn places_of(&self, tick: Tick, samples: &[SampleId]) -> impl Iterator<Item = Place> {
+        let [first, end] =
+            [self.content.ids.start, self.content.ids.end].map(|id| samples.partition_point(|it| it.0 < id));
+        samples[first..end].iter().map(move |&sample| self.place_of(tick, sample))
+    }
+
     pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
-        self.fillers(tick).chain(self.dropped.iter().map(move |&sample| self.place_of(tick, sample)))
+        self.fillers(tick).chain(self.places_of(tick, &self.dropped))
     }
 
     /// The band that has a place, and its row there.

@@ -21,6 +21,7 @@ mod sample_set;
 mod seat;
 mod shape;
 mod spec;
+mod stamp;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use self::{
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},
+    stamp::ChangeSummary,
     table::StepTable,
 };
 use crate::{Epoch, JobSpec, RandomKey, SampleId, SchemeKind, SizeProfile};

@@ -23,6 +23,10 @@ impl SampleSet {
         self.code.len()
     }
 
+    pub(super) fn code(&self) -> &[u8] {
+        &self.code
+    }
+
     pub fn has(&self, sample: SampleId) -> bool {
         self.ids.binary_search(&sample).is_ok()
     }
@@ -33,7 +37,7 @@ impl SampleSet {
         if kept.len() == self.len() { self.clone() } else { Self::from_iter(kept) }
     }
 
-    fn decode(code: &[u8]) -> Option<Self> {
+    pub(super) fn decode(code: &[u8]) -> Option<Self> {
         let Some((&low_bits, bytes)) = code.split_first() else { return Some(Self::default()) };
         (low_bits < 64 && code.len() <= Self::MAX_CODE_BYTES).then_some(())?;
         let mut bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| u64::from(byte >> bit & 1)));

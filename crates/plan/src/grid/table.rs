@@ -5,9 +5,9 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Grid, Reader, Step};
+use super::{BandIx, Grid, Lot, Reader, Removal, Step, Tick};
 use crate::{
-    Epoch, ReadingOrder, SampleId,
+    Epoch, Place, ReadingOrder, SampleId,
     search::first_where,
     threads::{in_parallel, threads_for},
 };
@@ -28,6 +28,8 @@ pub struct StepTable {
     pub most_holes: u32,
     /// Of all readers together.
     pub all_holes: u64,
+    /// The steps and the `most_holes` that the next epoch will have, unless the corpus changes.
+    pub next_epoch: (Step, u32),
     /// The positions whose samples come in a round before their step's, each with that round. Only workers need them.
     #[serde(skip)]
     pub early: Box<[(usize, u32)]>,
@@ -101,9 +103,9 @@ impl Grid {
             samples.extend(more_samples);
             holes.extend(more_holes);
         }
-        let (steps, counts) = (from_step.min(order.steps())..order.steps(), self.holes_by_reader(epoch));
-        let (most_holes, all_holes) =
-            (counts.iter().max().map_or(0, |&most| most as u32), counts.iter().sum());
+        let (steps, counts) = (from_step.min(order.steps())..order.steps(), HoleCounts::of(self, epoch));
+        let (most_holes, all_holes) = (counts.most(), counts.by_reader.iter().sum());
+        let next = epoch.saturating_add(1);
         (
             samples,
             StepTable {
@@ -113,29 +115,63 @@ impl Grid {
                 holes,
                 most_holes,
                 all_holes,
+                next_epoch: (self.order(next).steps(), HoleCounts::of(self, next).most()),
                 early: early.into(),
                 segments: columns.segments().into(),
             },
         )
     }
 
-    /// Its cost goes by the holes, and not by the corpus.
-    fn holes_by_reader(&self, epoch: Epoch) -> Vec<u64> {
-        let (mut read, mut holes) = (FxHashMap::<_, Range<u32>>::default(), vec![0; self.readers as usize]);
-        for stretch in self.stretches(epoch) {
+    /// The `most_holes` of an epoch before each of these removals, none of which this grid has.
+    pub(super) fn most_holes_before(&self, epoch: Epoch, removals: &[Removal]) -> Vec<u32> {
+        let (mut counts, passes) = (HoleCounts::of(self, epoch), self.passes(epoch));
+        let before = |removal: &Removal| {
+            let most = counts.most();
+            for &(lot, tick) in &passes {
+                counts.add(lot, tick, lot.places_of(tick, &removal.samples));
+            }
+            most
+        };
+        removals.iter().map(before).collect()
+    }
+
+    fn passes(&self, epoch: Epoch) -> Vec<(&Lot, Tick)> {
+        let of_lots = self.lots.iter().map(|lot| (lot, lot.read_in(epoch, 1).concat()));
+        of_lots.flat_map(|(lot, read)| read.into_iter().map(move |(pass, _)| (lot, pass.tick))).collect()
+    }
+}
+
+/// How many holes each reader has in an epoch. Its cost goes by the holes, and not by the corpus.
+struct HoleCounts {
+    /// The rows that the epoch reads.
+    read: FxHashMap<(BandIx, Tick), Range<u32>>,
+    by_reader: Vec<u64>,
+}
+
+impl HoleCounts {
+    fn of(grid: &Grid, epoch: Epoch) -> Self {
+        let mut counts = Self { read: FxHashMap::default(), by_reader: vec![0; grid.readers as usize] };
+        for stretch in grid.stretches(epoch) {
             // A band's stretches of one tick follow each other with no gap.
-            read.entry((stretch.band, stretch.tick)).or_insert(stretch.rows.clone()).end = stretch.rows.end;
+            counts.read.entry((stretch.band, stretch.tick)).or_insert(stretch.rows.clone()).end =
+                stretch.rows.end;
         }
-        for lot in &self.lots {
-            for (pass, _) in lot.read_in(epoch, 1).concat() {
-                for place in lot.holes(pass.tick) {
-                    let (band, row) = lot.row_with(place);
-                    if read.get(&(band.index(), pass.tick)).is_some_and(|rows| rows.contains(&row)) {
-                        holes[band.reader_at(pass.tick, place) as usize] += 1;
-                    }
-                }
+        for (lot, tick) in grid.passes(epoch) {
+            counts.add(lot, tick, lot.holes(tick));
+        }
+        counts
+    }
+
+    fn add(&mut self, lot: &Lot, tick: Tick, places: impl Iterator<Item = Place>) {
+        for place in places {
+            let (band, row) = lot.row_with(place);
+            if self.read.get(&(band.index(), tick)).is_some_and(|rows| rows.contains(&row)) {
+                self.by_reader[band.reader_at(tick, place) as usize] += 1;
             }
         }
-        holes
+    }
+
+    fn most(&self) -> u32 {
+        self.by_reader.iter().max().map_or(0, |&most| most as u32)
     }
 }

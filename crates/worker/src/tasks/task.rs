@@ -103,7 +103,7 @@ impl Task {
             Self::List(task) => Done::List(task.run(disk)),
             Self::Serve(task) => Done::Serve(task.run(disk)),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
-            Self::WriteLease(write, lease) => Done::WriteLease(write(lease).then_some(lease)),
+            Self::WriteLease(write, lease) => Done::WriteLease(write(lease.clone()).then_some(lease)),
         }
     }
 }

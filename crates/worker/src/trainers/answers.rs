@@ -187,6 +187,7 @@ impl TrainerSessions {
             count: plan.samples.len() as u32,
             corpus_samples: state.spec.sizes.samples(),
             changed_samples: state.spec.changed_samples(),
+            changes: self.drops.changes.of(state).summary.clone().into(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
             dropped: self.drops.of(lease, plan, state).cells(),

@@ -1,6 +1,11 @@
 //! Which samples of the released slice have been dropped, also since its release.
 
-use reshuffle_plan::grid::DroppedCells;
+use std::sync::Arc;
+
+use reshuffle_plan::{
+    Epoch,
+    grid::{ChangeSummary, DroppedCells},
+};
 use reshuffle_wire::local::Lease;
 
 use crate::{epoch::EpochState, tasks::SlicePlan};
@@ -12,6 +17,29 @@ pub struct KnownDrops {
     of: Option<(Lease, u64)>,
     cells: DroppedCells,
     withdrawn_positions: Vec<usize>,
+    pub changes: KnownChanges,
+}
+
+/// The summary of the job's changes, which takes a pass over all dropped samples to make.
+#[derive(Default)]
+pub struct KnownChanges {
+    /// The roster's version, the changed samples and the epoch offset.
+    of: Option<(u64, u64, Epoch)>,
+    pub summary: ChangeSummary,
+    /// The summary's, for the lease file.
+    pub stamp: Arc<str>,
+}
+
+impl KnownChanges {
+    /// Brings it up to date.
+    pub fn of(&mut self, state: &EpochState) -> &Self {
+        let of = (state.job.roster.version, state.spec.changed_samples(), state.spec.epoch_offset());
+        if self.of.replace(of) != Some(of) {
+            self.summary = ChangeSummary::of(&state.spec);
+            self.stamp = self.summary.stamp.as_str().into();
+        }
+        self
+    }
 }
 
 impl KnownDrops {

@@ -41,8 +41,11 @@ impl LeaseFile {
     }
 
     pub fn finish_write(&mut self, now: Time, written: Option<LeaseNote>) {
-        (self.says, self.is_being_written) = (written.unwrap_or(self.says), false);
         self.try_again_at = written.is_none().then_some(now + TRY_AGAIN_AFTER);
+        self.is_being_written = false;
+        if let Some(note) = written {
+            self.says = note;
+        }
     }
 
     /// Trainers could read on in a slice that they have given up, so the next epoch waits.

@@ -332,7 +332,8 @@ impl TrainerSessions {
     /// early, and should be called again at once.
     pub fn serve(&mut self, now: Time, Resources { state, cache, pool, out }: Resources) -> bool {
         let lease = self.open_lease(state).map_or(NO_LEASE, |(_, lease)| lease);
-        self.lease_file.set(now, LeaseNote { lease, changed_samples: state.spec.changed_samples() }, pool);
+        let stamp = self.drops.changes.of(state).stamp.clone();
+        self.lease_file.set(now, LeaseNote { lease, stamp }, pool);
         let has_discards_left = self.apply_discards(state, cache);
         self.discards.end_turn();
         if let Some(slice) = state.arriving_slice() {

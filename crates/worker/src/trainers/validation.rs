@@ -153,6 +153,7 @@ impl ValidationSessions {
             count: part.samples.len() as u32,
             corpus_samples: state.spec.sizes.validation_ids().count() as u64,
             changed_samples: 0,
+            changes: Box::default(),
             rest: None,
             steps: None,
             dropped: Default::default(),

@@ -184,14 +184,15 @@ class ReadChecks:
         """The one that last gave the trainer a batch, since `set_epoch`."""
         return reader.loader if (reader := self._turn().latest) else None
 
-    def check_loaders_count(self, place: object, *, is_overruled: bool) -> None:
-        """Raises if a StatefulDataLoader is saving, unless its count is overruled just if it is stale."""
+    def check_loaders_count(self, place: object, *, is_overruled: bool) -> bool:
+        """Whether a StatefulDataLoader is saving a stale count. Raises unless just those are overruled."""
         fetcher = stack.fetcher_in_mid_pass()
         if fetcher and is_overruled != (self._places.get(fetcher, place) != place):
             raise PositionUnknown(
                 "the loader has not read this dataset since set_epoch(), so its state cannot say which epoch "
                 "its count is of. To fix it, save before set_epoch(), or once the loader has read a sample"
             )
+        return bool(fetcher) and is_overruled
 
     def check_resumable(self, consumed: int, length: int) -> None:
         """Raises unless the reads were from the front, since a count does not say which others remain."""

@@ -15,13 +15,13 @@ from itertools import count
 from typing import Any
 
 from reshuffle import Error, Progress, StateMismatch, Unreadable
-from reshuffle._changes import check_steps
+from reshuffle._changes import check_order, order_of
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree, fell_behind
 from reshuffle.torch._stream.share import Room, Sample, Share
-from reshuffle.torch._stream.state import Position, Rest, digest
+from reshuffle.torch._stream.state import EpochOrder, Position, Rest, digest
 
 # The samples last read stay in memory, for a new iterator that goes back across an epoch's end.
 RECENT_BYTES = 16 * 2**20
@@ -44,7 +44,7 @@ class Start:
     """None unless the dataset is elastic."""
     members: list[str] | None
     """Those to name when asking for an epoch."""
-    epoch_steps: dict[int, int]
+    epoch_steps: dict[int, EpochOrder]
     """As in the state that was loaded. Each epoch that is opened is added."""
 
 
@@ -285,7 +285,7 @@ class Epochs:
                 "so its position means nothing here; resume on the machines that it had"
             )
         if table := part._table:
-            check_steps(epoch, start.epoch_steps.setdefault(epoch, table.steps.stop), table.steps.stop)
+            check_order(part, *start.epoch_steps.setdefault(epoch, (table.steps.stop, order_of(part))))
         self.members = part.members
         turns = slice(ranks.local_rank, None, ranks.local_ranks)
         share = Share(part, turns, first, rest, discards=dataset._discards is not None)

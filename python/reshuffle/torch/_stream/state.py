@@ -58,6 +58,8 @@ class Rest:
     """By fingerprint, how much of a sample is done with."""
 
 
+# An epoch's steps, and the digest of its order, which 0.3.0 did not save.
+EpochOrder = tuple[int, int | None]
 # By epoch: an index, and the packed fingerprints of the samples that a rank has drawn from there on.
 Drawn = dict[int, tuple[int, str]]
 
@@ -74,15 +76,14 @@ class State:
     """What an elastic resume needs of each rank."""
     uncommitted: int = 0
     """If the program never committed, the batches handed out. The position is then after those."""
-    epoch_steps: dict[int, int] = field(default_factory=dict)
-    """In a job with readers, the length of each epoch that a rank has begun. Adding samples changes it."""
+    epoch_steps: dict[int, EpochOrder] = field(default_factory=dict)
+    """In a job with readers, for each epoch that a rank has begun. Adding samples changes it."""
 
-    def with_epoch_steps(self, known: Mapping[int, int]) -> "State":
-        positions = self.positions.values()
-        begun = [
-            at for at in self.open_epochs if at in self.rests or any(it.first_undrawn(at) for it in positions)
-        ]
-        return replace(self, epoch_steps={at: known[at] for at in begun if at in known})
+    def with_epoch_steps(self, known: Mapping[int, EpochOrder]) -> "State":
+        positions, epochs = self.positions.values(), self.open_epochs
+        begun = {at for at in epochs if any(it.first_undrawn(at) for it in positions)}
+        begun.update(at for at in self.rests if at >= epochs.start)
+        return replace(self, epoch_steps={at: known[at] for at in sorted(begun) if at in known})
 
     @property
     def is_complete(self) -> bool:
@@ -94,15 +95,16 @@ class State:
         positions = self.positions.values()
         return range(min(it.first_epoch for it in positions), max(it.epoch for it in positions) + 1)
 
-    def as_dict(self) -> dict[str, Any]:
+    def as_dict(self, stamp: str) -> dict[str, Any]:
         """It is one text, since torch.distributed.checkpoint may take each field from another rank."""
         return {
             "stream_version": VERSION,
-            "stream": json.dumps(stamped(vars(self)), default=vars, separators=(",", ":")),
+            "stream": json.dumps(stamped(vars(self), stamp), default=vars, separators=(",", ":")),
         }
 
     @classmethod
-    def parse(cls, saved: Mapping[str, Any]) -> "State":
+    def parse(cls, saved: Mapping[str, Any]) -> tuple["State", str]:
+        """The state and its stamp."""
         if "stream" not in saved:
             raise StateMismatch("this is not a Stream's state; load it into the kind of object that saved it")
         if (version := saved.get("stream_version")) != VERSION:
@@ -111,11 +113,15 @@ class State:
                 "install the reshuffle that saved it"
             )
         try:
-            fields = unstamped(json.loads(saved["stream"], object_hook=_with_numbers_as_keys))
+            fields, stamp = unstamped(json.loads(saved["stream"], object_hook=_with_numbers_as_keys))
             fields["layout"] = [(worker, ranks) for worker, ranks in fields["layout"]]
             fields["positions"] = {rank: Position(**it) for rank, it in fields["positions"].items()}
             fields["rests"] = {epoch: Rest(**it) for epoch, it in fields["rests"].items()}
-            return cls(**fields)
+            orders = fields.get("epoch_steps", {}).items()
+            fields["epoch_steps"] = {
+                at: (it, None) if isinstance(it, int) else tuple(it) for at, it in orders
+            }
+            return cls(**fields), stamp
         except (KeyError, TypeError, ValueError) as error:
             raise StateMismatch(f"the stream's state is damaged ({error!r}); load an earlier one") from error
 

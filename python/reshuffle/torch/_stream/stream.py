@@ -20,7 +20,7 @@ from reshuffle.torch._stream.epochs import Epochs, Start
 from reshuffle.torch._stream.laggards import Meetings
 from reshuffle.torch._stream.ledger import TO_COMMIT, After, Ledger
 from reshuffle.torch._stream.source import Source, Transforms
-from reshuffle.torch._stream.state import Drawn, Position, Rest, State, rank_name
+from reshuffle.torch._stream.state import Drawn, EpochOrder, Position, Rest, State, rank_name
 
 
 class Stream:
@@ -124,7 +124,7 @@ class Stream:
                 f"PositionUnknown. To fix it, {TO_COMMIT}",
                 stacklevel=2,
             )
-        return state.with_epoch_steps(self._epoch_steps).as_dict()
+        return state.with_epoch_steps(self._epoch_steps).as_dict(self.dataset._changes.stamp())
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next iterator go on from there. Call it on every rank.
@@ -135,9 +135,10 @@ class Stream:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
                 out was trained on.
         """
-        saved = State.parse(state)
+        saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
         check_job({"job": saved.job}, self._job.id)
+        self.dataset._changes.expect(stamp)
         if saved.uncommitted and untrained != 0:
             raise PositionUnknown(
                 f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
@@ -180,7 +181,7 @@ class Stream:
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
         self._rests = rests
-        self._epoch_steps: dict[int, int] = {}
+        self._epoch_steps: dict[int, EpochOrder] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
         )
