@@ -1,34 +1,32 @@
 //! A pinned job's changes of its corpus, kept beside `--manifest` for machines that have no record of them.
 //!
-//! `MANIFEST.change-1`, `-2` and so on are each written once, and have what some job had changed since its last one.
-//! Jobs that share a manifest share the numbers, and are told apart by their names and ids.
+//! Every command and node reads and writes them through [`KeptChanges`]. Jobs that share a manifest are told apart by
+//! their names and ids.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_wire::record::JobName;
-use serde::{Deserialize, Serialize};
 
-use crate::{flags::JobFlags, pinning::ManifestPlace};
+use crate::{
+    change_files::{ChangeFiles, Entry},
+    flags::JobFlags,
+    pinning::ManifestPlace,
+};
+
+const TO_PART_TWINS: &str =
+    "give each of the two jobs its own copy of the manifest, on machines that have run it";
 
 pub struct KeptChanges {
-    manifest: ManifestPlace,
-    /// How many files have been read.
-    files: u64,
-    /// With all that those files say of each job.
-    jobs: Vec<Entry>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Entry {
-    job: Option<JobName>,
-    settings: JobSpec,
+    /// Beside each link on the way to the manifest, where 0.3.0 wrote, and last beside the manifest itself.
+    places: Vec<ChangeFiles>,
 }
 
 /// The settings, with their changes, of the jobs that a launch may turn out to continue.
 #[derive(Default)]
 pub struct ChangedJobs {
-    /// Those that have the launch's name, or like it have none.
+    name: Option<JobName>,
+    /// Those that have the launch's name, or like it have none. The one with the latest file is last.
     pub own: Vec<JobSpec>,
     /// Unnamed ones that no name has adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
@@ -38,67 +36,143 @@ impl ChangedJobs {
     pub fn all(&self) -> Vec<JobSpec> {
         [&self.own[..], &self.unadopted].concat()
     }
+
+    /// The scheme of the job that these flags continue, if the files know it. Fails if they know its name only under
+    /// other settings, since a new job of that name would train on what was dropped.
+    pub fn scheme(&self, manifest: &Manifest, job: &JobFlags) -> Result<Option<SchemeKind>> {
+        let (new, meant) = (job.spec(manifest), self.own.iter().filter(|it| continues(job, manifest, it)));
+        let meant = meant.max_by_key(|it| self.name.is_none() && it.scheme == new.scheme);
+        if let (None, Some(name), Some(other)) = (meant, &self.name, self.own.last()) {
+            bail!(
+                "the job {name} has added or dropped samples under other settings ({}); give those, or another \
+                 --job, or under `run` --new-job, to begin without its changes",
+                reshuffle_master::difference(other, &new)
+            );
+        }
+        Ok(meant.map(|it| it.scheme))
+    }
 }
 
 impl KeptChanges {
     /// Reads nothing yet.
-    pub fn beside(manifest: ManifestPlace) -> Self {
-        Self { manifest, files: 0, jobs: Vec::new() }
+    pub fn beside(manifest: &ManifestPlace) -> Self {
+        Self { places: manifest.through_links().into_iter().map(ChangeFiles::beside).collect() }
     }
 
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
-        let mut kept = Self::beside(manifest.clone());
+        let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         kept.catch_up()?;
-        let of =
-            |name| kept.jobs.iter().filter(move |it| it.job.as_ref() == name).map(|it| it.settings.clone());
-        let is_unadopted = |spec: &JobSpec| kept.find(job, spec).is_none() && !kept.is_adopted(spec);
-        Ok(ChangedJobs { own: of(job).collect(), unadopted: of(None).filter(is_unadopted).collect() })
+        let is_unadopted =
+            |spec: &JobSpec| kept.entries_of(name, spec).next().is_none() && !kept.is_adopted(spec);
+        let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
+        Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
     }
 
-    /// Returns once the files durably have all of these changes.
-    pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
-        self.catch_up()?;
-        loop {
-            let kept = self.find(job, spec).map(|number| &self.jobs[number].settings);
-            let Some(settings) = spec.changes_beyond(kept) else { return Ok(()) };
-            let (file, files) = (self.next_file(), self.files);
-            let entry = serde_json::to_vec(&Entry { job: job.cloned(), settings })?;
-            file.create(&mut &entry[..]).with_context(|| format!("cannot write {file}"))?;
-            // Another job may have taken that number.
-            self.catch_up()?;
-            ensure!(self.files > files, "{file} is not there, though it was just written");
+    /// Notes that this job has taken its name over from one with other settings, if the files know of such.
+    pub fn begin_anew(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
+        let (mut kept, name) = (Self::beside(manifest), filed_as(job));
+        if name.is_some() && spec.grid.is_some() {
+            kept.catch_up()?;
         }
-    }
-
-    fn catch_up(&mut self) -> Result<(), CorpusError> {
-        while let Some(bytes) = self.next_file().read()? {
-            let entry = serde_json::from_slice::<Entry>(&bytes).ok().filter(|it| it.settings.is_valid());
-            let entry = entry.ok_or_else(|| self.next_file().damaged())?;
-            match self.find(entry.job.as_ref(), &entry.settings) {
-                Some(number) => {
-                    let kept = &mut self.jobs[number].settings;
-                    *kept = kept.with_changes_of(&entry.settings, 0);
-                }
-                None => self.jobs.push(entry),
-            }
-            self.files += 1;
+        while kept.entries_named(name).last().is_some_and(|(_, last)| !last.is_same_job(spec)) {
+            kept.append(name, spec.clone())?;
         }
         Ok(())
     }
 
-    fn find(&self, job: Option<&JobName>, spec: &JobSpec) -> Option<usize> {
-        self.jobs.iter().position(|it| it.job.as_ref() == job && it.settings.is_same_job(spec))
+    /// That job with the changes that the files have now, if they have any.
+    pub fn look_up(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
+        self.catch_up()?;
+        self.job(filed_as(job), spec)
+    }
+
+    /// As [`Self::look_up`], once the files durably have all of these changes.
+    pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>> {
+        let mut kept = self.look_up(job, spec)?;
+        loop {
+            ensure!(
+                !kept.as_ref().is_some_and(|it| it.has_other_additions_than(spec)),
+                "another job of this name and these settings has added other samples there; {TO_PART_TWINS}"
+            );
+            let Some(settings) = spec.changes_beyond(kept.as_ref()) else { return Ok(kept) };
+            self.append(filed_as(job), settings)?;
+            kept = self.job(filed_as(job), spec)?;
+        }
+    }
+
+    fn catch_up(&mut self) -> Result<(), CorpusError> {
+        self.places.iter_mut().try_for_each(ChangeFiles::catch_up)
+    }
+
+    fn append(&mut self, name: Option<&JobName>, settings: JobSpec) -> Result<()> {
+        self.places
+            .last_mut()
+            .expect("a manifest has a place")
+            .append(&Entry { job: name.cloned(), settings })
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &Entry)> {
+        self.places.iter().flat_map(ChangeFiles::entries)
+    }
+
+    fn entries_named(&self, name: Option<&JobName>) -> impl Iterator<Item = (ManifestPlace, &JobSpec)> {
+        let named = self.entries().filter(move |(_, it)| filed_as(it.job.as_ref()) == name);
+        named.map(|(file, it)| (file, &it.settings))
+    }
+
+    fn entries_of(
+        &self,
+        name: Option<&JobName>,
+        spec: &JobSpec,
+    ) -> impl Iterator<Item = (ManifestPlace, &JobSpec)> {
+        self.entries_named(name).filter(|(_, it)| it.is_same_job(spec))
+    }
+
+    /// In the order of their last files.
+    fn jobs(&self, name: Option<&JobName>) -> impl Iterator<Item = Result<JobSpec, CorpusError>> {
+        let mut jobs = Vec::<&JobSpec>::new();
+        for (_, spec) in self.entries_named(name) {
+            jobs.retain(|it| !it.is_same_job(spec));
+            jobs.push(spec);
+        }
+        jobs.into_iter().filter_map(move |spec| self.job(name, spec).transpose())
+    }
+
+    fn job(&self, name: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
+        self.entries_of(name, spec).try_fold(None::<JobSpec>, |all, (file, more)| match all {
+            None => Ok(Some(more.clone())),
+            Some(all) if all.has_other_additions_than(more) => Err(CorpusError::unusable(
+                file.to_string(),
+                "adds other samples than an earlier file of a job with the same name and settings",
+                TO_PART_TWINS,
+            )),
+            Some(all) => Ok(Some(all.with_changes_of(more, 0).adding_no_earlier_than(more))),
+        })
     }
 
     /// Whether some named job has all of these changes.
     fn is_adopted(&self, spec: &JobSpec) -> bool {
-        let mut named = self.jobs.iter().filter(|it| it.job.is_some() && it.settings.is_same_job(spec));
-        named.any(|it| spec.changes_beyond(Some(&it.settings)).is_none())
+        let mut names = Vec::from_iter(self.entries().filter_map(|(_, it)| filed_as(it.job.as_ref())));
+        names.sort();
+        names.dedup();
+        let mut named = names.into_iter().filter_map(|name| self.job(Some(name), spec).ok()?);
+        named.any(|it| spec.changes_beyond(Some(&it)).is_none())
     }
+}
 
-    fn next_file(&self) -> ManifestPlace {
-        self.manifest.beside(&format!("change-{}", self.files + 1))
-    }
+/// A name that `up` has made up is another on each new machine, so such a job's changes go under none.
+fn filed_as(job: Option<&JobName>) -> Option<&JobName> {
+    job.filter(|name| !is_made_up(name.as_str()))
+}
+
+/// Whether `up` has drawn this name at random, for a job or for its keys in etcd.
+pub fn is_made_up(name: &str) -> bool {
+    let stem = name.split_once('.').map_or(name, |(stem, _)| stem);
+    stem.strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
+fn continues(job: &JobFlags, manifest: &Manifest, earlier: &JobSpec) -> bool {
+    job.resuming(Some(earlier.scheme)).spec(manifest).id() == earlier.id()
 }
 
 /// Lets checks of the corpus allow for the changes that any of `known` has of the job with these flags.
@@ -107,8 +181,7 @@ pub fn allow_for<'a>(
     job: &JobFlags,
     known: impl IntoIterator<Item = &'a JobSpec>,
 ) -> Result<(), CorpusError> {
-    let is_ours = |it: &&JobSpec| job.resuming(Some(it.scheme)).spec(manifest).id() == it.id();
-    let changed = known.into_iter().filter(|it| it.has_changed_corpus()).filter(is_ours);
+    let changed = known.into_iter().filter(|it| it.has_changed_corpus() && continues(job, manifest, it));
     let all = changed.cloned().reduce(|all, more| all.with_changes_of(&more, 0));
     all.map_or(Ok(()), |spec| manifest.allow_for_changes(&spec))
 }

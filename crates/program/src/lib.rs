@@ -1,6 +1,7 @@
 //! What the program's commands share: flags and settings, logs, indexing, and nodes as child processes.
 
 pub mod advice;
+mod change_files;
 pub mod corpus;
 pub mod flags;
 pub mod host;

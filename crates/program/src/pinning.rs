@@ -7,6 +7,7 @@ use std::{
     ffi::{OsStr, OsString},
     fmt, fs,
     io::{self, Read},
+    iter,
     path::{self, Path, PathBuf},
 };
 
@@ -104,9 +105,43 @@ impl ManifestPlace {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
                 outcome => outcome.map(Some).map_err(|cause| CorpusError::reading(path, cause)),
             },
-            // That is how S3 says "not there" to keys that may not list.
-            Self::Url(shared) => shared.read().or_else(|it| if it.is_denied() { Ok(None) } else { Err(it) }),
+            Self::Url(shared) => shared.read(),
         }
+    }
+
+    /// The file whose name has this extension too. `None` only if it is shown that nobody has written it.
+    pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
+        match self {
+            Self::Path(_) => self.beside(extension).read(),
+            Self::Url(shared) => shared.read_beside(extension),
+        }
+    }
+
+    /// The numbers N of the files whose names have the extension `stem` + N too. `None` if they may not be listed.
+    pub fn numbers_beside(&self, stem: &str) -> Result<Option<Vec<usize>>, CorpusError> {
+        let endings = match self.beside(stem) {
+            Self::Url(shared) => shared.endings()?,
+            Self::Path(path) => match endings_of(&path) {
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied) =>
+                {
+                    None
+                }
+                outcome => Some(outcome.map_err(|cause| CorpusError::reading(&path, cause))?),
+            },
+        };
+        let number = |ending: &String| ending.parse().ok().filter(|it: &usize| it.to_string() == *ending);
+        Ok(endings.map(|endings| endings.iter().filter_map(number).collect()))
+    }
+
+    /// This place, and each one that a link leads on to. The last is no link.
+    pub fn through_links(&self) -> Vec<Self> {
+        const MOST_LINKS: usize = 40;
+        let target = |place: &Self| match place {
+            Self::Path(path) => Some(Self::Path(path.parent()?.join(path.read_link().ok()?))),
+            Self::Url(_) => None,
+        };
+        iter::successors(Some(self.clone()), target).take(MOST_LINKS).collect()
     }
 
     /// Returns once it is durable. Does nothing if somebody else has written it first.
@@ -133,15 +168,17 @@ impl ManifestPlace {
         _ = fs::remove_file(&draft);
         outcome
     }
+}
 
-    pub fn damaged(&self) -> CorpusError {
-        let remedy = "put it back, or install the version of reshuffle that wrote it";
-        CorpusError::unusable(
-            self.to_string(),
-            "has a job's changes of its corpus, but cannot be read",
-            remedy,
-        )
-    }
+/// What follows this path in each name of its folder that begins with it.
+fn endings_of(start: &Path) -> io::Result<Vec<String>> {
+    let start = path::absolute(start)?;
+    let (Some(folder), Some(name)) = (start.parent(), start.file_name()) else { return Ok(Vec::new()) };
+    let ending = |entry: fs::DirEntry| {
+        String::from_utf8(entry.file_name().as_encoded_bytes().strip_prefix(name.as_encoded_bytes())?.into())
+            .ok()
+    };
+    fs::read_dir(folder)?.filter_map(|entry| entry.map(ending).transpose()).collect()
 }
 
 impl fmt::Display for ManifestPlace {

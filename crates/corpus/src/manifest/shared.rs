@@ -3,6 +3,8 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use reshuffle_folder::{create_anew, refuse_planted};
@@ -12,6 +14,9 @@ use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path, file_kind::marks,
     progress::ProgressMeter, source::LoneObject,
 };
+
+const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
+const BETWEEN_DENIALS: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct SharedManifest(pub ObjectUrl);
@@ -53,6 +58,34 @@ impl SharedManifest {
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         let mut bytes = Vec::new();
         Ok(LoneObject::new(&self.0)?.download(&mut bytes, &self.path_of_copy())?.then_some(bytes))
+    }
+
+    /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
+    ///
+    /// S3 denies a missing object to keys that may not list. So a denial means that only if no listing shows the
+    /// object, a made-up name is denied too, and the denial repeats while this manifest is served.
+    pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
+        let (file, made_up) = (self.beside(extension), self.beside(&format!("{extension}.none")));
+        let exists = |object: &Self| LoneObject::new(&object.0)?.exists();
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            let denial = match file.read() {
+                Err(error) if error.is_denied() => error,
+                outcome => return outcome,
+            };
+            let may_be_missing = exists(self).is_ok()
+                && exists(&made_up).is_err_and(|it| it.is_denied())
+                && !file.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty));
+            if !may_be_missing {
+                return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
+            }
+        }
+        Ok(None)
+    }
+
+    /// What follows this URL in each object's that begins with it. `None` if they may not be listed.
+    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
+        LoneObject::new(&self.0)?.endings()
     }
 
     /// Does nothing if another has come first.

@@ -137,30 +137,66 @@ impl JobSpec {
         added.sum::<u64>() + grid.dropped_count()
     }
 
+    /// Whether neither copy of a job's settings has all additions of the other. The same ids then mean other samples.
+    pub fn has_other_additions_than(&self, other: &Self) -> bool {
+        self.additions_shared_with(other) < self.additions().len().min(other.additions().len())
+    }
+
+    /// How many of their first additions are of the same samples, wherever those were read.
+    pub fn additions_shared_with(&self, other: &Self) -> usize {
+        let [own, theirs] = [self, other].map(|it| {
+            let added = it.grid.iter().flat_map(GridSpec::added);
+            added.map(|(source, addition)| (&source.name, source.weight, addition.digest))
+        });
+        own.zip(theirs).take_while(|(own, theirs)| own == theirs).count()
+    }
+
     /// With the changes of another copy of the job's settings too, as if they followed the release of this serial.
-    /// Where the two have added different sources, the other copy's are the ones that were confirmed.
+    /// If that [has other additions](Self::has_other_additions_than), those are left out, with the drops from them.
     pub fn with_changes_of(&self, other: &Self, serial: u64) -> Self {
-        let mut spec = self.clone();
+        let (mut spec, shared) = (self.clone(), self.additions_shared_with(other));
         let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
-        if !grid.additions.starts_with(&theirs.additions) {
-            let common = grid.added().zip(theirs.added()).take_while(|(own, it)| own.1 == it.1).count();
-            let lost = grid.added().skip(common).map(|(source, _)| source.samples).sum::<u64>();
-            for removal in &mut grid.removals {
-                removal.samples = removal.samples.retaining(|&id| id.0 < self.sizes.samples() - lost);
-            }
-            (grid.sources, grid.additions) = (theirs.sources.clone(), theirs.additions.clone());
+        let mut same_ids = other.sizes.samples();
+        if shared < grid.additions.len() {
+            same_ids -= theirs.added().skip(shared).map(|(source, _)| source.samples).sum::<u64>();
+        } else if shared < theirs.additions.len() {
+            grid.sources.extend(theirs.sources.iter().skip(grid.sources.len()).cloned());
+            grid.additions.extend_from_slice(&theirs.additions[shared..]);
             spec.sizes = other.sizes.clone();
         }
         for Removal { from_epoch, samples, .. } in &theirs.removals {
-            grid.remove(samples, serial, *from_epoch);
+            match samples.last().is_some_and(|last| last.0 >= same_ids) {
+                true => grid.remove(&samples.retaining(|id| id.0 < same_ids), serial, *from_epoch),
+                false => grid.remove(samples, serial, *from_epoch),
+            }
         }
         spec
+    }
+
+    /// With no addition that begins earlier than it does in another copy.
+    #[must_use]
+    pub fn adding_no_earlier_than(self, other: &Self) -> Self {
+        let theirs = other.grid.iter().flat_map(GridSpec::added).map(|(source, _)| source.added_at);
+        let shared = self.additions_shared_with(other);
+        self.putting_off_additions(theirs.take(shared))
+    }
+
+    /// With each addition in turn beginning no earlier than that epoch, nor than the one before it.
+    #[must_use]
+    pub fn putting_off_additions(mut self, mut epochs: impl Iterator<Item = Option<Epoch>>) -> Self {
+        let sources = self.grid.iter_mut().flat_map(|grid| &mut grid.sources);
+        let mut earliest = None;
+        for source in sources.filter(|source| source.added_at.is_some()) {
+            earliest = earliest.max(epochs.next().flatten().filter(|&it| Some(it) > source.added_at));
+            source.added_at = source.added_at.max(earliest);
+        }
+        self
     }
 
     /// These settings without the removals that an earlier copy has. Absent if that copy lacks no change.
     pub fn changes_beyond(&self, earlier: Option<&Self>) -> Option<Self> {
         let Some(earlier) = earlier else { return self.has_changed_corpus().then(|| self.clone()) };
-        let all = earlier.with_changes_of(self, 0);
+        let all = earlier.with_changes_of(self, 0).adding_no_earlier_than(self);
         let mut new = self.clone();
         new.grid.as_mut()?.removals = all.removals()[earlier.removals().len()..].into();
         (all != *earlier).then_some(new)

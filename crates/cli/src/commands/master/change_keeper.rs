@@ -31,7 +31,7 @@ enum State {
 impl ChangeKeeper {
     pub fn start(manifest: ManifestPlace) -> Self {
         let ((to_keep, jobs), (done, outcomes)) = (mpsc::channel::<(Option<_>, JobSpec)>(), mpsc::channel());
-        let (mut kept, span) = (KeptChanges::beside(manifest), tracing::Span::current());
+        let (mut kept, span) = (KeptChanges::beside(&manifest), tracing::Span::current());
         thread::spawn(move || {
             let (_span, mut logged) = (span.enter(), None);
             for (name, spec) in jobs {
@@ -40,7 +40,7 @@ impl ChangeKeeper {
                     tracing::warn!("cannot keep the corpus's changes beside --manifest: {line}");
                 }
                 logged = outcome.clone().err();
-                _ = done.send(outcome.map(|()| spec.changed_samples()));
+                _ = done.send(outcome.map(|_| spec.changed_samples()));
             }
         });
         Self { to_keep, outcomes, state: State::Kept { changed_samples: 0 } }

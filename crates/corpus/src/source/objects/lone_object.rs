@@ -2,7 +2,7 @@
 
 use std::{fs, io::Write, os::unix::fs::FileExt, path::Path};
 
-use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart};
+use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart, list::PaginatedListOptions};
 
 use super::{Objects, client::block_on, failure::Failure};
 use crate::{
@@ -23,6 +23,31 @@ pub struct LoneObject<'a> {
 impl<'a> LoneObject<'a> {
     pub fn new(url: &'a ObjectUrl) -> Result<Self, CorpusError> {
         Ok(Self { url, bucket: Objects::new(&url.of_bucket(), Patience::Waits)? })
+    }
+
+    pub fn exists(&self) -> Result<bool, CorpusError> {
+        Ok(block_on(self.bucket.head(self.url.path().as_bytes()))?.is_some())
+    }
+
+    /// What follows its name in each name that begins with it. `None` if the store or the keys allow no such listing.
+    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
+        let Some(pages) = &self.bucket.client.pages else { return Ok(None) };
+        let start = self.bucket.object(self.url.path().as_bytes())?;
+        let (mut endings, mut options) = (Vec::new(), PaginatedListOptions::default());
+        loop {
+            let page =
+                self.bucket.retrier.ask(|| pages.list_paginated(Some(start.as_ref()), options.clone()));
+            let page = match block_on(page).map_err(|it| it.about(self.url.to_string(), self.url.store)) {
+                Err(error) if !error.is_transient() => return Ok(None),
+                page => page?,
+            };
+            let names = page.result.objects.iter().map(|it| it.location.as_ref());
+            endings.extend(names.filter_map(|name| name.strip_prefix(start.as_ref())).map(String::from));
+            options.page_token = page.page_token.filter(|token| !token.is_empty());
+            if options.page_token.is_none() {
+                return Ok((!self.bucket.client.raw_pages.take_last().is_truncated).then_some(endings));
+            }
+        }
     }
 
     /// Copies it into `file`, which lies at `path`. Returns whether it exists.

@@ -1,0 +1,159 @@
+//! The files `MANIFEST.change-1`, `-2` and so on. Each is written once, and has what some job had changed since its
+//! last one. Jobs that share a manifest share the numbers. No failure to read a file is taken for the end of them.
+
+use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::CorpusError;
+use reshuffle_plan::JobSpec;
+use reshuffle_wire::record::JobName;
+use serde::{Deserialize, Serialize};
+
+use crate::pinning::ManifestPlace;
+
+const STEM: &str = "change-";
+/// Where files cannot be listed, so many numbers after the last are tried.
+const LONGEST_GAP_SOUGHT: usize = 8;
+/// What an operator leaves in place of a file that is no longer wanted.
+const PLACEHOLDER: &[u8] = b"{}";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    pub job: Option<JobName>,
+    pub settings: JobSpec,
+}
+
+impl Entry {
+    /// JSON whose first field is a checksum of the bytes after it.
+    fn encode(&self) -> Vec<u8> {
+        let fields = &serde_json::to_vec(self).expect("an entry is plain data")[1..];
+        [head_of(fields).as_bytes(), fields].concat()
+    }
+
+    /// The files of 0.3.0 have no checksum. One that does not hold is refused as an unknown field.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let entry = match bytes.split_at_checked(head_of(b"").len()) {
+            Some((head, fields)) if head == head_of(fields).as_bytes() => {
+                serde_json::from_slice::<Self>(&[b"{", fields].concat())
+            }
+            _ => serde_json::from_slice(bytes),
+        };
+        entry.ok().filter(|it| it.settings.is_valid())
+    }
+}
+
+fn head_of(fields: &[u8]) -> String {
+    format!(r#"{{"checksum":"{}","#, &blake3::hash(fields).to_hex()[..16])
+}
+
+/// The files beside one name of a manifest.
+pub struct ChangeFiles {
+    manifest: ManifestPlace,
+    /// One for each file that has been read. A placeholder has none.
+    entries: Vec<Option<Entry>>,
+}
+
+impl ChangeFiles {
+    pub fn beside(manifest: ManifestPlace) -> Self {
+        Self { manifest, entries: Vec::new() }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &Entry)> {
+        (1..).zip(&self.entries).filter_map(|(number, entry)| Some((self.file(number), entry.as_ref()?)))
+    }
+
+    /// Reads the files that have been written since the last call.
+    pub fn catch_up(&mut self) -> Result<(), CorpusError> {
+        // Listed first, so that a file which is written meanwhile does not look like one after a gap.
+        let listed = self.manifest.numbers_beside(STEM)?;
+        if !self.are_all_still_there(listed.as_deref())? {
+            self.entries.clear();
+        }
+        let mut highest = listed.iter().flatten().copied().max();
+        loop {
+            while let Some(entry) = self.read(self.entries.len() + 1)? {
+                self.entries.push(entry);
+            }
+            let next = self.entries.len() + 1;
+            if let Some(later) = highest.filter(|&it| it >= next) {
+                return Err(CorpusError::unusable(
+                    self.file(next).to_string(),
+                    format!("is missing, though the changes of this manifest's jobs go up to {STEM}{later}"),
+                    "put it back or, if it was of a job that is over, write {} into a file of that name",
+                ));
+            }
+            highest = if listed.is_some() { None } else { self.first_after(next)? };
+            if highest.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Tries to write the next file. Another job may take that number first.
+    pub fn append(&mut self, entry: &Entry) -> Result<()> {
+        let number = self.entries.len() + 1;
+        let file = self.file(number);
+        file.create(&mut &entry.encode()[..]).with_context(|| format!("cannot write {file}"))?;
+        let written = self.read(number)?;
+        ensure!(written.is_some(), "{file} is not there, though it was just written");
+        self.entries.extend(written);
+        Ok(())
+    }
+
+    fn are_all_still_there(&self, listed: Option<&[usize]>) -> Result<bool, CorpusError> {
+        let Some(last) = self.entries.last() else { return Ok(true) };
+        let count = self.entries.len();
+        Ok(listed.is_none_or(|numbers| numbers.iter().filter(|it| (1..=count).contains(it)).count() == count)
+            && self.read(count)?.as_ref() == Some(last))
+    }
+
+    fn first_after(&self, missing: usize) -> Result<Option<usize>, CorpusError> {
+        for number in missing + 1..=missing + LONGEST_GAP_SOUGHT {
+            match self.file(number).read() {
+                Ok(Some(_)) => return Ok(Some(number)),
+                Err(error) if !error.is_denied() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    #[allow(clippy::option_option, reason = "a file may be missing, or a placeholder")]
+    fn read(&self, number: usize) -> Result<Option<Option<Entry>>, CorpusError> {
+        let Some(bytes) = self.manifest.read_beside(&format!("{STEM}{number}"))? else { return Ok(None) };
+        if bytes.trim_ascii() == PLACEHOLDER {
+            return Ok(Some(None));
+        }
+        let damaged = || {
+            CorpusError::unusable(
+                self.file(number).to_string(),
+                "has a job's changes of its corpus, but is damaged",
+                "put it back, or install the version of reshuffle that wrote it",
+            )
+        };
+        Entry::decode(&bytes).map(|entry| Some(Some(entry))).ok_or_else(damaged)
+    }
+
+    fn file(&self, number: usize) -> ManifestPlace {
+        self.manifest.beside(&format!("{STEM}{number}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{SchemeKind, SizeProfile};
+
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        let settings = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
+        let entry = Entry { job: "ours".parse().ok(), settings };
+        let mut bytes = entry.encode();
+        assert!(Entry::decode(&bytes) == Some(entry));
+        for bit in 0..bytes.len() * 8 {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(Entry::decode(&bytes).is_none(), "bit {bit}");
+            bytes[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
+}
