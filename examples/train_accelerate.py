@@ -36,7 +36,8 @@ def main():
     if saves:
         accelerator.load_state(options.output / f"checkpoint-{saves}")
 
-    for _epoch in range(loader.next_epoch, options.epochs):
+    for epoch in range(loader.next_epoch, options.epochs):
+        loader.set_epoch(epoch)  # reshuffle
         for step, (images, labels) in enumerate(loader, 1):
             with accelerator.accumulate(model):
                 accelerator.backward(torch.nn.functional.cross_entropy(model(images), labels))

@@ -51,7 +51,8 @@ def main() -> None:
     if step:
         dcp.load(state, checkpoint_id=options.output / str(step))
 
-    for _ in range(loader.next_epoch, options.epochs):
+    for epoch in range(loader.next_epoch, options.epochs):
+        loader.set_epoch(epoch)  # reshuffle
         for n, (images, labels) in enumerate(loader, 1):
             # Ranks have unequal parts of the batch, and FSDP takes the mean of their gradients.
             loss = nn.functional.cross_entropy(sharded.model(images), labels, reduction="sum") / GLOBAL_BATCH

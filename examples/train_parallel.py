@@ -77,6 +77,7 @@ def main():
         dcp.load(state, checkpoint_id=options.output / str(saves))
 
     for epoch in range(loader.next_epoch, options.epochs):
+        loader.set_epoch(epoch)  # reshuffle
         for step, (images, labels) in enumerate(loader, 1):
             loss = stage.step(images, labels)
             loader.commit(step)  # reshuffle

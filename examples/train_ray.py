@@ -42,6 +42,7 @@ def train(config):
                 parts[name].load_state_dict(state)
 
     for epoch in range(loader.next_epoch, config["epochs"]):
+        loader.set_epoch(epoch)  # reshuffle
         for step, (images, labels) in enumerate(loader, 1):
             loss = torch.nn.functional.cross_entropy(ddp_model(images.to(device)), labels.to(device))
             loss.backward()

@@ -48,6 +48,7 @@ def _end_accumulation():
 
 def pytest_addoption(parser):
     parser.addoption("--resume-seeds", default="0:8", help="FIRST:END, for test_stop_and_resume.py")
+    parser.addoption("--training-seeds", default="0:21", help="FIRST:END, for test_drawn_training.py")
 
 
 @pytest.hookimpl(trylast=True)

@@ -68,7 +68,11 @@ class Run:
 
     @cached_property
     def epochs(self):
-        return range(self.loader.next_epoch, EPOCHS)
+        """A resumed loop names only its first epoch, which is the least that a state may ask for."""
+        first = self.loader.next_epoch
+        if self.saves is None:
+            self.loader.set_epoch(first)
+        return range(first, EPOCHS)
 
     def named_epochs(self):
         for epoch in self.epochs:

@@ -357,7 +357,8 @@ def with_accelerate(run):
             raise Stop
 
     try:
-        for _ in range(loader.next_epoch, EPOCHS):
+        for epoch in range(loader.next_epoch, EPOCHS):
+            loader.set_epoch(epoch)
             left = loader.next_pass_length()
             # Only `peek` may look at all of a short rest.
             run.maybe_peek(loader if left > 3 else loader.peek(left), left)

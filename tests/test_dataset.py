@@ -208,14 +208,13 @@ def test_a_state_resumes_past_an_epoch_that_is_over_for_every_rank(up, tail, aft
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 2, "persistent_workers": True}], ids=str)
-def test_under_drop_last_only_the_datasets_length_ends_an_epoch(up, options):
+def test_under_drop_last_the_last_full_batch_ends_an_epoch(up, options):
     dataset = dataset_on(up(1), tail="drop")
     loader = DataLoader(dataset, BATCH, drop_last=True, **options)
     dataset.set_epoch(0)
     next(iter(DataLoader(dataset, 64, drop_last=True, num_workers=1)))
-    with pytest.warns(UserWarning, match=r"consumed=len\(dataset\)"):
-        states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
-    assert [it["resume_at"] for it in states] == [0] * 12
+    states = [dataset.state_dict(number * BATCH) for number, _ in enumerate(loader, 1)]
+    assert [it["resume_at"] for it in states] == [0] * 11 + [1]
     assert dataset.state_dict(len(dataset))["resume_at"] == 1
     dataset.load_state_dict(states[-1])
     dataset.set_epoch(0)
@@ -258,14 +257,17 @@ def resumed_after_its_full_batches(cluster):
     return resumed, state
 
 
-def test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume(up):
-    dataset, state = resumed_after_its_full_batches(up(1))
-    read = []
-    for epoch in range(state["resume_at"], 1):
-        dataset.set_epoch(epoch)
-        read += keys_of(DataLoader(dataset, BATCH, drop_last=True))
-        read += [dataset[index][0] for index in range(len(read), len(dataset))]
-    assert len(read) == 101 % BATCH
+@pytest.mark.parametrize("batches", [11, 12])
+def test_a_loop_may_read_by_hand_what_drop_last_has_left_unless_a_state_has_given_that_up(up, batches):
+    dataset = dataset_on(up(1), tail="drop")
+    dataset.set_epoch(0)
+    read = keys_of(DataLoader(dataset, BATCH, drop_last=True))
+    dataset.state_dict(batches * BATCH)
+    if batches == 12:
+        with pytest.raises(reshuffle.PositionUnknown, match="save only once they are trained on"):
+            dataset[len(read)]
+    else:
+        assert read + [dataset[index][0] for index in range(len(read), len(dataset))] == dataset.part.keys
 
 
 def test_a_loop_from_the_saved_epoch_may_make_a_loader_that_shuffles_under_drop_last(up):

@@ -173,7 +173,9 @@ def test_a_state_with_no_commit_warns_and_loads_only_with_a_count(socket, read, 
         next(iter(pickle.loads(pickle.dumps(loader))))
     with pytest.raises(ValueError, match=f"from 0 to {read} "):
         rest_after(socket, state, untrained=read + 1)
-    assert rest_after(socket, state, untrained=untrained) == ORDER[start:]
+    loader.load_state_dict(state, untrained=untrained)
+    loader.set_epoch(first := loader.next_epoch)
+    assert [place for _ in range(first, EPOCHS) for place in train(loader)] == ORDER[start:]
 
 
 def test_end_epoch_ends_the_loops_epoch_and_vouches_for_no_later_batch(socket):
@@ -250,21 +252,24 @@ def test_batches_that_untrained_leaves_owed_raise_in_a_loop_that_names_no_epoch(
 
 
 @pytest.mark.parametrize("epoch", [0, 1])
-def test_a_loop_that_has_read_next_epoch_starts_there_unless_it_names_another(socket, epoch):
+def test_a_loop_that_has_read_next_epoch_starts_at_the_epoch_that_it_names(socket, epoch):
     train(saver := new_loader(socket), every=4)
     naming, silent = (new_loader(socket, saver.state_dict()) for _ in range(2))
     assert naming.next_epoch == silent.next_epoch == 0
     naming.set_epoch(epoch)
     assert [place for _ in range(epoch, EPOCHS) for place in train(naming)] == ORDER[96:]
-    with pytest.warns(UserWarning, match="starts elsewhere"):
-        assert train(silent) == ORDER[96:101]
+    with pytest.raises(reshuffle.PositionUnknown):
+        train(silent)
 
 
-@pytest.mark.filterwarnings("ignore:this pass has only")
 def test_a_loop_with_its_own_count_of_epochs_may_log_next_epoch(socket):
     train(saver := new_loader(socket), every=4)
     loader = new_loader(socket, saver.state_dict())
     print(loader.next_epoch)
+    with pytest.raises(reshuffle.PositionUnknown, match="your loop's own count") as refusal:
+        train(loader)
+    assert "next_epoch" not in str(refusal.value)
+    loader.set_epoch(1)
     assert [place for _ in range(1, EPOCHS) for place in train(loader)] == ORDER[96:]
 
 
@@ -307,10 +312,10 @@ def test_owed_batches_raise_in_a_loop_that_neither_asks_for_an_epoch_nor_names_o
     train(saver := new_loader(socket), every=4)
     for state in [saver.state_dict(), *(saver.state_dict() for _ in islice(saver, 2))]:
         loader = new_loader(socket, new_loader(socket, state).state_dict())
-        with pytest.raises(reshuffle.PositionUnknown, match=r"next_epoch.*set_epoch.*end_epoch"):
+        with pytest.raises(reshuffle.PositionUnknown, match=r"set_epoch.*end_epoch"):
             next(iter(loader))
-        with pytest.warns(UserWarning, match="starts elsewhere"):
-            assert (loader.next_epoch, places_in(loader)) == (0, ORDER[96:101])
+        loader.set_epoch(0)
+        assert (loader.next_epoch, places_in(loader)) == (0, ORDER[96:101])
 
 
 def test_a_loop_that_stops_at_its_last_batch_has_not_left_its_epoch(socket):

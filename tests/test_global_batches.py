@@ -148,7 +148,7 @@ def test_a_mixture_in_rounds_resumes_with_the_same_global_batches(up, corpus, tm
         (three, [1] * 3, None),
     ]:
         batches, state, datasets = train(cluster, ranks, tail, state=state, stop=stop, is_plain=is_plain)
-        assert cluster is two or datasets[0].part.steps[0] == 2 * len(trained)
+        assert cluster is not three or datasets[0].part.steps[0] == 2 * len(trained)
         trained += batches
     assert trained == expected
 

@@ -308,7 +308,7 @@ def evaluates_on_its_own_batches(run):
 
 def carries_gradients_unnamed(run):
     """Its last step comes after the loop, whose start is computed."""
-    settings = {"first": run.loader.next_epoch}
+    settings = {"first": run.epochs.start}
     for _ in range(settings["first"], EPOCHS):
         for batch in run:
             accumulating(run, batch)
@@ -316,7 +316,7 @@ def carries_gradients_unnamed(run):
 
 
 def goes_on_while_epochs_are_left(run):
-    while run.loader.next_epoch < EPOCHS:
+    while run.epochs and run.loader.next_epoch < EPOCHS:
         for batch in run:
             accumulating(run, batch)
         run.save()

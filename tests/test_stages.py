@@ -70,3 +70,12 @@ def test_the_stages_import_no_framework():
 assert list(reshuffle.bucket(budget=4)(["ab"])) == [["ab"]] and "numpy" not in sys.modules
 assert len(list(reshuffle.pack(1, 1)([[1, 2]]))) == 2 and "torch" not in sys.modules"""
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+@pytest.mark.parametrize(
+    ("wide", "narrow", "token"), [("int32", "uint16", 10**5), ("uint64", "int8", 2**60 + 1)]
+)
+def test_pack_keeps_every_token_of_items_whose_types_differ(wide, narrow, token):
+    items = [np.array([token], wide), np.array([1], narrow)]
+    for given in items, map(torch.from_numpy, items):
+        assert [it.tolist() for it in reshuffle.pack(2, 1)(given)] == [[[token, 1]]]

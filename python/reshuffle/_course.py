@@ -1,7 +1,6 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
 import uuid
-import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -208,8 +207,7 @@ class Course:
         return self.position.next_epoch <= epoch or not self.is_told
 
     def next_epoch(self) -> int:
-        """A program that asks is taken to start its loop there."""
-        self._awaits_loop = False
+        """Asking says nothing about where the loop starts: a program may only log it."""
         # A state of 0.2.0 names the epoch after its owed batches, even if the job has no such epoch.
         if self._loaded and self._read_epoch < 0 and self.start.epoch < self.epoch and not self.is_led:
             _exit.owe(
@@ -264,15 +262,8 @@ class Course:
         if self._awaits_loop:
             raise PositionUnknown(
                 f"epoch {self._read_epoch} was read to its end, but its last batches were not committed. "
-                "Start the loop at loader.next_epoch to give them a pass, or call loader.set_epoch(epoch) "
-                "before each pass. A loop that counts no epochs needs loader.set_epoch(loader.next_epoch) "
-                "after the load. If the loop drops them on purpose, call loader.end_epoch() before saving"
-            )
-        if self._has_left and self.resumes_from and not (current.is_named or current.readings):
-            warnings.warn(
-                f"this pass has only the batches that epoch {self.epoch} still owes, since the program has "
-                "read loader.next_epoch. If its loop starts elsewhere, call loader.set_epoch(epoch)",
-                stacklevel=2,
+                "To fix it, call loader.set_epoch(epoch) before each pass, with your loop's own count of "
+                "epochs. If the loop drops those batches on purpose, call loader.end_epoch() before saving"
             )
         return current
 

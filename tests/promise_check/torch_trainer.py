@@ -183,7 +183,8 @@ def with_epoch_loader(model, optimizer, loader, held_out, plan):
     parallel = torch.nn.parallel.DistributedDataParallel(model)
     commit = getattr(loader, "commit", lambda _: None)  # 0.1.0 and 0.2.0 run this program too
     commit(0)
-    for _ in range(loader.next_epoch, plan.epochs):
+    for epoch in range(loader.next_epoch, plan.epochs):
+        loader.set_epoch(epoch)
         number = 0
         for number, batch in enumerate(loader, 1):
             parallel(**batch)["loss"].backward()
@@ -212,7 +213,8 @@ def with_accelerate(model, optimizer, loader, held_out, plan):
     parallel, optimizer = accelerator.prepare(model, optimizer)
     if last := from_rank_0(lambda: max(SAVED.glob("whole-*"), default=None)):
         accelerator.load_state(last)
-    for _ in range(loader.next_epoch, plan.epochs):
+    for epoch in range(loader.next_epoch, plan.epochs):
+        loader.set_epoch(epoch)
         for number, batch in enumerate(loader, 1):
             with accelerator.accumulate(parallel):
                 accelerator.backward(parallel(**batch)["loss"])

@@ -31,6 +31,8 @@ use crate::{error::ClientError, holdings, wait::OnWait};
 const WORKER_USER: &str = "RESHUFFLE_WORKER_USER";
 /// The longest that any system call blocks, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);
+/// A tick that takes longer shows that the process was suspended, and with it perhaps all that it waits for.
+const LONGEST_TICK: Duration = Duration::from_secs(2);
 
 /// A shorter timeout is stretched up to this, until the worker has said what it waits for. It needs a moment
 /// to learn that from the master.
@@ -53,7 +55,9 @@ pub struct Exchange<'a> {
     socket: &'a Path,
     /// What the caller wants, for the timeout's message: "epoch 3".
     goal: String,
-    started: Instant,
+    /// How long the call has waited as of `looked_at`, without any time for which the process was suspended.
+    waited: Duration,
+    looked_at: Instant,
     timeout: Option<Duration>,
     progress: Progress,
     /// Whether `progress` names the real obstacle.
@@ -67,8 +71,18 @@ impl<'a> Exchange<'a> {
     pub fn new(socket: &'a Path, goal: String, timeout: Option<Duration>, on_wait: OnWait<'a>) -> Self {
         let waiting_for = format!("the worker at {} to answer", socket.display());
         let progress = Progress { waiting_for, ..Progress::default() };
-        let started = Instant::now();
-        Self { socket, goal, started, timeout, progress, knows_cause: false, attached: None, on_wait }
+        let (waited, looked_at) = (Duration::ZERO, Instant::now());
+        Self {
+            socket,
+            goal,
+            waited,
+            looked_at,
+            timeout,
+            progress,
+            knows_cause: false,
+            attached: None,
+            on_wait,
+        }
     }
 
     /// Returns once something listens on the socket.
@@ -220,7 +234,7 @@ impl<'a> Exchange<'a> {
         if self.is_overdue() {
             return Err(ClientError::TimedOut {
                 goal: self.goal.clone(),
-                after: self.started.elapsed(),
+                after: self.waited,
                 waiting_for: self.progress.waiting_for.clone(),
             });
         }
@@ -231,9 +245,12 @@ impl<'a> Exchange<'a> {
         (self.on_wait)(&self.progress).continue_value().ok_or(ClientError::Interrupted)
     }
 
-    fn is_overdue(&self) -> bool {
+    fn is_overdue(&mut self) -> bool {
+        let now = Instant::now();
+        self.waited += (now - self.looked_at).min(LONGEST_TICK);
+        self.looked_at = now;
         let least = if self.knows_cause { Duration::ZERO } else { EXPLAIN_WITHIN };
-        self.timeout.is_some_and(|timeout| self.started.elapsed() >= timeout.max(least))
+        self.timeout.is_some_and(|timeout| self.waited >= timeout.max(least))
     }
 }
 

@@ -12,7 +12,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle._position import Position, Saved, is_loader_state
-from reshuffle.lightning._loader import TrainerLoader
+from reshuffle.lightning._loader import COUNTS, TrainerLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 
 __all__ = ["DataModule"]
@@ -124,7 +124,8 @@ class DataModule(LightningDataModule):
             return  # a subclass's own
         self._has_loaded = True
         loops = trainer._checkpoint_connector._loaded_checkpoint.get("loops", {})
-        saved = self._loader_for(trainer).resume(state_dict["reshuffle"], loops)
+        loader = self._loader_for(trainer)
+        saved = loader.resume(_at_last_step(state_dict["reshuffle"], loops, loader), loops)
         if loops:  # which Lightning loads next
             _align(loops["fit_loop"], saved)
 
@@ -166,6 +167,23 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
     states = [it.get("reshuffle") for it in checkpoint.values() if isinstance(it, dict)]
     states += checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
     return next(({"reshuffle": it} for it in states if is_loader_state(it)), {})
+
+
+def _at_last_step(state: dict[str, Any], loops: dict[str, Any], loader: TrainerLoader) -> dict[str, Any]:
+    """0.1.0 saved all that had been read. Lightning's own counts show which of that had reached a step."""
+    trainer, position = loader.trainer, Saved.parse(state).position
+    if not loops or COUNTS in loops or not position.is_mid_epoch or position.turn:
+        return state
+    counts, accumulation = loops["fit_loop"], trainer.accumulate_grad_batches
+    read = counts["epoch_loop.batch_progress"]["current"]["ready"]
+    steps = counts["epoch_loop.automatic_optimization.optim_progress"]["optimizer"]["step"]["current"]
+    waiting, size = read - steps["completed"] * accumulation, loader.batch_size or 0
+    is_at_last_read = position.dataset_state["start"] == read * size
+    if not (
+        is_at_last_read and trainer.lightning_module.automatic_optimization and 0 < waiting <= accumulation
+    ):
+        return state
+    return Saved(position.at_sample((read - waiting) * size)).as_dict()
 
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:

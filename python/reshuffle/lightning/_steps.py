@@ -43,6 +43,7 @@ class Steps(Callback):
         # The marks of the batch in hand and of the one before, which may be the last epoch's.
         self._mark: Mark | None = last._mark if last and self._course.owes(last.epoch) else None
         self._mark_before: Mark | None = None
+        self._mark_at_backward: Mark | None = None
         # The optimizers that were asked to step since the batch began, and those that have.
         self._asked: set[int] = set()
         self._stepped: set[int] = set()
@@ -82,6 +83,7 @@ class Steps(Callback):
         elif self._is_manual and self._have_all_stepped():
             self._loader._see_step(self._mark_before)
             self._asked, self._stepped = set(), set()
+        self._mark_at_backward = self._mark
         self._has_worked = self._owes_backward = self._loader._may_gather = True
 
     def on_before_optimizer_step(self, _trainer: Any, _module: Any, optimizer: Any) -> None:
@@ -98,6 +100,11 @@ class Steps(Callback):
         if not self._is_manual:
             has_stepped = self._trainer.global_step > self._global_step
             self._asked = {id(it) for it in self._trainer.optimizers if has_stepped}
+            if self._may_keep_its_batch():
+                if has_stepped and self._owes_backward:
+                    self._owes_backward = False
+                    self._loader._see_step(self._mark_at_backward)
+                return
         # A scaler may have skipped a step, or the step came with no `manual_backward`.
         is_unseen = self._asked - self._stepped or (self._stepped and not self._has_worked)
         self._stepped, self._has_worked = self._stepped | self._asked, True
@@ -132,6 +139,11 @@ class Steps(Callback):
     def _end(self) -> Mark | None:
         """The end of the loader's epoch, if that comes with the Trainer's."""
         return self._course.end_mark() if not self._module_fetches and self._ends_with(self.epoch) else None
+
+    def _may_keep_its_batch(self) -> bool:
+        """Whether `training_step` has returned None, and so may train on this batch with a later one."""
+        is_known = self._mark and not self._loader._ranks_may_differ() and not self._loader._program_commits
+        return bool(is_known) and not self._has_worked and not self._loop._num_ready_batches_reached()
 
     def _have_all_stepped(self) -> bool:
         return len(self._stepped) == len(self._trainer.optimizers)

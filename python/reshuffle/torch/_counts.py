@@ -45,7 +45,7 @@ def state_of_group(
         warnings.warn(
             "only this rank can load this state, since the others have not given their counts; "
             "call state_dict(consumed=N) on all ranks at once",
-            stacklevel=4,
+            stacklevel=5,
         )
     state = _state.saved(division, 0, own.trained, own.length)
     return _state.for_ranks(state, {it.rank: it.trained for it in counts or [own]})

@@ -31,9 +31,10 @@ from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks, has_process_group
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._positions import Tail, samples_per_rank
-from reshuffle.torch._ranks import MembershipWatch, check_ranks_agree
+from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._shared import Cursor, Shared, Text
+from reshuffle.torch._skips import Skips
 from reshuffle.torch._view import GlobalBatchSampler, View, counted_in
 
 T = TypeVar("T")
@@ -96,7 +97,7 @@ class Dataset(WorkerDataset[T]):
         self._cursor = Shared(Cursor())
         # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
         self._layout = Shared(Text())
-        self._changes = ChangeWatch()
+        self._changes, self._skips = ChangeWatch(), Skips()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
@@ -272,9 +273,21 @@ class Dataset(WorkerDataset[T]):
             return self._state_for_a_loader(view)
         if consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
-        length, loader = len(view.positions), self._checks.latest_loader()
+        left = len(view.positions) - view.start
         if consumed:
-            self._checks.check_resumable(consumed, length - view.start)
+            indices = self._skips.indices_of(self._generation, consumed)
+            consumed = self._checks.indices_done(consumed, indices, left)
+        state = self._state_of_ranks(view, consumed, alone=alone)
+        if (
+            self._tail != "uneven"
+            and not _state.is_by_rank(state)
+            and self._checks.ends_epoch(consumed, left)
+        ):
+            state["resume_at"] += 1
+        return state
+
+    def _state_of_ranks(self, view: View, consumed: int, *, alone: bool) -> dict[str, Any]:
+        length, loader = len(view.positions), self._checks.latest_loader()
         # A count of global batches holds for every rank, so none is asked.
         has_others = self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()
         if self._batches or not has_others:
@@ -380,6 +393,8 @@ class Dataset(WorkerDataset[T]):
         on_wait: Callable[[Progress], None] | None,
     ) -> Slice:
         """Waits for the slice, unless the job's members are not the process group's workers."""
+        if self._needs_group:
+            check_launcher_was_seen()
         ranks = self._ranks
         part = worker.epoch(
             epoch,
@@ -461,7 +476,7 @@ class Dataset(WorkerDataset[T]):
     def _part_from_other_ranks(self) -> None:
         """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
         if self._trainer_pid != os.getpid() and get_worker_info() is None:
-            self._trainer_pid = os.getpid()
+            self._trainer_pid, self._skips = os.getpid(), Skips()
             self._cursor, self._layout, self._checks = copy.deepcopy(
                 (self._cursor, self._layout, self._checks)
             )
@@ -517,6 +532,8 @@ class Dataset(WorkerDataset[T]):
             items += self._checked_items(
                 [_stand_in(view.part, next(iter(positions), 0))] * (least - len(items))
             )
+        if len(items) < len(indices):
+            self._skips.add(cursor.generation, int(indices[-1]) + 1, len(indices) - len(items))
         return items
 
     def _whole_length(self, epochs_on: int | None = None) -> int:

@@ -16,7 +16,7 @@ from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
 from reshuffle._course import Course, Pass, Reading, is_repeat
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Position, Saved, Span
-from reshuffle.torch import _state
+from reshuffle.torch import _apart, _state
 from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
 from reshuffle.torch._checks.lightning import check_resume
@@ -137,7 +137,8 @@ class EpochLoader:
                 "call loader.gather() on every rank before saving",
                 stacklevel=2,
             )
-        return replace(saved, stamp=self.dataset._changes.stamp()).as_dict()
+        ranks = self.dataset._ranks.per_worker if saved.ranks and self.dataset._batches else None
+        return replace(saved, ranks_per_worker=ranks, stamp=self.dataset._changes.stamp()).as_dict()
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines.
@@ -153,8 +154,8 @@ class EpochLoader:
             if untrained is None:
                 raise self._unknown(saved.untold)
             saved = saved.told(operator.index(untrained))
-        elif untrained == 0 and len(saved.by_rank()) == 1:
-            saved = saved.with_ranks({self._rank: saved.position})
+        elif saved.ranks:
+            saved = _apart.settled(saved, self.dataset, self._rank, were_level=untrained == 0)
         position = saved.position_of(self._rank)
         if position.turn and position.layout != self._reader.layout:
             raise StateMismatch(
@@ -169,10 +170,7 @@ class EpochLoader:
 
     @property
     def next_epoch(self) -> int:
-        """The epoch that the next pass reads.
-
-        To read it after `load_state_dict` says that the loop starts there, unless `set_epoch` follows.
-        """
+        """The epoch that the next pass reads. Start the loop there, and give each epoch to `set_epoch`."""
         self._follow_dataset()
         return self._course.next_epoch()
 
@@ -183,8 +181,7 @@ class EpochLoader:
     def set_epoch(self, epoch: int) -> None:
         """Makes the next pass read this epoch. The dataset's `set_epoch` does the same.
 
-        Call it to jump, after a pass that stopped early, and before each pass if gradients carry over from
-        one epoch to the next. After `load_state_dict`, the saved epoch goes on from the saved batch.
+        Call it before each pass. After `load_state_dict`, the saved epoch goes on from the saved batch.
         """
         self._has_been_named = True
         self._set_epoch(epoch)
@@ -450,6 +447,11 @@ class EpochLoader:
 
     def _load(self, saved: Saved) -> None:
         own = saved.position_of(self._rank)
+        begun = next(
+            (it for it in saved.by_rank().values() if it.is_mid_epoch and it.epoch == own.epoch), None
+        )
+        if begun and not (own.is_mid_epoch or own.is_over):
+            own = begun.at_sample(0)  # it needs the others' layout of the epoch
         # The workers give an epoch only to all ranks, so one that is through with it has an empty pass.
         start = saved.position.with_nothing_left() if saved.position.next_epoch < own.next_epoch else own
         if start is not own and not start.is_mid_epoch:

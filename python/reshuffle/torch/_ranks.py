@@ -126,6 +126,18 @@ def _check_one_launch(launches: Sequence[str | None]) -> None:
             )
 
 
+def check_launcher_was_seen() -> None:
+    """The same with no process group to ask, as far as the launcher's variables tell."""
+    variables = os.environ
+    world, local = variables.get("WORLD_SIZE"), variables.get("LOCAL_WORLD_SIZE")
+    has_others = variables.get("GROUP_WORLD_SIZE", "1") != "1" or bool(world and local and world != local)
+    if has_others and variables.get("RESHUFFLE_MACHINES") == "1":
+        raise MembershipMismatch(
+            "each machine would read the whole corpus from a job of its own, since `reshuffle run` could not "
+            "see that your launcher has several machines; give it --machines N --machine-rank R --head HOST"
+        )
+
+
 def check_ranks_agree(resume: tuple[int, str | None, int], group: "dist.ProcessGroup | None") -> None:
     """Raises on every rank unless all go on from one (epoch, checkpoint, index). A collective call.
 

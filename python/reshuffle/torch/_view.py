@@ -11,6 +11,7 @@ from torch.utils.data import Sampler
 
 from reshuffle import Slice, StateMismatch
 from reshuffle._changes import order_of
+from reshuffle._checkpoint import MAX_COUNT
 from reshuffle.torch import _state
 from reshuffle.torch._by_steps import (
     NO_SAMPLE,
@@ -131,7 +132,7 @@ class View:
         if not (self.part._table and _state.has_begun(state)):
             return replace(self, start=start)
         meaning, is_by_rank = Meaning.parse(state["tail"]), _state.is_by_rank(state)
-        is_loaders_count, is_over = state["trained"] is None, state["resume_at"] != state["epoch"]
+        is_loaders_count, is_over = state["trained"] is None, state["trained"] == MAX_COUNT
         if is_loaders_count and self.batches and meaning.batch_steps not in (None, self.batches.steps):
             raise StateMismatch(f"the state counts global batches of another size. {_state.TO_TELL_FIRST}")
         is_filled = meaning.layout.filled_steps if meaning.layout else meaning.kind == "drop"

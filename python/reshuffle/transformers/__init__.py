@@ -130,7 +130,8 @@ class ReshufflePosition(TrainerCallback, ExportableState):
             cast(dict[str, Any], state.stateful_callbacks)[ReshufflePosition.__name__] = self.state()
 
     def state(self) -> dict[str, Any]:
-        return {"args": {}, "attributes": {}, "loader": self.loader_state and self.loader_state()}
+        loader = self.loader_state and self.loader_state()
+        return {"args": {}, "attributes": {}, "loader": loader, "is_committed": True}
 
 
 class Trainer(transformers.Trainer):
@@ -372,6 +373,8 @@ class Trainer(transformers.Trainer):
         if self._steps is None or saved["loader"] is None:
             raise PositionUnknown(f"a wrapper hides the EpochLoader from the Trainer. To fix it, {TO_COMMIT}")
         epoch, rest = self._steps.resume(saved["loader"], self._untrained)
+        if not saved.get("is_committed") and self._resumed.train_batch_size == self._train_batch_size:
+            rest = self._steps.hold_to_trainers_count(self._resumed.epoch or 0, rest, self._untrained)
         # The resumed epoch may have another length than the loader had before it.
         values = super().set_initial_training_values(args, dataloader)
         epochs, epoch_steps, *unchanged, max_steps = values

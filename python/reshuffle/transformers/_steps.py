@@ -6,8 +6,9 @@ from typing import Any
 from transformers.trainer_callback import TrainerCallback, TrainerControl
 from transformers.trainer_utils import has_length
 
-from reshuffle import StateMismatch
+from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import Mark, Staged, Tally, regroups
+from reshuffle._position import Saved
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._framework_loader import lost_counts
 
@@ -50,6 +51,27 @@ class Steps(TrainerCallback):
         if loader.next_pass_length() == 0:
             loader.set_epoch(loader.next_epoch + 1)
         return loader.next_epoch, self._batches_left() or 0
+
+    def hold_to_trainers_count(self, epochs_trained: float, rest: int, untrained: int | None) -> int:
+        """Returns the batches that are really left of a state that may be of 0.2.0.
+
+        That release could count what a prefetcher held. The Trainer's count shows such batches, but not
+        whether they were held or had been passed over on purpose.
+        """
+        loader, position, whole = self.loader, self.loader._course.position, len(self.loader)
+        is_comparable = rest and position.is_mid_epoch and not (loader._has_readers or position.turn)
+        if not is_comparable or loader.dataset.part.checkpoint or loader._reader._machines > 1:
+            return rest
+        if (unseen := whole - rest - round((epochs_trained - position.epoch) * whole)) <= 0:
+            return rest
+        if untrained is None or not 0 <= untrained <= unseen:
+            raise PositionUnknown(
+                f"an earlier release saved this checkpoint {unseen} batches beyond those that the Trainer "
+                f"counted. If a prefetcher held them, call train(checkpoint, untrained={unseen}). If they "
+                "were passed over on purpose, or the batch size changed in that epoch, pass untrained=0"
+            )
+        count = position.dataset_state["start"] - untrained * loader._reader.batch_size
+        return self.resume(Saved(position.at_sample(count)).as_dict(), 0)[1]
 
     def begin_epoch(self, epoch: int, given: Any) -> Iterable[Any]:
         """Returns the batches for the Trainer to read."""

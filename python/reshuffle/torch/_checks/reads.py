@@ -1,7 +1,6 @@
 """Judges the passes over one dataset, in the trainer's process."""
 
 import os
-import warnings
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -45,10 +44,12 @@ class Turn:
     latest: Reader | None = None
     open_ended: Reader | DirectPass | None = None
     """A pass that may be one rank's share, and whose end has not been seen."""
+    given_up_from: int | None = None
+    """The first of the samples that `drop_last` leaves out, once a state has ended the epoch before them."""
 
 
 class ReadChecks:
-    """Follows the reads of one dataset. If it is off, only their order, for `check_resumable`."""
+    """Follows the reads of one dataset. If it is off, only their order, for `indices_done`."""
 
     def __init__(self, cursor: Shared[Cursor], is_on: bool, outbox: Shared[Summary] | None = None) -> None:
         self.is_on, self._cursor = is_on, cursor
@@ -114,6 +115,8 @@ class ReadChecks:
             )
         if not len(indices) or (process and process.id):
             return
+        if self.is_on and (first := self._last_turn.given_up_from) and first == indices[0]:
+            self._check_not_given_up(first, cursor)
         # An iterable's thread also reads between fetches, so keep all of its reads in one pass.
         if fetch and fetch.loader.is_iterable and not fetch.is_on_this_thread:
             fetch = None
@@ -138,6 +141,14 @@ class ReadChecks:
             current.check(cursor.epoch)
         elif self.is_on and isinstance(current, DirectPass):
             self._check_direct(current, before, cursor.epoch)
+
+    def _check_not_given_up(self, first: int, cursor: Cursor) -> None:
+        if self._last_turn.generation == cursor.generation:
+            raise PositionUnknown(
+                f"state_dict(consumed={first}) has ended epoch {cursor.epoch}, since drop_last leaves out "
+                "the rest, so a resume from it would miss the samples that are being read now. To fix it, "
+                f"save only once they are trained on, or use drop_last=False. {OPT_OUT}"
+            )
 
     # In the trainer's process.
 
@@ -194,8 +205,34 @@ class ReadChecks:
             )
         return bool(fetcher) and is_overruled
 
-    def check_resumable(self, consumed: int, length: int) -> None:
-        """Raises unless the reads were from the front, since a count does not say which others remain."""
+    def indices_done(self, consumed: int, with_skipped: int, length: int) -> int:
+        """How many indices a program's count of samples stands for.
+
+        Raises unless the reads were from the front, since a count does not say which others remain.
+
+        Args:
+            with_skipped: The answer if it has added up its batches' lengths, some of which were short.
+        """
+        reader = self._turn().latest
+        if reader and reader.loader and (size := reader.loader.batch_size) and consumed % size == 0:
+            # It may have multiplied its steps by the batch size instead.
+            ends_a_batch = with_skipped % size == 0 or with_skipped == length
+            if consumed == reader.taken * size or not ends_a_batch:
+                with_skipped = consumed
+        self._check_in_order(with_skipped, length)
+        return with_skipped
+
+    def ends_epoch(self, consumed: int, length: int) -> bool:
+        """Whether only what `drop_last` leaves out remains. Reading that afterwards raises."""
+        loader, turn = self.latest_loader(), self._turn()
+        if not (loader and loader.drops_last and (size := loader.batch_size) and consumed < length):
+            return False
+        if consumed != length - length % size or loader.planned_batches not in (None, length // size):
+            return False
+        turn.given_up_from = consumed
+        return True
+
+    def _check_in_order(self, consumed: int, length: int) -> None:
         turn, direct, left_out = self._turn(), self._passes.get(self), 0
         if turn.latest and (loader := turn.latest.loader):
             seen = turn.latest.summary()
@@ -210,13 +247,6 @@ class ReadChecks:
                 "ones. To fix it, read it from the front, with no shuffle=True, in_order=False or sampler "
                 "of your own, since it is already shuffled; or save the state of a StatefulDataLoader "
                 "instead; or save only between epochs, with consumed=len(dataset)"
-            )
-        if length - left_out <= consumed < length:
-            warnings.warn(
-                f"this state owes the {length - consumed} samples that drop_last leaves out, so a resume "
-                "gives this epoch an empty pass and runs its end again. If that end has been run, such as "
-                "the scheduler's step, save state_dict(consumed=len(dataset))",
-                stacklevel=3,
             )
 
     def _turn(self) -> Turn:

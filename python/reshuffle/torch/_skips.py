@@ -1,0 +1,37 @@
+"""Which batches were short, since some of their samples were dropped while the read waited for them."""
+
+import torch
+from torch.utils.data import get_worker_info
+
+PROCESSES = 64
+# How many of its short batches a process lists. Earlier ones are behind any count, so their sum will do.
+LISTED = 62
+
+
+class Skips:
+    """Shared with the loader's processes, each of which writes only its own part."""
+
+    def __init__(self) -> None:
+        # For each process: the generation and its short batches; the samples that unlisted ones lacked; and
+        # for each listed one the index after it, and the samples that it lacked.
+        self._table = torch.zeros(PROCESSES, 2 + LISTED, 2, dtype=torch.int64, device="cpu").share_memory_()
+
+    def __setstate__(self, state: dict[str, torch.Tensor]) -> None:
+        self._table = state["_table"].share_memory_()
+
+    def add(self, generation: int, end: int, samples: int) -> None:
+        own = self._table[(process.id + 1) % PROCESSES if (process := get_worker_info()) else 0]
+        if own[0, 0] != generation:
+            own.zero_()
+        line = own[2 + int(own[0, 1]) % LISTED]
+        own[1, 0] += line[1]
+        line[0], line[1] = end, samples
+        own[0, 0], own[0, 1] = generation, own[0, 1] + 1
+
+    def indices_of(self, generation: int, samples: int) -> int:
+        """How many indices the batches had that gave so many samples."""
+        parts = self._table[self._table[:, 0, 0] == generation]
+        indices = samples + int(parts[:, 1, 0].sum())
+        for end, lacked in sorted(dict(parts[:, 2:].flatten(0, 1).tolist()).items()):
+            indices += lacked * (end <= indices + lacked)
+        return indices
