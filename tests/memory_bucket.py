@@ -12,10 +12,14 @@ KEYS_A_PAGE = 2
 
 
 @contextlib.contextmanager
-def bucket(monkeypatch, objects, headers=None):
-    """Serves {key: bytes} as `s3://bucket`, with {key: more headers}. Yields the log of (method, key)."""
+def bucket(monkeypatch, objects, headers=None, interfere=lambda _request: None):
+    """Serves {key: bytes} as `s3://bucket`, with {key: more headers}. Yields the log of (method, key).
+
+    `interfere` is given each request, and may return a status, body and headers to send instead.
+    """
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.objects, server.headers, server.log = objects, headers or {}, []
+        server.interfere = interfere
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
         monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
         threading.Thread(target=server.serve_forever, args=[0.05]).start()
@@ -29,8 +33,11 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         url = urlsplit(self.path)
         key = unquote(url.path)[len("/bucket/") :]
+        self.query = dict(parse_qsl(url.query))
         self.server.log.append((self.command, key))
-        status, body, headers = self._object(key) if key else self._page(dict(parse_qsl(url.query)))
+        status, body, headers = self.server.interfere(self) or (
+            self._object(key) if key else self._page(self.query)
+        )
         self.send_response(status)
         for name, value in {"Content-Length": len(body), **headers}.items():
             self.send_header(name, value)

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CorpusError,
     error::{CORRECT_TOKEN_BYTES, PUT_SHARD_BACK},
+    file_kind::Sidecar,
     key::printable,
 };
 
@@ -62,13 +63,21 @@ impl Doubt {
                 "name it in --validation GLOB or --exclude GLOB, or in --train-on GLOB if it is to be trained on"
             }
             DoubtKind::NotData => {
-                "leave it out with --exclude GLOB, or name it in --train-on GLOB if all of it is to be trained on"
+                "leave it out with --exclude GLOB, or name it in --train-on GLOB if all of it counts"
             }
             DoubtKind::Doubled => {
-                "leave one out with --exclude GLOB, or name it in --train-on GLOB if both are to be trained on"
+                "leave one out with --exclude GLOB, or name it in --train-on GLOB if both count"
             }
             DoubtKind::TokenWidth => CORRECT_TOKEN_BYTES,
-            DoubtKind::Damaged => "replace it with a whole copy, or give --exclude its name",
+            DoubtKind::Damaged => match Sidecar::of(self.name.as_bytes()) {
+                Some((Sidecar::EnergonSplits | Sidecar::EnergonCounts, _)) => {
+                    "replace it with a whole copy, or give --exclude .nv-meta"
+                }
+                Some((Sidecar::SparkLog, _)) => {
+                    "replace it with a whole copy, or give --exclude _spark_metadata"
+                }
+                _ => "replace it with a whole copy, or give --exclude its name",
+            },
             DoubtKind::ShortShard => {
                 "replace it with a whole copy, or name it in --train-on GLOB if it is whole"
             }

@@ -157,8 +157,13 @@ pub enum Sidecar {
 }
 
 impl Sidecar {
-    /// Where a table keeps its log.
-    pub const LOG_FOLDERS: [&str; 3] = ["_delta_log", ".hoodie", "metadata"];
+    /// Where a table keeps its log, and the files to ask for if that folder may not be listed. Delta deletes its first
+    /// version only after a checkpoint.
+    pub const LOG_FOLDERS: [(&str, &[&str]); 3] = [
+        ("_delta_log", &["00000000000000000000.json", "_last_checkpoint"]),
+        (".hoodie", &["hoodie.properties"]),
+        ("metadata", &["v1.metadata.json"]),
+    ];
 
     /// Also returns the folder that it speaks for, which is empty or ends in a slash.
     pub fn of(path: &[u8]) -> Option<(Self, &[u8])> {

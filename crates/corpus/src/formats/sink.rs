@@ -29,6 +29,16 @@ pub struct Extent {
     pub uncompressed_size: u64,
     #[serde(serialize_with = "as_bytes", deserialize_with = "in_one_piece")]
     pub hash: [u8; 32],
+    /// For a staged sample, whose stored bytes depend on its key: the start of its hash before compression. A manifest
+    /// does not keep it.
+    pub uncompressed_hash: Option<[u8; 8]>,
+}
+
+impl Extent {
+    /// The same for samples with the same bytes, wherever they lie.
+    pub fn content(&self) -> u64 {
+        u64::from_le_bytes(self.uncompressed_hash.or(self.hash.first_chunk().copied()).unwrap_or_default())
+    }
 }
 
 /// serde takes an array a byte at a time, and indexing writes and reads each hash several times.
@@ -68,7 +78,14 @@ impl Sink for InPlace<'_> {
             return Err(FormatError::refused(problem, "rename the file"));
         }
         let (size, hash) = (self.hasher.count(), self.hasher.finalize().into());
-        (self.on_sample)(Extent { name, offset, size, uncompressed_size: size, hash })?;
+        (self.on_sample)(Extent {
+            name,
+            offset,
+            size,
+            uncompressed_size: size,
+            hash,
+            uncompressed_hash: None,
+        })?;
         self.hasher.reset();
         self.start.clear();
         Ok(())

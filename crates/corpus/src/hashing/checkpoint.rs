@@ -26,6 +26,8 @@ use crate::{
 
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
 const VERSION: u8 = b'6';
+/// Raise it when a record gains a field. Earlier records then fail their checksums, and their files are read again.
+const RECORD_LAYOUT: u8 = 1;
 
 const LENGTH_BYTES: u64 = 8;
 const PART_SAMPLES: usize = 4096;
@@ -79,7 +81,7 @@ impl Checkpoint {
         mut logged: impl FnMut(IndexedFile),
     ) -> Result<Self, CorpusError> {
         let settings = (selection.within_a_file(), manifest::VERSION, reshuffle_compression::compressor());
-        let seed = twox_hash::XxHash3_64::oneshot(&seal(&settings, 0));
+        let seed = twox_hash::XxHash3_64::oneshot(&seal(&(settings, RECORD_LAYOUT), 0));
         let path = beside(manifest_path, ".checkpoint");
         let file = open_or_create(&path, fs::File::options().read(true).append(true));
         let file = file.map_err(CorpusError::writing(&path))?;

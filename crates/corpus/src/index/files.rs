@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use super::{
     classes, held_out,
-    listing::{Listing, names},
+    listing::{Listing, has_todays_checks, names},
     options::IndexOptions,
     ranking::Ranking,
     schemas::{self, SchemaCheck},
@@ -13,9 +13,10 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
+    doubt::DoubtKind,
     file_kind::FileKind,
     filter::Filter,
-    formats::{Context, Conversions, Encoding, Excluded, Input, Partitioning, conversion_hash},
+    formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
     key::printable,
     manifest::{FileNote, Files, Origin, StagedFile},
@@ -78,10 +79,11 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         records: &records,
         outer_lists: &outer_lists,
         exclude: &exclude,
-        is_decided: &is_decided,
+        validation: &validation,
+        train_on: &train_on,
         meter,
     };
-    let Vetted { doubt, notices, exclusions, token_bytes, counts } = vetting.run()?;
+    let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
     findings.notices.extend(notices);
     findings.doubt = doubt;
     // A glob may name a shard that is missing.
@@ -187,10 +189,34 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     {
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
+    let contents = |it: &IndexedFile| {
+        let mut hashes = Vec::new();
+        // The old manifest has only the hashes of stored bytes.
+        if it.parts.is_empty() {
+            let context = Context { conversions: &conversions, ..context(&it.file) };
+            IndexedFile::read(Input::new(source, &it.file, meter), context, None, &mut |sample| {
+                hashes.push(sample.content());
+                Ok(())
+            })?;
+        }
+        for part in &it.parts {
+            hashes.extend(checkpoint.read(part)?.iter().map(Extent::content));
+        }
+        Ok(hashes)
+    };
+    let repeated = match old.as_ref().map(Manifest::origin) {
+        Some(Origin::Files(earlier))
+            if earlier.fingerprint == fingerprint && earlier.selection == *selection =>
+        {
+            earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled)
+        }
+        _ => configs.find_repeated(source, &indexed, contents)?,
+    };
     // The flag that allows missing shards must hide no other doubt.
     findings.doubt = counts
         .find_short(source, &indexed, &exclusions)
-        .or_else(|| find_cut(source, &indexed, is_decided))
+        .or_else(|| find_cut(source, &indexed, |path| train_on.matches(path)))
+        .or(repeated)
         .or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
@@ -243,6 +269,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     }
     // After a touch the manifest stays, and so does the checkpoint, which vouches for the files' new stamps.
     if let Some(old) = old.as_ref().filter(|old| old.path() == path)
+        && has_todays_checks(old)
         && samples >= LEAST_SAMPLES_TO_KEEP
         && checkpoint.bytes() <= MOST_CHECKPOINT_BYTES_A_SAMPLE * samples
         && matches!(old.origin(), Origin::Files(earlier) if earlier.differs_only_in_stamps(&files))

@@ -112,6 +112,11 @@ pub fn is_training(folder: &[u8]) -> bool {
     split_name(folder, 0).is_some_and(|name| name.is_training() && name.others.is_empty())
 }
 
+/// Whether the name that a dataset gives one of its splits means training data, as `train_sft` does.
+pub fn names_training(split: &[u8]) -> bool {
+    split_name(split, 0).is_some_and(|name| name.is_training())
+}
+
 /// Whether the name that a dataset gives one of its splits means held-out data. `en` and `dev_Latn` do not.
 pub fn is_held_out(split: &[u8]) -> bool {
     split_name(split, 0)

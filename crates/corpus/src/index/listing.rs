@@ -16,14 +16,31 @@ use super::{
     vetting::OuterLists,
 };
 use crate::{
-    CorpusError, Format, IndexStage, Selection,
+    CorpusError, Format, IndexStage, Manifest, Selection,
     file_kind::{FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
-    manifest::{Files, Findings},
+    manifest::{Files, Findings, Origin},
     progress::ProgressMeter,
     source::{File, Source},
 };
+
+/// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
+/// before it begins on a cached manifest. No file need be hashed again for that.
+const CHECKS: u32 = 0x7665_7401;
+const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
+
+fn with_checks(fingerprint: u128) -> u128 {
+    u128::from(CHECKS) << CHECKS_SHIFT | fingerprint & ((1 << CHECKS_SHIFT) - 1)
+}
+
+/// Whether all of this version's checks were made when the manifest was.
+pub fn has_todays_checks(manifest: &Manifest) -> bool {
+    match manifest.origin() {
+        Origin::Files(files) => files.fingerprint == with_checks(files.fingerprint),
+        _ => manifest.parts().iter().all(|part| has_todays_checks(&part.manifest)),
+    }
+}
 
 pub struct Listing {
     /// Sorted by path.
@@ -207,7 +224,7 @@ pub fn is_unchanged(
     })?;
     let outer_lists = OuterLists::find(source, &indexed.selection)?;
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
-    Ok(!is_in_question.into_inner() && sum == indexed.fingerprint)
+    Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
 }
 
 impl Listing {
@@ -238,7 +255,7 @@ impl Listing {
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let outer_lists = OuterLists::find(source, selection)?;
-        let fingerprint = fingerprint.wrapping_add(outer_lists.fingerprint());
+        let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
         let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 

@@ -35,9 +35,15 @@ pub fn index(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let manifest = open_or_make(location, manifest_path, options, progress)?;
-    if let Origin::Files(files) = manifest.origin() {
-        options.raise(files.findings.doubt.as_ref())?;
+    let mut manifest = open_or_make(location, manifest_path, options, progress)?;
+    if !options.has_begun && !listing::has_todays_checks(&manifest) {
+        let again = IndexOptions { refresh: true, ..options.clone() };
+        manifest = setting_aside(manifest_path, || open_or_make(location, manifest_path, &again, progress))?;
+    }
+    for source in manifest.parts().iter().map(|part| &part.manifest).chain([&manifest]) {
+        if let Origin::Files(files) = source.origin() {
+            options.raise(files.findings.doubt.as_ref())?;
+        }
     }
     manifest.warn_of_what_it_leaves_out();
     Ok(manifest)

@@ -97,7 +97,10 @@ impl Ranking<'_> {
         {
             let read = parts.par_iter().map(|&(file, part)| {
                 Ok(Vec::from_iter(
-                    self.checkpoint.read(part)?.into_iter().map(|sample| ranked((file, sample))),
+                    self.checkpoint
+                        .read(part)?
+                        .into_iter()
+                        .map(|it| ranked((file, Extent { uncompressed_hash: None, ..it }))),
                 ))
             });
             let read = read.collect::<Result<Vec<_>, CorpusError>>()?;

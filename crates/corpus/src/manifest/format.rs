@@ -24,7 +24,7 @@ use crate::{
 };
 
 pub const MAGIC: &[u8; 19] = b"reshuffle manifest\n";
-/// Raise it when indexing gains a check or finds other samples, so that no new job begins on a cached manifest.
+/// Raise it when indexing finds other samples, so that no new job begins on a cached manifest.
 pub const VERSION: u8 = b'7';
 /// That of 0.1.0.
 pub const FIRST_VERSION: u8 = b'5';
@@ -58,7 +58,8 @@ pub struct Files {
     pub selection: Selection,
     /// Whether files such as a README were passed over, as they are among rows and tokens.
     pub skips_metadata: bool,
-    /// The wrapping sum of the other files' fingerprints, which a listing in any order can check.
+    /// The wrapping sum of the other files' fingerprints, which a listing in any order can check. Its top bits say
+    /// which checks indexing has made.
     pub fingerprint: u128,
     /// Those that are read in place and hold no sample, so that no entry speaks for them.
     pub without_samples: Vec<File>,

@@ -17,7 +17,10 @@ pub fn scan(manifest: &Manifest) -> impl Iterator<Item = Result<Vec<(File, Exten
             SampleName::from_key_suffix(&path[path_bytes..]).ok_or_else(|| manifest.damaged_at(sample))?;
         path.truncate(path_bytes);
         let uncompressed_size = uncompressed_size.unwrap_or(size);
-        Ok((File { path, stamp }, Extent { name, offset, size, uncompressed_size, hash }))
+        Ok((
+            File { path, stamp },
+            Extent { name, offset, size, uncompressed_size, hash, uncompressed_hash: None },
+        ))
     };
     batches_of_ids(manifest.sizes().all_samples()).map(move |ids| {
         let entries = manifest.entries(ids.clone())?.into_par_iter().enumerate();

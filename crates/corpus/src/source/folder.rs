@@ -1,7 +1,7 @@
 //! A folder tree on a local or mounted disk, or one file there.
 
 use std::{
-    ffi::OsStr,
+    ffi::{OsStr, OsString},
     fs,
     io::{self, ErrorKind},
     os::unix::{
@@ -174,14 +174,25 @@ impl Source for Folder {
         let Some(root) = self.root.canonicalize().ok().filter(|_| self.only.is_none()) else {
             return Ok(None);
         };
-        Ok(root.ancestors().skip(1).find_map(|folder| {
-            let logs = Sidecar::LOG_FOLDERS.into_iter().flat_map(|log| {
-                let entries = fs::read_dir(folder.join(log)).into_iter().flatten().flatten();
-                entries.map(move |entry| Path::new(log).join(entry.file_name()))
-            });
-            let mut records = logs.filter_map(|path| Some(Sidecar::of(path.as_os_str().as_bytes())?.0));
-            Some((records.find(|record| record.is_log())?, shown(folder)))
-        }))
+        for folder in root.ancestors().skip(1) {
+            for (log, usual_names) in Sidecar::LOG_FOLDERS {
+                let path = folder.join(log);
+                let names: Vec<OsString> = match fs::read_dir(&path)
+                    .map_err(|cause| CorpusError::reading(&path, cause))
+                {
+                    Ok(entries) => entries.flatten().map(|entry| entry.file_name()).collect(),
+                    Err(error) if error.is_transient() => return Err(error),
+                    Err(_) => {
+                        usual_names.iter().filter(|name| path.join(name).exists()).map(Into::into).collect()
+                    }
+                };
+                let kind = |name| Some(Sidecar::of(Path::new(log).join(name).as_os_str().as_bytes())?.0);
+                if let Some(log) = names.iter().filter_map(kind).find(|record| record.is_log()) {
+                    return Ok(Some((log, shown(folder))));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {

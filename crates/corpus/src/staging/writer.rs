@@ -107,9 +107,10 @@ impl Writer<'_> {
             let uncompressed_size = sample.len() as u64;
             let key = name.key(path);
             debug_assert!(may_be_compressed(&key), "a trainer would take the stored size for the sample's");
+            let uncompressed_hash = blake3::hash(&sample).as_bytes().first_chunk().copied();
             let stored = compress(&key, &sample).unwrap_or(sample);
             let (size, hash) = (stored.len() as u64, blake3::hash(&stored).into());
-            (Extent { name, offset: 0, size, uncompressed_size, hash }, stored)
+            (Extent { name, offset: 0, size, uncompressed_size, hash, uncompressed_hash }, stored)
         };
         for (extent, stored) in self.batch.par_drain(..).map(store).collect::<Vec<_>>() {
             (self.output)(&stored)?;

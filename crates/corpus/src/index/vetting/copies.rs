@@ -20,8 +20,11 @@ static COPY_MARK: LazyLock<Regex> =
 
 pub fn find(corpus: &Vetting) -> Verdict {
     let mut namesakes = BTreeMap::<_, Vec<_>>::new();
-    for file in corpus.shards().filter(|file| !(corpus.is_decided)(&file.path)) {
-        namesakes.entry(original_name(&file.path)).or_default().push(file);
+    for file in corpus.shards().filter(|file| !corpus.is_waived(&file.path)) {
+        namesakes
+            .entry((corpus.validation.matches(&file.path), original_name(&file.path)))
+            .or_default()
+            .push(file);
     }
     for files in namesakes.values().filter(|files| files.len() > 1) {
         let mut by_start = BTreeMap::new();

@@ -18,12 +18,12 @@ pub struct Counts(pub(super) BTreeMap<Vec<u8>, (u64, String)>);
 pub fn find_cut(
     source: &dyn Source,
     files: &[IndexedFile],
-    is_decided: impl Fn(&[u8]) -> bool,
+    is_waived: impl Fn(&[u8]) -> bool,
 ) -> Option<Doubt> {
     let shards = || files.iter().filter(|it| FileKind::by_name(&it.file.path).is_shard());
     let mut usual = UsualEnds::default();
     shards().for_each(|shard| usual.add(shard.note.end, shard.samples.count));
-    shards().filter(|shard| !is_decided(&shard.file.path)).find_map(|shard| {
+    shards().filter(|shard| !is_waived(&shard.file.path)).find_map(|shard| {
         let problem = format!("looks cut short: {}", usual.sign_of_a_cut(shard.note.end)?);
         Some(Doubt::new(DoubtKind::ShortShard, source.name(&shard.file.path), problem))
     })

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::yaml;
 use crate::{
     file_kind::FileKind,
     formats::{Excluded, parquet_summary},
@@ -20,8 +21,6 @@ const MAX_NAMES: usize = 10_000_000;
 #[derive(Clone, PartialEq)]
 pub enum Role {
     Training,
-    /// It is for training in the configuration with this name, and is not in the default one.
-    OtherConfig(String),
     /// It is of the split with this name.
     HeldOut(String),
     /// The list's own reader would not give all of it. The text says why, and the list's name follows it.
@@ -31,23 +30,26 @@ pub enum Role {
 }
 
 impl Role {
-    pub fn is_for_training(&self) -> bool {
-        matches!(self, Self::Training | Self::OtherConfig(_))
-    }
-
-    pub fn in_split(name: &str) -> Self {
-        if held_out::is_held_out(name.as_bytes()) { Self::HeldOut(name.into()) } else { Self::Training }
+    /// Beside a split that is named for training, any other is held out, whatever its name.
+    pub fn in_split<'a>(name: &str, mut all_splits: impl Iterator<Item = &'a str>) -> Self {
+        let is_training = |name: &str| held_out::names_training(name.as_bytes());
+        let is_held_out =
+            held_out::is_held_out(name.as_bytes()) || !is_training(name) && all_splits.any(is_training);
+        if is_held_out { Self::HeldOut(name.into()) } else { Self::Training }
     }
 }
 
 type Roles = dyn Fn(&str) -> Option<Role> + Send;
+type ConfigNames = dyn Fn(&str) -> Option<(String, bool)> + Send;
 
 /// Paths are relative to the folder that the list speaks for.
 pub struct FileList {
     /// `None` for a file that it does not list.
     pub role: Box<Roles>,
-    /// The training files that it names in full.
-    pub required: Vec<String>,
+    /// For a card: a file's configuration, and whether that is another than the default.
+    pub config: Box<ConfigNames>,
+    /// The files of its splits that it names in full.
+    pub required: Vec<(String, Role)>,
     /// How many samples it says that tar shards have. Other shards count their own.
     pub counts: Vec<(String, u64)>,
     /// What its own reader passes over.
@@ -59,15 +61,21 @@ pub type Document = (String, Vec<u8>);
 
 impl FileList {
     pub fn of_roles(role: impl Fn(&str) -> Option<Role> + Send + 'static) -> Self {
-        Self { role: Box::new(role), required: Vec::new(), counts: Vec::new(), exclusions: BTreeMap::new() }
+        Self {
+            role: Box::new(role),
+            config: Box::new(|_| None),
+            required: Vec::new(),
+            counts: Vec::new(),
+            exclusions: BTreeMap::new(),
+        }
     }
 
     /// If a name repeats, its last role counts.
     fn of_names(names: impl IntoIterator<Item = (String, Role)>) -> Self {
         let names = names.into_iter().map(|(name, role)| (name.trim_start_matches("./").to_owned(), role));
         let roles: FxHashMap<_, _> = names.collect();
-        let training = roles.iter().filter(|(_, role)| **role == Role::Training);
-        let required = training.map(|(name, _)| name.clone()).collect();
+        let in_splits = roles.iter().filter(|(_, role)| matches!(role, Role::Training | Role::HeldOut(_)));
+        let required = in_splits.map(|(name, role)| (name.clone(), role.clone())).collect();
         Self { required, ..Self::of_roles(move |path| roles.get(path).cloned()) }
     }
 
@@ -82,13 +90,18 @@ impl FileList {
             split_parts: BTreeMap<String, Option<Vec<String>>>,
             exclude: Option<Vec<String>>,
         }
-        let Splits { split_parts, exclude } = serde_saphyr::from_slice(text).ok()?;
+        let Splits { split_parts, exclude } = yaml::read(text)?;
         let (has_training, mut room, mut names) = (split_parts.contains_key("train"), MAX_NAMES, Vec::new());
-        for (split, patterns) in split_parts {
-            let role =
-                if has_training && split != "train" { Role::HeldOut(split) } else { Role::in_split(&split) };
+        for (split, patterns) in &split_parts {
+            let role = if has_training && split != "train" {
+                Role::HeldOut(split.clone())
+            } else {
+                Role::in_split(split, split_parts.keys().map(String::as_str))
+            };
             names.extend(
-                expand(patterns.unwrap_or_default(), &mut room)?.into_iter().map(|it| (it, role.clone())),
+                expand(patterns.clone().unwrap_or_default(), &mut room)?
+                    .into_iter()
+                    .map(|it| (it, role.clone())),
             );
         }
         names.sort_by_key(|(_, role)| *role == Role::Training);
@@ -124,8 +137,7 @@ impl FileList {
         struct Info {
             shard_counts: BTreeMap<String, u64>,
         }
-        let Info { shard_counts } =
-            serde_json::from_slice(text).ok().or_else(|| serde_saphyr::from_slice(text).ok())?;
+        let Info { shard_counts } = serde_json::from_slice(text).ok().or_else(|| yaml::read(text))?;
         Some(Self { counts: Vec::from_iter(shard_counts), ..Self::of_roles(|_| None) })
     }
 
@@ -152,6 +164,7 @@ impl FileList {
         }
         #[derive(Deserialize)]
         struct Split {
+            #[serde(default)]
             filenames: Vec<String>,
             #[serde(default)]
             shard_lengths: Value,
@@ -178,9 +191,10 @@ impl FileList {
                 }
             }
             Index::Splits { splits } => {
-                for (split, Split { filenames, shard_lengths }) in splits {
-                    for (index, name) in filenames.into_iter().enumerate() {
-                        add(name, Role::in_split(&split), &shard_lengths[index]);
+                for (split, Split { filenames, shard_lengths }) in &splits {
+                    let role = Role::in_split(split, splits.keys().map(String::as_str));
+                    for (index, name) in filenames.iter().enumerate() {
+                        add(name.clone(), role.clone(), &shard_lengths[index]);
                     }
                 }
             }
@@ -191,7 +205,10 @@ impl FileList {
     /// `validation_list.txt` or `testing_list.txt`, with a path a line. All other files are for training.
     pub fn of_held_out((name, text): &Document) -> Self {
         let split = Role::HeldOut(name.trim_end_matches("_list.txt").into());
-        let paths: FxHashSet<_> = String::from_utf8_lossy(text).lines().map(String::from).collect();
+        let paths: FxHashSet<_> = String::from_utf8_lossy(text)
+            .lines()
+            .map(|it| it.trim().trim_start_matches("./").to_owned())
+            .collect();
         let role = move |path: &str| Some(if paths.contains(path) { split.clone() } else { Role::Training });
         Self::of_roles(role)
     }

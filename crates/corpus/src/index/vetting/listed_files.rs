@@ -1,6 +1,6 @@
 //! Compares a corpus's shards with its own lists of files and splits.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use rustc_hash::FxHashSet;
 
@@ -10,18 +10,20 @@ use super::{
     dataset_card,
     file_list::{Document, FileList, Role},
     if_readable,
-    other_configs::OtherConfigs,
+    other_configs::{Config, Configs},
     outer_lists::OuterList,
 };
 use crate::{
-    CorpusError,
+    CorpusError, Location,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Sidecar, file_name, is_countable},
+    file_kind::{FileKind, Sidecar, file_name, folder_of, is_countable},
     formats::{Excluded, Exclusions, Input},
     index::{listing::names, records::under},
     parallel::on_threads,
     source::{File, Source},
 };
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// One list, applied to the shards under its folder.
 #[derive(Default)]
@@ -29,11 +31,13 @@ pub struct Applied<'a> {
     /// The full name of the first of the files that hold the list.
     record: String,
     folder: &'a [u8],
+    /// Whether it is a list, or may be one, and what it says is not known.
     is_damaged: bool,
     /// Whether it is a card whose training files are all tables or archives, which its own reader divides.
     names_tables: bool,
     shards: Vec<(&'a File, Option<Role>)>,
-    required: Vec<String>,
+    configs: Vec<(&'a File, Config)>,
+    required: Vec<(String, Role)>,
     counts: Vec<(String, u64)>,
     exclusions: Exclusions,
 }
@@ -66,13 +70,12 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
     Ok(applied)
 }
 
-/// The user has chosen a part of what such a list covers, so only what it holds out or excludes counts.
+/// The user has chosen a part of what such a list covers, so only what it holds out, excludes or repeats counts.
 fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Applied<'a>>, CorpusError> {
     let applied = apply(corpus, &*list.source, list.kind, b"", &list.way_down, vec![&list.file])?;
-    // It is never taken for damaged: some web servers answer any path with a page of their own.
-    Ok(applied.map(|Applied { record, mut shards, exclusions, .. }| {
-        shards.retain(|(_, role)| role.as_ref().is_some_and(|role| !role.is_for_training()));
-        Applied { record, shards, exclusions, ..Applied::default() }
+    Ok(applied.map(|Applied { record, is_damaged, mut shards, configs, exclusions, .. }| {
+        shards.retain(|(_, role)| role.as_ref().is_some_and(|role| *role != Role::Training));
+        Applied { record, is_damaged, shards, configs, exclusions, ..Applied::default() }
     }))
 }
 
@@ -99,11 +102,15 @@ fn apply<'a>(
     if covered.clone().next().is_none() {
         return Ok(None);
     }
-    let Some(FileList { role, required, counts, mut exclusions }) =
-        fetch(corpus, source, kind, files)?.and_then(|it| parse(kind, &it))
+    let documents = fetch(corpus, source, kind, files)?;
+    let Some(FileList { role, config, required, counts, mut exclusions }) =
+        documents.as_ref().and_then(|it| parse(kind, it))
     else {
-        // Unrelated files have the other lists' names too.
-        let is_damaged = kind == Sidecar::EnergonSplits;
+        let is_damaged = match documents {
+            Some(documents) => documents.iter().any(|(_, text)| is_meant_as_a_list(kind, text, source)),
+            // Another user's README may lie anywhere above the corpus.
+            None => kind != Sidecar::DatasetCard || way_down.is_empty(),
+        };
         return Ok(Some(Applied { record, folder, is_damaged, ..Applied::default() }));
     };
     let listed_name =
@@ -122,7 +129,17 @@ fn apply<'a>(
     };
     let mut training =
         roles.clone().filter(|(file, role)| *role == Some(Role::Training) && file.path != b"README.md");
+    let configs = roles.clone().filter(|(file, _)| corpus.kind(&file.path) != FileKind::Whole).filter_map(
+        |(file, _)| {
+            let ((name, is_other), card) = (config(&listed_name(file))?, record.clone());
+            Some((
+                file,
+                Config { name, is_other, card, is_for_validation: corpus.validation.matches(&file.path) },
+            ))
+        },
+    );
     Ok(Some(Applied {
+        configs: configs.filter(|(file, _)| !corpus.is_waived(&file.path)).collect(),
         record,
         folder,
         is_damaged: false,
@@ -147,8 +164,8 @@ fn fetch(
         files.drain(..files.iter().rposition(|file| file.path.ends_with(b".compact")).unwrap_or(0));
     }
     let read = |file: &File| {
-        Ok(if_readable(Input::new(source, file, corpus.meter).read(0..file.stamp.bytes))?
-            .map(|it| (name(file), it)))
+        let text = if_readable(Input::new(source, file, corpus.meter).read(0..file.stamp.bytes))?;
+        Ok(text.map(|text| (name(file), text.strip_prefix(BYTE_ORDER_MARK).map(Vec::from).unwrap_or(text))))
     };
     files.into_iter().map(read).collect()
 }
@@ -167,6 +184,25 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
     }
 }
 
+/// For a text that cannot be parsed. Unrelated files have some of the lists' names too, and some web servers answer any
+/// path with a page of their own.
+fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
+    let text = String::from_utf8_lossy(text);
+    let has_any = |words: &[&str]| words.iter().any(|word| text.contains(word));
+    let is_json_with = |words| text.trim_start().starts_with('{') && has_any(words);
+    match kind {
+        Sidecar::EnergonSplits | Sidecar::EnergonCounts => {
+            !matches!(source.location(), Location::Objects(url) if url.store.is_web())
+                || has_any(&["split_parts", "exclude:", "shard_counts"])
+        }
+        Sidecar::DatasetCard => dataset_card::names_files(&text),
+        Sidecar::ParquetSummary => text.starts_with("PAR1"),
+        Sidecar::Index => is_json_with(&["\"shardlist\"", "\"chunks\""]),
+        Sidecar::ShardIndex => is_json_with(&["\"shardlist\"", "\"splits\"", ".tar\""]),
+        _ => true,
+    }
+}
+
 pub fn card_names_tables(lists: &[Applied]) -> bool {
     lists.iter().any(|list| list.names_tables)
 }
@@ -178,16 +214,26 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
     lists.iter().find_map(|list| {
         let record = list.record.clone();
         if list.is_damaged {
-            return Some(Doubt::new(
-                DoubtKind::Damaged,
-                record,
-                "cannot be read as Energon's list of splits",
-            ));
+            let problem = "cannot be read as a list of files, so it is not known which of them it holds out";
+            return Some(Doubt::new(DoubtKind::Damaged, record, problem));
         }
-        let unwanted = list.shards.iter().filter(|(file, role)| {
-            role.as_ref().map_or(!listed.contains(&file.path), |role| {
-                !role.is_for_training() && *role != Role::Excluded
-            }) && !(corpus.is_decided)(&file.path)
+        let is_for_validation = |file: &File| corpus.validation.matches(&file.path);
+        // A list of training shards need not have the validation split too.
+        let with_validation =
+            list.shards.iter().filter(|(file, role)| role.is_some() && is_for_validation(file));
+        let validation_folders = FxHashSet::from_iter(with_validation.map(|(file, _)| folder_of(&file.path)));
+        let is_of_validation = list.shards.iter().all(|(file, _)| is_for_validation(file));
+        let unwanted = list.shards.iter().filter(|(file, role)| match role {
+            _ if corpus.is_waived(&file.path) => false,
+            Some(Role::Training | Role::Excluded) => false,
+            Some(Role::HeldOut(_)) => !is_for_validation(file),
+            Some(Role::LeftOut(_)) => true,
+            None if listed.contains(&file.path) => false,
+            None => {
+                !is_for_validation(file)
+                    || is_of_validation
+                    || validation_folders.contains(folder_of(&file.path))
+            }
         });
         let (_, role) = unwanted.clone().next()?;
         let shards = names(unwanted.filter(|(_, other)| other == role).map(|&(file, _)| file))?;
@@ -202,12 +248,12 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
     })
 }
 
-/// A whole shard stays if the user has named it.
+/// A whole shard stays if `--train-on` names it.
 pub fn exclusions(corpus: &Vetting, lists: &[Applied]) -> Exclusions {
     let mut all = Exclusions::new();
     for (path, excluded) in lists.iter().flat_map(|list| list.exclusions.clone()) {
         match (all.get_mut(&path), excluded) {
-            (_, Excluded::All) if (corpus.is_decided)(&path) => {}
+            (_, Excluded::All) if corpus.is_waived(&path) => {}
             (Some(Excluded::All), _) => {}
             (Some(Excluded::Stems(stems)), Excluded::Stems(more)) => stems.extend(more),
             (_, excluded) => _ = all.insert(path, excluded),
@@ -220,19 +266,14 @@ pub fn counts(corpus: &Vetting, lists: &[Applied]) -> Counts {
     let all = lists.iter().flat_map(|Applied { record, folder, counts, .. }| {
         counts.iter().map(|(name, count)| ([folder, name.as_bytes()].concat(), (*count, record.clone())))
     });
-    Counts(all.filter(|(path, _)| corpus.kind(path).is_shard() && !(corpus.is_decided)(path)).collect())
+    Counts(all.filter(|(path, _)| corpus.kind(path).is_shard() && !corpus.is_waived(path)).collect())
 }
 
-pub fn other_configs(corpus: &Vetting, lists: &[Applied]) -> OtherConfigs {
-    let all = lists.iter().flat_map(|list| list.shards.iter().map(|shard| (shard, &list.record)));
-    let others = all.filter_map(|((file, role), record)| match role {
-        Some(Role::OtherConfig(name)) if !(corpus.is_decided)(&file.path) => Some((
-            file.path.clone(),
-            format!("is of the configuration {name}, and not the default, in {record}"),
-        )),
-        _ => None,
-    });
-    OtherConfigs(others.collect())
+/// Only of the cards from which the corpus has several configurations.
+pub fn configs(lists: &mut [Applied]) -> Configs {
+    let has_several = |configs: &Vec<(_, Config)>| configs.iter().any(|(_, it)| it.name != configs[0].1.name);
+    let all = lists.iter_mut().map(|list| mem::take(&mut list.configs)).filter(has_several).flatten();
+    Configs(all.map(|(file, config)| (file.path.clone(), config)).collect())
 }
 
 pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
@@ -245,7 +286,9 @@ pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
         let path = list
             .required
             .iter()
-            .map(|name| [list.folder, name.as_bytes()].concat())
+            .map(|(name, role)| ([list.folder, name.as_bytes()].concat(), role))
+            .filter(|(path, role)| **role == Role::Training || corpus.validation.matches(path))
+            .map(|(path, _)| path)
             .filter(is_missing)
             .min()?;
         let problem = format!("is missing, though {} lists it", list.record);

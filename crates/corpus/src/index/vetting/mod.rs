@@ -12,11 +12,13 @@ mod other_configs;
 mod outer_lists;
 mod strays;
 mod token_indexes;
+mod yaml;
 
 use std::num::NonZeroU32;
 
 use counts::Counts;
 pub use counts::find_cut;
+use other_configs::Configs;
 pub use outer_lists::OuterLists;
 
 use crate::{
@@ -41,8 +43,9 @@ pub struct Vetting<'a> {
     pub records: &'a [File],
     pub outer_lists: &'a OuterLists,
     pub exclude: &'a Filter,
-    /// Whether the user has named a file in `--validation` or `--train-on`.
-    pub is_decided: &'a (dyn Fn(&[u8]) -> bool + Sync),
+    /// These files are checked like the others, except that they may be held out.
+    pub validation: &'a Filter,
+    pub train_on: &'a Filter,
     pub meter: &'a ProgressMeter<'a>,
 }
 
@@ -53,24 +56,24 @@ pub struct Vetted {
     pub exclusions: Exclusions,
     /// What the token files say of their width, if `--token-bytes` is not given.
     pub token_bytes: Option<NonZeroU32>,
-    /// To be checked once the samples have been read.
+    /// These two are checked once the samples have been read.
     pub counts: Counts,
+    pub configs: Configs,
 }
 
 impl Vetting<'_> {
     /// Missing shards come last, since the flag that allows them must hide no other doubt.
     pub fn run(&self) -> Result<Vetted, CorpusError> {
-        let (lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
-        let (numbered, other_configs) = (numbering::read(self), listed_files::other_configs(self, &lists));
+        let (mut lists, indexes) = (listed_files::read(self)?, token_indexes::read(self)?);
+        let (numbered, configs) = (numbering::read(self), listed_files::configs(&mut lists));
         let token_type = token_indexes::stated_type(self, &indexes)?;
         let token_bytes = token_type.and_then(|it| it.width());
-        let checks: [&dyn Fn() -> Verdict; 9] = [
+        let checks: [&dyn Fn() -> Verdict; 8] = [
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
             &|| strays::find(self, listed_files::card_names_tables(&lists)),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
-            &|| other_configs.find_repeated(self),
             &|| Ok(listed_files::find_missing(self, &lists)),
             &|| Ok(token_indexes::find_missing(self, &indexes)),
             &|| numbering::find_gap(self, &numbered),
@@ -79,11 +82,17 @@ impl Vetting<'_> {
         let of_tokens = token_type.map(|it| format!("the tokens are {it}, as their files say"));
         Ok(Vetted {
             doubt,
-            notices: other_configs.notice().into_iter().chain(of_tokens).collect(),
+            notices: configs.notice().into_iter().chain(of_tokens).collect(),
             exclusions: listed_files::exclusions(self, &lists),
             token_bytes,
             counts: listed_files::counts(self, &lists),
+            configs,
         })
+    }
+
+    /// Whether the user has said that the file counts as it is, whatever speaks against it.
+    fn is_waived(&self, path: &[u8]) -> bool {
+        self.train_on.matches(path)
     }
 
     fn kind(&self, path: &[u8]) -> FileKind {

@@ -164,8 +164,9 @@ fn are_ratios(set: &[Shard]) -> bool {
 /// Finds the shards of two writes in one folder: they have different totals, or one number under two hashes.
 pub fn find_doubled(corpus: &Vetting, shards: &[Shard]) -> Option<Doubt> {
     let shards =
-        shards.iter().copied().filter(|shard| shard.total.is_some() && !(corpus.is_decided)(shard.path));
-    let (first, second) = grouped(shards, Shard::stem).find_map(|set| {
+        shards.iter().copied().filter(|shard| shard.total.is_some() && !corpus.is_waived(shard.path));
+    let sets = grouped(shards, |shard| (corpus.validation.matches(shard.path), shard.stem()));
+    let (first, second) = sets.into_iter().find_map(|set| {
         let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
         let mut pairs = set.windows(2).map(|pair| (pair[0], pair[1]));
         pairs.find(|&(a, b)| a.total != b.total || (a.number == b.number && name(a) != name(b)))

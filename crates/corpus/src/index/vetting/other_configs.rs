@@ -1,93 +1,124 @@
-//! Tells whether a card's other configurations are drawn from its default one, as FineWeb's samples are, or hold rows
-//! of their own. That takes a pass over the corpus: a manifest's hashes are of rows that each file compresses its own way.
+//! Tells whether a card's configurations are drawn from one another, as FineWeb's samples are, or hold rows of their own.
 
-use std::{collections::BTreeMap, sync::Mutex};
+use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use super::{Verdict, Vetting, if_readable};
+use super::Verdict;
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    formats::{self, Context, Conversions, Encoding, Exclusions, InPlace, Partitioning},
+    hashing::IndexedFile,
     key::printable,
     parallel::on_threads,
-    source::File,
+    source::Source,
     staging::FILES_AT_ONCE,
 };
 
-/// About so many of a file's samples are looked for in the default configuration.
-const PROBES: usize = 256;
-/// A file repeats that if more than one in so many are found. Some rows are alike by chance.
+/// About so many rows are looked for in other configurations, in all and for one file at least.
+const PROBES: usize = 1 << 20;
+const LEAST_PROBES_A_FILE: usize = 64;
+/// A file repeats another configuration if more than one in so many of its rows are found there.
 const REPEATS_ONE_IN: usize = 8;
+/// The same for a file whose own rows all differ, so that none is likely to be found by chance.
+const UNIQUE_REPEATS_ONE_IN: usize = 100;
+const LEAST_UNIQUE_REPEATS: usize = 8;
 
-/// By path, the training files outside a card's default configuration, and the words that say so.
-pub struct OtherConfigs(pub(super) BTreeMap<Vec<u8>, String>);
+/// By path, the files that a card with several configurations names.
+#[derive(Default)]
+pub struct Configs(pub(super) BTreeMap<Vec<u8>, Config>);
 
-impl OtherConfigs {
+#[derive(PartialEq)]
+pub struct Config {
+    pub name: String,
+    /// Whether the card has a default configuration, and this is another.
+    pub is_other: bool,
+    /// The card's full name.
+    pub card: String,
+    pub is_for_validation: bool,
+}
+
+/// A file's rows with the lowest hashes.
+struct Probes<'a> {
+    path: &'a [u8],
+    hashes: Vec<u64>,
+    are_unique: bool,
+}
+
+impl Config {
+    fn describe(&self) -> String {
+        let Self { name, card, .. } = self;
+        let remark = if self.is_other { ", and not the default," } else { "" };
+        format!("is of the configuration {name}{remark} in {card}")
+    }
+
+    fn may_not_repeat(&self, other: &Self) -> bool {
+        self.name != other.name && self.card == other.card
+    }
+}
+
+impl Configs {
     pub fn notice(&self) -> Option<String> {
-        let (path, said) = self.0.first_key_value()?;
-        let (path, said) = (printable(path), printable(said.as_bytes()));
+        let (path, config) = self.0.iter().find(|(_, it)| it.is_other && !it.is_for_validation)?;
+        let (path, said) = (printable(path), printable(config.describe().as_bytes()));
         Some(format!("{path} {said}, and is trained on too; --exclude GLOB leaves it out"))
     }
 
-    pub fn find_repeated(&self, corpus: &Vetting) -> Verdict {
-        if self.0.is_empty() {
-            return Ok(None);
-        }
-        let (others, rest): (Vec<_>, Vec<_>) = corpus.shards().partition(|it| self.0.contains_key(&it.path));
-        if rest.is_empty() {
-            return Ok(None);
-        }
-        let probes = on_threads(FILES_AT_ONCE, others, |file| {
-            let hashes = hashes(corpus, file)?;
-            let probes = hashes.iter().copied().step_by(hashes.len() / PROBES + 1);
-            Ok::<_, CorpusError>((&file.path, FxHashSet::from_iter(probes)))
-        })?;
-        let is_found: FxHashMap<_, _> =
-            probes.iter().flat_map(|it| &it.1).map(|&hash| (hash, false)).collect();
-        let (is_found, repeated) = (Mutex::new(is_found), Mutex::new(None));
-        on_threads(FILES_AT_ONCE, rest, |file| {
-            if repeated.lock().unwrap().is_none() {
-                let hashes = hashes(corpus, file)?;
-                let mut is_found = is_found.lock().unwrap();
-                let is_new =
-                    |hash: &&_| is_found.get_mut(*hash).is_some_and(|it| !std::mem::replace(it, true));
-                if hashes.iter().filter(is_new).count() > 0 {
-                    let repeating = probes.iter().filter(|(_, probes)| {
-                        probes.iter().filter(|hash| is_found[*hash]).count() * REPEATS_ONE_IN > probes.len()
-                    });
-                    *repeated.lock().unwrap() = repeating.map(|&(path, _)| path).min();
+    /// `contents` gives a hash of each of a file's samples.
+    ///
+    /// One pass is enough, from the file with the fewest rows to that with the most. A later file is searched for all
+    /// probes so far. An earlier one that has a probe has made it a probe too, since fewer rows compete there.
+    pub fn find_repeated(
+        &self,
+        source: &dyn Source,
+        files: &[IndexedFile],
+        contents: impl Fn(&IndexedFile) -> Result<Vec<u64>, CorpusError> + Sync,
+    ) -> Verdict {
+        let mut files = Vec::from_iter(files.iter().filter_map(|it| Some((it, self.0.get(&it.file.path)?))));
+        files.sort_by_key(|(it, _)| it.samples.count);
+        let probes_a_file = LEAST_PROBES_A_FILE.max(PROBES / files.len().max(1));
+        // For each probe, the first configuration that has it, and whether another has it too.
+        let (mut seen, mut all_probes) = (FxHashMap::<u64, (&Config, bool)>::default(), Vec::new());
+        for batch in files.chunks(FILES_AT_ONCE) {
+            let read = |number: usize| contents(batch[number].0).map(|hashes| (number, hashes));
+            let read = on_threads(FILES_AT_ONCE, Vec::from_iter(0..batch.len()), read)?;
+            for (&(file, config), mut hashes) in batch.iter().zip(BTreeMap::from_iter(read).into_values()) {
+                let rows = hashes.len();
+                hashes.sort_unstable();
+                hashes.dedup();
+                for (rank, &hash) in hashes.iter().enumerate() {
+                    match seen.get_mut(&hash) {
+                        Some((first, is_shared)) => *is_shared |= first.may_not_repeat(config),
+                        None if rank < probes_a_file => _ = seen.insert(hash, (config, false)),
+                        None => {}
+                    }
                 }
+                let (are_unique, lowest) = (hashes.len() == rows, hashes.iter().take(probes_a_file));
+                all_probes.push(Probes {
+                    path: &file.file.path,
+                    hashes: lowest.copied().collect(),
+                    are_unique,
+                });
             }
-            Ok::<_, CorpusError>(())
-        })?;
-        Ok(repeated.into_inner().unwrap().map(|path| {
-            let problem = format!("{}, and repeats rows, which would come twice", self.0[path]);
-            Doubt::new(DoubtKind::Doubled, corpus.source.name(path), problem)
+        }
+        let shared = |probes: &Probes| probes.hashes.iter().filter(|hash| seen[hash].1).count();
+        if !all_probes.iter().any(|probes| probes.repeat(shared(probes))) {
+            return Ok(None);
+        }
+        // What is left out should not be the default.
+        let sharing = all_probes.iter().filter(|probes| shared(probes) > 0);
+        let named = sharing.min_by_key(|it| (!self.0[it.path].is_other, !it.repeat(shared(it)), it.path));
+        Ok(named.map(|Probes { path, .. }| {
+            let said = self.0[*path].describe();
+            let problem = format!("{said}, and repeats rows of another, which would come twice");
+            Doubt::new(DoubtKind::Doubled, source.name(path), problem)
         }))
     }
 }
 
-/// Those of the samples before any damage, which indexing will name.
-fn hashes(corpus: &Vetting, file: &File) -> Result<Vec<[u8; 32]>, CorpusError> {
-    let (selection, encoding) = (corpus.selection, Encoding::default());
-    let context = Context {
-        selection,
-        partitioning: &Partitioning::of([&file.path[..]].into_iter(), selection, encoding),
-        listed: None,
-        conversions: &Conversions::new(),
-        exclusions: &Exclusions::new(),
-        token_bytes: None,
-        encoding,
-        is_indexed: false,
-    };
-    let mut hashes = Vec::new();
-    let mut note = |sample: formats::Extent| {
-        hashes.push(sample.hash);
-        Ok(())
-    };
-    let mut sink = InPlace::new(&file.path, &mut note);
-    if_readable(formats::divide(corpus.input(file), context, &mut sink).map_err(Into::into))?;
-    Ok(hashes.into_iter().collect())
+impl Probes<'_> {
+    fn repeat(&self, shared: usize) -> bool {
+        let is_no_chance = self.are_unique && shared >= LEAST_UNIQUE_REPEATS;
+        shared * if is_no_chance { UNIQUE_REPEATS_ONE_IN } else { REPEATS_ONE_IN } > self.hashes.len()
+    }
 }

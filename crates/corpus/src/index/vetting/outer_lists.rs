@@ -18,8 +18,8 @@ const PATHS: [&str; 6] = [
 ];
 /// A small server drops connections beyond a backlog of five, and each then takes a second.
 const LOOKS_AT_ONCE: usize = 4;
-/// A larger file is not read into memory for its name alone.
-const MAX_BYTES: u64 = 64 << 20;
+/// A larger README is no card.
+const MAX_CARD_BYTES: u64 = 64 << 20;
 
 pub struct OuterList {
     pub kind: Sidecar,
@@ -51,7 +51,7 @@ impl OuterLists {
             let name = kind.name().unwrap_or(path);
             if selection.exclude.contains(name) {
                 lists.excluded.push(name);
-            } else if file.stamp.bytes <= MAX_BYTES {
+            } else if kind != Sidecar::DatasetCard || file.stamp.bytes <= MAX_CARD_BYTES {
                 lists.heeded.push(OuterList { kind, source, file, way_down: way_down.clone() });
             }
         }

@@ -42,7 +42,7 @@ pub fn find(corpus: &Vetting, card_names_tables: bool) -> Verdict {
 }
 
 fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
-    corpus.kind(&file.path) == FileKind::Whole && !(corpus.is_decided)(&file.path)
+    corpus.kind(&file.path) == FileKind::Whole && !corpus.is_waived(&file.path)
 }
 
 /// A compressed chunk has no signature of its own, so only the record beside it tells.

@@ -117,7 +117,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             builder
-                .with_http_connector(Throttled(ReqwestConnector::default()))
+                .with_http_connector(Throttled(raw_pages.clone()))
                 .with_container_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, None))
@@ -126,14 +126,14 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let options = options.with_allow_http(url.store == Store::Http);
             let build = |retry| {
                 let builder = HttpBuilder::new().with_url(url.base()).with_client_options(options.clone());
-                let connector = Throttled(CreateOnly::on_a_web_server(ReqwestConnector::default()));
+                let connector = Throttled(CreateOnly::on_a_web_server(raw_pages.clone()));
                 builder.with_retry(retry).with_http_connector(connector).build().map(Arc::new)
             };
             build(RetryConfig { max_retries: 0, ..retry.clone() }).and_then(|hasty| {
                 Ok(Client {
                     objects: build(retry)?,
                     pages: None,
-                    raw_pages,
+                    raw_pages: raw_pages.clone(),
                     without_retries: Some(hasty),
                     login: None,
                 })

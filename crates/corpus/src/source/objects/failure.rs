@@ -63,6 +63,10 @@ impl From<object_store::Error> for Failure {
         let cause = match (status_line, code) {
             (Some(status), Some(code)) => format!("{status} ({code})"),
             (Some(status), None) => status.into(),
+            // The parser quotes what it cannot read.
+            (None, _) if chain.iter().any(|error| error.is::<quick_xml::DeError>()) => {
+                "its answer cannot be parsed".into()
+            }
             // A URL's query may hold a signature.
             (None, _) => root.split('?').next().unwrap_or_default().into(),
         };

@@ -173,7 +173,12 @@ impl Objects {
         loop {
             let page = self.retrier.ask(|| pages.list_paginated(prefix, options.clone())).await;
             let page = page.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
-            options.page_token = page.page_token.filter(|token| !token.is_empty());
+            let token = page.page_token.filter(|token| !token.is_empty());
+            if token.is_some() && token == options.page_token {
+                let cause = "the store gives one page of its listing again and again".into();
+                return Err(CorpusError::Unavailable { name: self.location.to_string(), cause });
+            }
+            options.page_token = token;
             let (mut objects, raw) = (page.result.objects, self.client.raw_pages.take_last());
             raw.drop_folders(&mut objects);
             self.report(parents.add(objects, options.page_token.is_none()), filter, found).await?;
@@ -192,7 +197,7 @@ impl Objects {
     /// Goes one folder at a time, since most WebDAV servers refuse to list a whole tree.
     async fn list_webdav(&self, filter: &Filter, found: Found<'_>) -> Result<(), CorpusError> {
         let failed = |failure| match failure {
-            Failure { status: Some(200 | 400 | 403 | 405 | 501), .. } => CorpusError::unusable(
+            Failure { status: Some(400 | 403 | 405 | 501), .. } => CorpusError::unusable(
                 self.location.to_string(),
                 "cannot be listed, which takes a server with WebDAV",
                 "name the files, as in https://host/data/train-{000..127}.parquet",
@@ -207,6 +212,16 @@ impl Objects {
                 .ask(|| self.client.objects.list_with_delimiter(Some(&folder)))
                 .await
                 .map_err(failed)?;
+            // object_store takes a folder that is not found for an empty one.
+            if self.client.raw_pages.take_last().is_missing
+                && folder.as_ref() != self.root.trim_end_matches('/')
+            {
+                let name = printable(format!("{}{folder}", self.url).as_bytes());
+                return Err(CorpusError::Unavailable {
+                    name,
+                    cause: "it was just listed, and is now not found".into(),
+                });
+            }
             self.report(ParentFinder::default().add(listing.objects, true), filter, found).await?;
             folders.extend(listing.common_prefixes);
         }
@@ -231,8 +246,8 @@ impl Objects {
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await
     }
 
-    /// The log that lies in `folder`, which ends in a slash. None if the credentials do not reach so far.
-    async fn log_in(&self, folder: &str) -> Result<Option<Sidecar>, CorpusError> {
+    /// The log that lies in `folder`, which ends in a slash. If that may not be listed, its `usual_names` are asked for.
+    async fn log_in(&self, folder: &str, usual_names: &[&str]) -> Result<Option<Sidecar>, CorpusError> {
         let first_log = async || {
             let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
             loop {
@@ -258,9 +273,18 @@ impl Objects {
             failure.about(printable(format!("{}{folder}", self.url).as_bytes()), self.store)
         };
         match self.retrier.ask(first_log).await.map_err(about) {
-            Err(error) if !error.is_transient() => Ok(None),
-            found => found,
+            Err(error) if !error.is_transient() => {}
+            found => return found,
         }
+        let bucket = Self { root: String::new(), ..self.clone() };
+        for path in usual_names.iter().map(|name| format!("{folder}{name}")) {
+            match bucket.look_for(path.as_bytes()).await {
+                Ok(Some(_)) => return Ok(Sidecar::of(path.as_bytes()).map(|(log, _)| log)),
+                Err(error) if error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
@@ -392,8 +416,8 @@ impl Source for Objects {
         let mut table = &self.root[..];
         while let Some(inner) = table.strip_suffix('/').filter(|_| self.only.is_none()) {
             table = &inner[..inner.rfind('/').map_or(0, |slash| slash + 1)];
-            for folder in Sidecar::LOG_FOLDERS {
-                if let Some(log) = block_on(self.log_in(&format!("{table}{folder}/")))? {
+            for (folder, usual_names) in Sidecar::LOG_FOLDERS {
+                if let Some(log) = block_on(self.log_in(&format!("{table}{folder}/"), usual_names))? {
                     return Ok(Some((log, printable(format!("{}{table}", self.url).as_bytes()))));
                 }
             }

@@ -1,0 +1,166 @@
+"""No check of a corpus is skipped: not for a list that cannot be read, a validation split, or a cached manifest."""
+
+import gzip
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from memory_bucket import bucket
+from stored_manifests import STORED
+from test_bad_files import tar_of
+from test_bad_input import assert_refused, run_reshuffle
+from test_corpus_lists import GAP, LINE, SHARDS, TAR, write
+from test_selection import indexed, plan_of, write_files
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+CONFIGS = "configs:\n- data_files:\n  - {split: train, path: a.jsonl}\n  - {split: test, path: b.jsonl}\n"
+HEADERS = {
+    "a key twice": f"license: mit\nlicense: mit\n{CONFIGS}",
+    "configs twice": f"configs: []\n{CONFIGS}",
+    "many aliases": "tags: &a [text]\nparts:\n" + "- *a\n" * 150 + CONFIGS,
+    "odd scalars": f"size: .inf\nnull: 1\n7: {10**50}\n{CONFIGS}  limit: .inf\n  more: {10**50}\n",
+    "an open bracket": f"{CONFIGS}  - {{split: train, path: 'c[*'}}\n",
+    "splits as keys": "configs: [data_files: {train: a.jsonl, test: [b.jsonl]}]\n",
+    "an unusual split": CONFIGS.replace("test", "B"),
+}
+
+
+def rows(numbers):
+    return "".join(json.dumps({"id": it, "text": "word " * 40}) + "\n" for it in numbers).encode()
+
+
+@pytest.mark.parametrize("header", HEADERS)
+def test_an_unusual_card_holds_its_files_out(folder, header):
+    write(folder, {"a.jsonl": LINE, "b.jsonl": LINE, "README.md": f"---\n{HEADERS[header]}---\n".encode()})
+    assert_refused(["index", folder], "b.jsonl", "held out")
+
+
+def test_a_long_list_above_the_corpus_holds_its_shards_out(folder):
+    excluded = "".join(f"- a/0.tar/{number}\n" for number in range(1_100_000))
+    splits = f"exclude:\n{excluded}split_parts: {{train: [a/0.tar], val: [a/1.tar]}}"
+    write(folder, {"a/0.tar": TAR, "a/1.tar": TAR, ".nv-meta/split.yaml": splits.encode()})
+    assert_refused(["index", folder / "a"], "1.tar", "held out")
+
+
+def test_a_list_from_windows_holds_its_first_file_out(folder):
+    write(folder, {"yes/1.wav": b"1", "yes/2.wav": b"2", "testing_list.txt": "\ufeffyes/2.wav \r\n".encode()})
+    assert_refused(["index", folder], "2.wav", "held out")
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "corpora"),
+    [
+        ("README.md", "---\nconfigs: [data_files: [{split: test\n---\n", ". a"),
+        ("README.md", f"---\n{CONFIGS}", ". a"),
+        (".nv-meta/split.yaml", "split_parts: {train: [", ". a"),
+        (".nv-meta/split.yaml", "", ". a"),
+        ("_info.json", '{"splits": {"val": {"filenames": ["a/0', ". a"),
+        (".nv-meta/.info.json", '{"shard_counts": {', "."),
+        ("a/sizes.json", '{"0.tar": 1', "a"),
+        ("a/_metadata", "PAR1", "a"),
+        ("a/_committed_1", '{"removed": [', "a"),
+        ("_spark_metadata/0", 'v1\n{"path', "."),
+    ],
+)
+def test_a_list_that_cannot_be_parsed_is_refused_with_advice_that_works(folder, name, text, corpora):
+    write(folder, {"a/0.tar": TAR, name: text.encode()})
+    glob = name.removeprefix("a/").split("/")[0]
+    for corpus in corpora.split():
+        advice = "its name" if name.endswith(glob) else glob
+        assert_refused(["index", folder / corpus], name, "cannot be read", f"--exclude {advice}")
+        assert indexed(folder / corpus, "--exclude", glob)[0] == 1
+
+
+def test_a_list_that_may_not_be_read_is_refused(monkeypatch):
+    def deny(request):
+        return (403, b"", {}) if request.path.endswith(".md") else None
+
+    with bucket(monkeypatch, {"a.jsonl": LINE, "README.md": b"---"}, interfere=deny):
+        assert_refused(["index", "s3://bucket"], "README.md", "cannot be read")
+
+
+TWO_SETS = dict.fromkeys(["val/a-0-of-2.jsonl", "val/a-1-of-2.jsonl", "val/a-0-of-1.jsonl", "b.jsonl"], LINE)
+
+
+@pytest.mark.parametrize(
+    ("files", "word"),
+    [
+        (TWO_SETS, "twice"),
+        ({"b.jsonl": LINE, "val/a.jsonl": LINE, "val/a.jsonl.gz": gzip.compress(LINE)}, "twice"),
+        ({"b.tar": TAR, "val/a.tar": TAR, "val/sizes.json": {"a.tar": 2}}, "1 of the 2"),
+        ({"b.tar": TAR, "val/a.tar": TAR, "val/old.tar": TAR, "val/sizes.json": {"a.tar": 1}}, "not among"),
+    ],
+)
+def test_the_validation_split_is_checked_like_the_rest(folder, files, word):
+    write(folder, files)
+    assert_refused(["index", folder, "--validation", "val"], "val/", word, "--train-on")
+    assert indexed(folder, "--validation", "val", "--train-on", "val")[0] == 1
+
+
+def test_the_validation_split_has_the_shards_that_its_list_gives_it(folder):
+    splits = {"split_parts": {"train": ["b.tar"], "val": ["val/{x,y,z}.tar"]}, "exclude": ["val/y.tar"]}
+    write(folder, {"b.tar": TAR, "val/x.tar": TAR, "val/y.tar": TAR, ".nv-meta/split.json": splits})
+    assert_refused(["index", folder, "--validation", "val"], "val/z.tar is missing")
+    assert "\n1 more sample" in run_reshuffle("index", folder, "--validation", "val", GAP).stdout
+
+
+def test_a_list_of_training_shards_need_not_have_the_validation_split(folder):
+    write(folder, SHARDS | {"sizes.json": dict.fromkeys(SHARDS, 1), "mine.tar": tar_of({"a.txt": b"a"})})
+    assert indexed(folder, "--validation", "mine.tar")[0] == len(SHARDS)
+
+
+def card_of(*configs):
+    entries = ", ".join(f"{{config_name: {name}, data_files: {name}*}}" for name in configs)
+    return {"README.md": f"---\nconfigs: [{entries}]\n---".encode()}
+
+
+@pytest.mark.parametrize(
+    ("configs", "named"),
+    [
+        ({"default": range(50), "full": range(20_000)}, "full"),
+        ({"default": range(1000), "more": range(950, 2000)}, "more"),
+        ({"default": range(100), "full": range(100, 2000), "tiny": range(100, 110)}, "tiny"),
+        ({"all": range(200), "law": range(100)}, "all"),
+    ],
+)
+def test_configurations_that_share_rows_are_refused(folder, configs, named):
+    write(folder, {f"{name}.jsonl": rows(numbers) for name, numbers in configs.items()})
+    # The second index has these files from the first one's manifest, and the third from its own pass.
+    indexed(folder)
+    write(folder, card_of(*configs))
+    for flags in [(), ("--format", "jsonl")]:
+        assert_refused(["index", folder, *flags], f"{named}.jsonl", "twice")
+
+
+def test_rows_that_are_alike_by_chance_pass_and_the_store_is_read_once(monkeypatch):
+    common = [*range(20)] * 2
+    files = {
+        "default.jsonl": rows([*range(100, 600), *common]),
+        "de.jsonl": rows([*range(600, 1100), *common]),
+    }
+    with bucket(monkeypatch, files | card_of("default", "de")) as requests:
+        assert [indexed("s3://bucket")[0] for _ in range(2)] == [1080, 1080]
+        assert [requests.count(("GET", name)) for name in files] == [1, 1]
+
+
+def test_a_cached_mixture_does_not_waive_a_gap_for_a_new_job(folder):
+    write_files(folder, "web/a-0-of-3.jsonl web/a-2-of-3.jsonl books/a.jsonl")
+    sources = [f"--source={name}={folder / name}" for name in ("web", "books")]
+    assert indexed(*sources, GAP)[0] == 3
+    assert_refused(["plan", *sources, "--workers", 1, "--readers", 1], "a-1-of-3.jsonl is missing")
+
+
+def test_a_cached_manifest_from_before_a_check_does_not_vouch_for_a_new_job(monkeypatch):
+    """0.3.0 made the stored manifest of these very objects, with `--validation val`."""
+    objects = {"b.jsonl": LINE, "val/a.jsonl": LINE}
+    with bucket(monkeypatch, objects):
+        indexed("s3://bucket", "--validation", "val")
+        (cached,) = Path(os.environ["XDG_CACHE_HOME"]).rglob("*.manifest")
+        shutil.copy(STORED / "0.3.0-two-sets.manifest", cached)
+        objects.clear()
+        objects |= TWO_SETS
+        assert_refused(plan_of("s3://bucket", "--validation", "val"), "twice")
