@@ -310,6 +310,7 @@ def with_wrappers(run):
         model.load_state_dict(saved["model"])
         loader.load_state_dict(saved["data"])
         epoch = chance.choice([saved["epoch"] if saved["counts"] else loader.next_epoch, loader.next_epoch])
+        loader.set_epoch(epoch)
 
     def visit(place):
         if run.is_stop(place):

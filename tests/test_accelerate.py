@@ -121,8 +121,8 @@ def program(
             optimizer.zero_grad()
 
     for epoch in range(loader.next_epoch, EPOCHS):
-        if tells == "count" and accumulation > 1:
-            loader.set_epoch(epoch)  # since gradients may carry over
+        if tells:  # a loop that needs no commits of its own never owes an epoch's last batches
+            loader.set_epoch(epoch)
         if tells in ("one_for_one", "stage"):
             items = loader.through(wrap if tells == "stage" else one_for_one(wrap))
         else:
@@ -265,6 +265,7 @@ def test_gradients_may_wait_for_a_step_in_the_next_epoch(open_dataset, order):
     asking, naming, counting = (prepared(open_dataset())[1] for _ in range(3))
     for resumed in (asking, naming, counting):
         resumed.load_state_dict(loader.state_dict())
+    asking.set_epoch(asking.next_epoch)
     assert (asking.next_epoch, numbers_in(asking)) == (0, order[96:101])
     naming.set_epoch(1)
     assert (naming.next_pass_length(), numbers_in(naming)) == (14, order[96:])

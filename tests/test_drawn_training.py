@@ -10,8 +10,6 @@ import random
 from collections import Counter
 from dataclasses import replace
 
-import pytest
-
 from cluster import free_port, output_of, wait_until
 
 PROGRAMS = ["plain", "stateful", "shuffled", "epoch_loader", "accelerate", "lightning", "transformers"]

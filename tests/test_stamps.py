@@ -54,6 +54,8 @@ def open_dataset(job, tail="pad", **options):
 def read(job, kind, state=None, stop=None, *, tail="pad", global_batch=None, epoch=0, local=None, **options):
     """The samples of `stop` batches, and the state after them."""
     dataset = open_dataset(job, tail, local=local)
+    if tail == "uneven" and options.get("shuffle"):
+        dataset.set_epoch(epoch)  # the sampler needs a length
     options |= {"batch_sampler": dataset.batch_sampler(global_batch)} if global_batch else {"batch_size": 8}
     loader = (StatefulDataLoader if "stateful" in kind else DataLoader)(dataset, collate_fn=list, **options)
     if kind in ("loader", "stream"):

@@ -287,6 +287,7 @@ class Course:
         if mark.epoch <= self._read_epoch:
             self._has_left = False
         if mark.is_last and mark.epoch == current.epoch:
+            self._has_left &= self.position.next_epoch < mark.epoch  # what it has left is an earlier epoch
             current.may_be_a_look = current.start.is_mid_epoch and reading.count > 0
             current.is_read_through, self._read_epoch = True, mark.epoch
 

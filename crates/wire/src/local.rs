@@ -111,6 +111,7 @@ pub struct LocalRank {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a response is sent as soon as it is made")]
 pub enum Response {
     Waiting(Progress),
     /// Its list lacks the samples that have yet to arrive, since a key comes only with its bytes.

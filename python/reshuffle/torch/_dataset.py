@@ -253,7 +253,8 @@ class Dataset(WorkerDataset[T]):
             return self._load(state)
         # A StatefulDataLoader has drawn its indices by the time that it passes on the state.
         before = self._view()
-        self._load(state | {"may_shorten_batches": state["tail"] == before.division.tail})
+        is_laid_out = Meaning.parse(state["tail"]).layout == Meaning.parse(before.division.tail).layout
+        self._load(state | {"may_shorten_batches": is_laid_out})
         if len(self._view().positions) != len(before.positions) and self._view().layout != before.layout:
             raise StateMismatch(
                 f"samples have been dropped since the state was saved. {_state.TO_TELL_FIRST}"
