@@ -44,6 +44,14 @@ pub enum CorpusError {
     #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
     BadManifest { path: PathBuf, problem: String },
 
+    /// The manifest is sound, and may be all that a job has. `made_with` is given as flags.
+    #[error(
+        "manifest {} belongs to another corpus, and was made with `{made_with}`; give the corpus and the flags that \
+         its job began with, or another --manifest for another job",
+        shown(path)
+    )]
+    OtherCorpus { path: PathBuf, made_with: String },
+
     /// A manifest or a checkpoint. It may stand for days of hashing, so it is never replaced unasked.
     #[error(
         "{} has version {} of its format, and this program reads version {}; install the version of \
@@ -140,7 +148,7 @@ impl From<CorpusError> for ReadError {
         let recovery = match &error {
             error if error.is_transient() => Recovery::Retry,
             error if error.can_be_undone() => Recovery::Operator,
-            CorpusError::BadManifest { .. } => Recovery::NewManifest,
+            CorpusError::BadManifest { .. } | CorpusError::OtherCorpus { .. } => Recovery::NewManifest,
             _ => Recovery::Impossible,
         };
         Self::new(recovery, error.to_string())

@@ -49,8 +49,7 @@ mod synthetic;
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, setting_aside,
-    take_back,
+    IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, take_back,
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{

@@ -49,8 +49,7 @@ impl Earlier {
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
         let replies = last.call_masters(&launch.security, Asker::default());
         let is_answered = replies.iter().any(|reply| reply.report().is_some());
-        let may_replace = args.replace && args.security.has(Role::Operator)?;
-        let operator = may_replace.then(|| args.security.load(&[Role::Operator])).transpose()?;
+        let operator = || args.operator_to_replace(last, &launch.folder.last_manifest());
         let awaited = format!("an earlier launch of this job to end, at {masters}");
         let gone_since = self.masters_gone_since.take();
         let is_silent = !replies.iter().all(|reply| matches!(reply, Reply::Gone));
@@ -61,8 +60,8 @@ impl Earlier {
                 .is_ok_and(|it| it.at_any_member(Etcd::leading_launch) == Ok(Some(last.id)))
         };
 
-        let objection = match operator {
-            Some(operator) if is_answered => {
+        let objection = match if is_answered { operator()? } else { None } {
+            Some(operator) => {
                 last.ask_to_end(&operator);
                 Some(awaited)
             }
@@ -75,8 +74,8 @@ impl Earlier {
                 Some(format!("{awaited}, which has other credentials; stop it there, or give --replace"))
             }
             _ if !self.may_go_on || shares_etcd => None,
-            operator if args.replace => {
-                if let Some(operator) = operator {
+            _ if args.replace => {
+                if let Some(operator) = operator()? {
                     Signals::kept_from_threads(|| end_once_in_reach(last.clone(), operator));
                 }
                 None

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use reshuffle_plan::JobId;
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::{control::LaunchId, record::Decisions};
@@ -11,7 +11,7 @@ use super::{
     Launch,
     earlier::{Earlier, GONE_AFTER},
     masters::{self, Asker, Reply},
-    rendezvous::protocol::{Job, LastLaunch, Preparation, Recorded},
+    rendezvous::protocol::{Job, LastLaunch, Preparation, Recorded, Start},
 };
 
 impl Launch {
@@ -19,30 +19,47 @@ impl Launch {
     pub(super) fn look_in_etcd(
         &self,
         job: Job,
-        Preparation { machines, known_launches, .. }: &Preparation,
+        Preparation { machines, known_launches, earlier_jobs, .. }: &Preparation,
         stranger: &mut Stranger,
     ) -> Result<Result<Option<Recorded>, String>> {
-        let (etcd, unnamed) =
-            (self.args.etcd_of(job.id)?, self.args.etcd_under(&Etcd::default_name(job.id))?);
+        let (etcd, former_name) = (self.args.etcd_of(job.id)?, self.args.former_name_in_etcd(job.id));
+        let former_keys = former_name.as_ref().map(|name| self.args.etcd_under(name)).transpose()?;
+        let mut held = earlier_jobs.iter().filter(|it| it.job == job).peekable();
+        let (is_held, is_held_by_name) =
+            (held.peek().is_some(), held.any(|it| self.request().names(it.origin.as_ref())));
+        let mut would_lose_changes = false;
         let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
         // While etcd is away every job loses its leader, so what was seen before an outage does not count.
         let seen = std::mem::take(stranger);
         let look = || {
             let record = decisions_in(&etcd)?;
             *stranger = seen;
-            // Only folders tie a new name to an unnamed job. Its record in etcd outlasts it, and would fit every name.
-            let is_first =
-                record.is_none() && self.args.job_name.name().is_some() && !known_launches.is_empty();
+            let (mut etcd, mut record) = (&etcd, record);
+            if let Some(keys) = former_keys.as_ref().filter(|_| record.is_none() && !is_held_by_name) {
+                let former = keys.at_any_member(Etcd::record_if_allowed)?;
+                let former = former.and_then(|saved| Some(saved.holder.record()?.payload.clone()));
+                // Only folders tie a new name to an unnamed job. Its record outlasts it, and would fit every name.
+                match former {
+                    Some(former) if is_held => (etcd, record) = (keys, Some(former)),
+                    former => would_lose_changes = former.is_some_and(|it| it.spec.has_changed_corpus()),
+                }
+            }
             let record = record.filter(|it| it.spec.id() == job.id);
             let writer = record.as_ref().map(|it| (job.id, it.roster.launch.id));
-            if let Some(awaited) = stranger.objection(self, &etcd, writer, is_strange)? {
+            if let Some(awaited) = stranger.objection(self, etcd, writer, is_strange)? {
                 return Ok(Err(awaited));
             }
-            // A user of etcd may be allowed only the keys under the job's name.
-            let record = if is_first { decisions_in(&unnamed).unwrap_or_default() } else { record };
             Ok(Ok(record.and_then(|it| Recorded::of(&it, *machines))))
         };
-        Ok(look().unwrap_or_else(|line: String| Err(format!("etcd; {line}"))))
+        let found = look().unwrap_or_else(|line: String| Err(format!("etcd; {line}")));
+        if would_lose_changes && !self.args.new_job {
+            bail!(
+                "etcd has an unnamed job with this corpus and these settings, which has added or dropped samples; to \
+                 go on with it, launch once without --job, and then name it; for a job without those changes, give \
+                 --new-job, which leaves the unnamed job as it is"
+            );
+        }
+        Ok(found)
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes
@@ -51,11 +68,11 @@ impl Launch {
         &self,
         name: &str,
         etcd: &Etcd,
-        job: Job,
+        start: &Start,
         earlier: &mut Earlier,
         stranger: &mut Stranger,
     ) -> Result<Option<String>, String> {
-        let other = decisions_in(etcd)?.filter(|state| state.spec.id() != job.id);
+        let other = decisions_in(etcd)?.filter(|state| state.spec.id() != start.job.id);
         let Some(other) = other else { return Ok(None) };
         let (writer, has_leader) = (other.roster.launch.id, etcd.leading_launch()?.is_some());
         let has_ended_here = |last: &LastLaunch| {
@@ -64,8 +81,10 @@ impl Launch {
                 && earlier.is_over(self, last, has_leader)
         };
         let has_ended = self.folder.last_launch().is_some_and(has_ended_here);
+        // A snapshot of etcd may bring back a job that was given up long ago.
         let is_given_up =
-            self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name();
+            self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name()
+                || start.given_up.contains(&writer);
         let launch = Some((other.spec.id(), writer));
         if is_given_up
             && !has_ended

@@ -127,6 +127,11 @@ impl LaunchFlags {
             .filter(|_| self.has_etcd())
     }
 
+    /// The name that the job had in etcd before it was given `--job`, if that differs from the one that it has now.
+    pub fn former_name_in_etcd(&self, job: JobId) -> Option<String> {
+        (self.etcd_job().is_some() && self.etcd_job.is_none()).then(|| Etcd::default_name(job))
+    }
+
     /// That name and the keys under it. Another job may have had the name.
     pub fn named_in_etcd(&self) -> Result<Option<(&str, Etcd)>> {
         self.etcd_job().map(|name| Ok((name, self.etcd_under(name)?))).transpose()

@@ -1,4 +1,7 @@
 //! Which job a launch is, given what the user typed and what the machines' folders hold.
+//!
+//! [`Request::judge`] says what a line makes of a stored job. Only something that the user typed gives a job up:
+//! never a clock, a count of machines, or a failure to find out.
 
 use std::{
     env,
@@ -26,12 +29,41 @@ pub struct Request {
     pub accepts_changes: bool,
 }
 
+/// What a line is to a stored job.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    /// It gives that very job, under the job's scheme if it names none.
+    Same,
+    /// It asks for another job, and gives this one up.
+    Another,
+    /// It does not give that job, but may mean it. Nothing of the job may be deleted or stopped.
+    Unknown,
+}
+
+/// What a machine knows of a stored job's samples, compared with those that its line selects.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Samples {
+    Same,
+    /// The job's manifest shows that the flags select others.
+    Other,
+    /// They differ, or could not be compared. The files may have changed.
+    Unexplained,
+    /// The job has added or dropped samples, which may explain the difference, and nobody has checked that.
+    Unchecked,
+}
+
 impl EarlierJob {
     /// The job of a record in etcd, which counts for so many machines.
     pub fn of(record: &Decisions, machines: usize) -> Self {
         // Without a name, its seed alone would pass it off as this line's.
         let origin = record.name.is_some().then(|| Origin::of(record));
-        Self { job: Job::of(&record.spec), origin, recipe: Some(Recipe::counting(&record.spec)), machines }
+        Self {
+            job: Job::of(&record.spec),
+            origin,
+            recipe: Some(Recipe::counting(&record.spec)),
+            machines,
+            is_given_up: false,
+        }
     }
 }
 
@@ -47,10 +79,15 @@ impl Origin {
 
     /// Whether the corpus is in the same place, or was typed alike, whatever the flags select there.
     pub fn has_the_place_of(&self, ours: &Self) -> bool {
-        let place = |corpus: &Option<String>| Some(corpus.as_ref()?.split_once(" --format ")?.0.to_owned());
-        self.corpus.is_none()
-            || place(&self.corpus) == place(&ours.corpus)
-            || place(&self.typed) == place(&ours.typed)
+        self.corpus.is_none() || self.place() == ours.place() || self.typed_place() == ours.typed_place()
+    }
+
+    pub fn place(&self) -> Option<&str> {
+        Some(self.corpus.as_ref()?.split_once(" --format ")?.0)
+    }
+
+    pub fn typed_place(&self) -> Option<&str> {
+        Some(self.typed.as_ref()?.split_once(" --format ")?.0)
     }
 }
 
@@ -136,27 +173,41 @@ impl Request {
         }
     }
 
-    /// Whether nothing that the user has typed gives that job up.
-    pub fn may_mean(&self, under: impl Fn(Option<SchemeKind>) -> Job, earlier: &EarlierJob) -> bool {
-        under(Some(earlier.job.scheme)) == earlier.job
-            || !self.accepts_changes && self.is_for(earlier.job, earlier.origin.as_ref())
+    /// Whether this line names that job, or has its settings and its corpus's place, whatever it selects there.
+    pub fn resembles(&self, EarlierJob { job, origin, .. }: &EarlierJob) -> bool {
+        self.is_for(*job, origin.as_ref())
+            || origin
+                .as_ref()
+                .is_some_and(|it| self.shuffles_as(*job, it) && it.has_the_place_of(&self.origin))
     }
 
-    /// The job that most machines hold of those that this line could mean, or else a new one. Fails where only the
-    /// user can know. `under` gives the job on the corpus as it is now, with a scheme for a line that names none.
+    pub fn judge(&self, stored: &EarlierJob, samples: Samples) -> Verdict {
+        let origin = stored.origin.as_ref();
+        let shuffles_alike = origin.is_none_or(|it| self.shuffles_as(stored.job, it));
+        let is_in_its_place = origin.is_some_and(|it| it.has_the_place_of(&self.origin));
+        match samples {
+            Samples::Same if shuffles_alike => Verdict::Same,
+            Samples::Unchecked if shuffles_alike && is_in_its_place => Verdict::Unknown,
+            _ if self.accepts_changes || !self.resembles(stored) => Verdict::Another,
+            Samples::Other if !self.is_for(stored.job, origin) => Verdict::Another,
+            _ => Verdict::Unknown,
+        }
+    }
+
+    /// The job that most machines hold of those that this line does not give up, or else the `new` one. Fails where
+    /// only the user can know.
     pub fn identify(
         &self,
-        under: impl Fn(Option<SchemeKind>) -> Job,
+        new: Job,
+        verdict_on: impl Fn(&EarlierJob) -> Verdict,
         earlier_jobs: &[EarlierJob],
         machines: usize,
     ) -> Result<Job> {
         self.check_settings(earlier_jobs)?;
-        let can_resume = |earlier: &EarlierJob| under(Some(earlier.job.scheme)) == earlier.job;
-        let mut meant: Vec<_> =
-            earlier_jobs.iter().filter(|earlier| self.may_mean(&under, earlier)).collect();
+        let mut meant = Vec::from_iter(earlier_jobs.iter().filter(|it| verdict_on(it) != Verdict::Another));
         let most = meant.iter().map(|earlier| earlier.machines).max();
         meant.retain(|earlier| Some(earlier.machines) == most);
-        if !meant.iter().all(|earlier| can_resume(earlier)) {
+        if meant.iter().any(|earlier| verdict_on(earlier) == Verdict::Unknown) {
             bail!(
                 "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
                  give as --manifest the file `manifest` from the job's folder on a machine that ran its master, or \
@@ -165,7 +216,6 @@ impl Request {
             );
         }
         meant.dedup_by_key(|earlier| earlier.job);
-        let new = under(None);
         let (one, other) = match meant[..] {
             [] => return Ok(new),
             [only] if self.names(only.origin.as_ref()) => return Ok(only.job),
@@ -212,11 +262,17 @@ mod tests {
             origin: Some(origin(corpus)),
             recipe: None,
             machines,
+            is_given_up: false,
         };
         let request =
             Request { origin: origin(Some("c")), scheme: None, new_scheme: Lookahead, accepts_changes };
-        let under = |scheme: Option<_>| job(1, scheme.unwrap_or(Lookahead));
-        request.identify(under, &Vec::from_iter(held.iter().map(earlier)), 4).map_err(|it| it.to_string())
+        let verdict_on = |it: &EarlierJob| {
+            request
+                .judge(it, if it.job == job(1, it.job.scheme) { Samples::Same } else { Samples::Unexplained })
+        };
+        request
+            .identify(job(1, Lookahead), verdict_on, &Vec::from_iter(held.iter().map(earlier)), 4)
+            .map_err(|it| it.to_string())
     }
 
     #[test]

@@ -48,7 +48,12 @@ pub struct Recipe {
 
 impl Recipe {
     pub fn counting(spec: &JobSpec) -> Self {
-        Self { samples: spec.sizes.all_samples(), selection: None, digest: Some(spec.corpus) }
+        let added = spec.additions().iter().fold(0, |sum: u64, it| sum.saturating_add(it.samples));
+        Self {
+            samples: spec.sizes.all_samples().saturating_sub(added),
+            selection: None,
+            digest: Some(spec.corpus),
+        }
     }
 }
 
@@ -60,6 +65,9 @@ pub struct EarlierJob {
     #[serde(default)]
     pub recipe: Option<Recipe>,
     pub machines: usize,
+    /// Another job's folder lists all of those launches in [`LastLaunch::given_up`].
+    #[serde(default)]
+    pub is_given_up: bool,
 }
 
 /// What a machine's folder remembers.
@@ -93,6 +101,12 @@ pub struct LastLaunch {
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
     pub follows: Vec<LaunchId>,
+    /// The latest launches of the jobs that the user has given up for this one.
+    #[serde(default)]
+    pub given_up: Vec<LaunchId>,
+    /// The name of its link to the worker's socket. The next `run` to claim the folder removes that link.
+    #[serde(default)]
+    pub socket: Option<String>,
 }
 
 impl LastLaunch {
@@ -116,12 +130,20 @@ impl LastLaunch {
             has_etcd: false,
             etcd_job: None,
             follows: Vec::new(),
+            given_up: Vec::new(),
+            socket: None,
         }
     }
 
     /// Its job, as so many machines hold it.
     pub fn as_earlier_job(&self, machines: usize) -> EarlierJob {
-        EarlierJob { job: self.job, origin: self.origin.clone(), recipe: self.recipe.clone(), machines }
+        EarlierJob {
+            job: self.job,
+            origin: self.origin.clone(),
+            recipe: self.recipe.clone(),
+            machines,
+            is_given_up: false,
+        }
     }
 
     /// Its `--job`.

@@ -7,7 +7,7 @@
 //! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
-//! | `earlier`, `etcd` | whether an earlier launch could go on beside this one |
+//! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -33,6 +33,7 @@ mod operator;
 mod place;
 mod prepare;
 mod rendezvous;
+mod replace;
 mod session;
 mod stall;
 mod wait;
@@ -60,7 +61,7 @@ use self::{
     keeper::Signals,
     meeting::Meeting,
     place::Place,
-    rendezvous::protocol::{Job, LastLaunch, Origin, Stage, Start},
+    rendezvous::protocol::{Job, LastLaunch, NodeKind, Origin, Stage, Start},
     session::Session,
 };
 
@@ -102,7 +103,7 @@ impl Launch {
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun) = (None, None, false);
-        let outcome = self.await_start(&mut meeting).and_then(|(start, unkept)| {
+        let outcome = self.await_start(&mut meeting).and_then(|(start, clearing, unkept)| {
             meeting.share = None;
             let record = self.record_of(&start);
             if start.is_head {
@@ -110,10 +111,11 @@ impl Launch {
             }
             self.folder.begin(
                 &record,
+                clearing,
                 self.args.job.transport == Transport::Peers,
                 self.args.launch_timeout,
             )?;
-            self.name_the_offset(|grid, next| {
+            self.name_the_offset(&start, |grid, next| {
                 let own = self.args.job.grid.order(self.args.job.seed);
                 own != grid.order_key() && own.epoch_offset != next
             });
@@ -128,7 +130,7 @@ impl Launch {
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             has_begun = session.has_begun();
-            self.name_the_offset(|_, _| matches!(outcome, Ok(0)));
+            self.name_the_offset(&start, |_, _| matches!(outcome, Ok(0)));
             outcome
         });
         let Meeting { mut attendee, head, .. } = meeting;
@@ -171,8 +173,11 @@ impl Launch {
     }
 
     /// On a master's machine, says with which epoch the disks of a job with readers go on, if that `is_of_use`.
-    fn name_the_offset(&self, is_of_use: impl Fn(&GridSpec, Epoch) -> bool) {
-        let Some((spec, last)) = self.folder.last_epoch() else { return };
+    fn name_the_offset(&self, start: &Start, is_of_use: impl Fn(&GridSpec, Epoch) -> bool) {
+        // A master's folder that an older launch has left here is out of date.
+        let since =
+            start.follows.first().filter(|_| start.roles.has(NodeKind::Master)).unwrap_or(&start.launch);
+        let Some((spec, last)) = self.folder.last_epoch(*since) else { return };
         let next = last.saturating_add(1);
         if spec.grid.is_some_and(|grid| is_of_use(&grid, next)) {
             logging::notice(&format!(
@@ -192,7 +197,7 @@ impl Launch {
 
     /// What the folder keeps for the next launch.
     fn record_of(&self, start: &Start) -> LastLaunch {
-        let Start { launch: id, job, worker, members, masters, follows, .. } = start.clone();
+        let Start { launch: id, job, worker, members, masters, follows, given_up, .. } = start.clone();
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
         LastLaunch {
             rank: self.place.rank,
@@ -205,6 +210,8 @@ impl Launch {
             has_etcd: self.args.has_etcd(),
             etcd_job: self.args.etcd_job().map(str::to_owned),
             follows,
+            given_up,
+            socket: self.folder.socket.file_name().map(|name| name.to_string_lossy().into_owned()),
             ..LastLaunch::new(id, job, worker, members)
         }
     }

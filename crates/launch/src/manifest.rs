@@ -3,6 +3,7 @@
 
 use std::{
     cell::LazyCell,
+    cmp::Reverse,
     fs::DirEntry,
     io::ErrorKind,
     path::{Path, PathBuf},
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
     CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
 };
+use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
     indexing,
@@ -32,11 +34,37 @@ use super::{
     etcd::decisions_in,
     folder::link_or_copy,
     keeper::Signals,
-    rendezvous::protocol::{EarlierJob, NodeKind, Recipe, Roles, Start},
+    rendezvous::protocol::{EarlierJob, Job, NodeKind, Recipe, Roles, Start},
     wait::{ASK_AGAIN_AFTER, Wait},
 };
 
 const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
+
+/// What the machines' folders and etcd hold.
+#[derive(Clone, Default, PartialEq)]
+pub struct Stored {
+    pub jobs: Vec<EarlierJob>,
+    /// The settings of those that have added or dropped samples.
+    pub changed: Vec<JobSpec>,
+}
+
+impl Stored {
+    pub fn note(&mut self, spec: &JobSpec) {
+        if spec.has_changed_corpus() && spec.is_valid() && !self.changed.contains(spec) {
+            self.changed.push(spec.clone());
+        }
+    }
+
+    pub fn has_changed(&self, job: Job) -> bool {
+        self.changed.iter().any(|spec| spec.id() == job.id)
+    }
+}
+
+pub struct Indexed {
+    pub manifest: Manifest,
+    /// The stored jobs whose manifests show that the line selects other samples.
+    pub with_other_samples: Vec<Job>,
+}
 
 impl Recipe {
     pub fn of(manifest: &Manifest) -> Self {
@@ -53,24 +81,27 @@ impl Recipe {
     }
 }
 
+/// What comes of holding the corpus to a stored job's manifest.
+enum Resumed {
+    Yes(Manifest),
+    OtherSamples(Manifest),
+    Failed(CorpusError),
+}
+
 impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
-    pub(super) fn index(
-        &self,
-        roles: &Roles,
-        earlier_jobs: &[EarlierJob],
-        sharing: Option<Sharing>,
-    ) -> Result<Manifest> {
+    pub(super) fn index(&self, roles: &Roles, stored: &Stored, sharing: Option<Sharing>) -> Result<Indexed> {
+        let (earlier_jobs, mut others) = (&stored.jobs, Vec::new());
         let mut corpus = CorpusSpec { sharing, ..self.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
         let manifest = if let Some(place) = &self.args.manifest {
-            let manifest = place.open(&corpus, || self.own_manifest(&corpus, earlier_jobs, true))?;
+            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, &mut others))?;
             let has_readers = self.args.job.grid.key().is_some();
             let read = || KeptChanges::read(place, self.args.job_name.name()).map(|it| it.all());
             let kept = if has_readers { indexing::outlasting_outages(|| false, read)? } else { Vec::new() };
-            kept_changes::allow_for(&manifest, &self.args.job, kept.iter().chain(self.folder.changed_job()))?;
+            kept_changes::allow_for(&manifest, &self.args.job, kept.iter().chain(&stored.changed))?;
             let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
@@ -82,7 +113,7 @@ impl Launch {
             }
             manifest
         } else {
-            self.own_manifest(&corpus, earlier_jobs, false)?
+            self.own_manifest(&corpus, stored, &mut others)?
         };
         if roles.has(NodeKind::Master) {
             let sizes = manifest.sizes();
@@ -93,49 +124,37 @@ impl Launch {
                 show_bytes(sizes.bytes())
             ));
         }
-        Ok(manifest)
+        Ok(Indexed { manifest, with_other_samples: others })
     }
 
-    /// The manifest of the stored job that this line means, or else the corpus's. New files stop a job, unless it
-    /// `is_pinned` or the line names it.
-    fn own_manifest(
-        &self,
-        corpus: &CorpusSpec,
-        earlier_jobs: &[EarlierJob],
-        is_pinned: bool,
-    ) -> Result<Manifest> {
-        let path = corpus.default_manifest_path();
+    /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` the stored jobs
+    /// whose samples the line is shown not to select.
+    fn own_manifest(&self, corpus: &CorpusSpec, stored: &Stored, others: &mut Vec<Job>) -> Result<Manifest> {
+        let (path, earlier_jobs) = (corpus.default_manifest_path(), &stored.jobs);
         let options = IndexOptions { refresh: true, ..corpus.index_options() };
         let index_anew = || indexing::index_again(&corpus.location, &path, &options);
-        if self.args.new_job {
-            return Ok(index_anew()?);
-        }
         let means_a_job = earlier_jobs.iter().any(|it| self.request().is_for(it.job, it.origin.as_ref()));
-        let cached = || Some((Manifest::open(&self.path_in_cache().filter(|_| !means_a_job)?).ok()?, true));
-        let kept = self.stored_manifest(corpus, earlier_jobs, is_pinned)?.or_else(cached);
-        if let Some((kept, _)) = &kept {
-            kept_changes::allow_for(kept, &self.args.job, self.folder.changed_job())?;
-        }
-        let is_named = kept.as_ref().is_some_and(|(_, is_named)| *is_named);
-        let outcome = match kept
-            .map(|(kept, _)| pinning::resume(corpus, &kept, is_pinned || is_named).map(|()| kept))
-        {
-            Some(Err(CorpusError::OtherSelection { made_with, wanted, .. })) if is_named => bail!(
-                "this job began with `{made_with}`, and `{wanted}` selects other samples; give the former, or \
-                 another --job, or --new-job to delete it and begin anew"
+        let cached = || {
+            let kept =
+                Manifest::open(&self.path_in_cache().filter(|_| !means_a_job && !self.args.new_job)?).ok()?;
+            Some(self.resume_on(corpus, kept, stored, Strays::Ignore))
+        };
+        let outcome = match self.resume_stored(corpus, stored, others)?.or_else(cached) {
+            Some(Resumed::Yes(manifest)) => Ok(manifest),
+            Some(Resumed::Failed(error)) if !self.args.new_job || !error.can_be_undone() => Err(error),
+            _ if self.args.new_job => return Ok(index_anew()?),
+            Some(Resumed::OtherSamples(kept)) => bail!(
+                "this job began with `{}`, and this line selects other samples; give the former, or another --job, or \
+                 --new-job to delete it and begin anew",
+                kept.flags()
             ),
-            None | Some(Err(CorpusError::OtherSelection { .. } | CorpusError::BadManifest { .. })) => {
-                match indexing::index_after(&self.folder.last_manifest(), corpus, &path) {
-                    // The name says that this job is new, so a manifest in the cache is some other job's.
-                    Err(CorpusError::Changed { .. })
-                        if self.args.job_name.name().is_some() && !means_a_job =>
-                    {
-                        index_anew()
-                    }
-                    outcome => outcome,
+            _ => match indexing::index_after(&self.folder.last_manifest(), corpus, &path) {
+                // The name says that this job is new, so a manifest in the cache is some other job's.
+                Err(CorpusError::Changed { .. }) if self.args.job_name.name().is_some() && !means_a_job => {
+                    index_anew()
                 }
-            }
-            Some(outcome) => outcome,
+                outcome => outcome,
+            },
         };
         outcome.or_else(|error| match error {
             CorpusError::Changed { name, change, .. } => self.remake(corpus, &path, earlier_jobs)?.with_context(|| {
@@ -150,42 +169,97 @@ impl Launch {
         })
     }
 
-    /// The manifest of the job that most machines hold, if this line may mean it, and whether it names that job.
-    fn stored_manifest(
+    /// Holds the corpus to the manifests of the stored jobs that this line may give. Returns the outcome for the job
+    /// that most machines hold, of those that the line does not give up. Absent if that job's manifest is not found.
+    fn resume_stored(
         &self,
         corpus: &CorpusSpec,
-        earlier_jobs: &[EarlierJob],
-        is_pinned: bool,
-    ) -> Result<Option<(Manifest, bool)>> {
-        let (request, most) = (self.request(), earlier_jobs.iter().map(|it| it.machines).max());
-        let kept = Manifest::open(&self.folder.last_manifest()).ok();
-        let mut held = Vec::from_iter(earlier_jobs.iter().filter(|it| Some(it.machines) == most));
-        held.sort_by_key(|it| !request.names(it.origin.as_ref()));
-        for (earlier, origin) in held.into_iter().filter_map(|it| Some((it, it.origin.as_ref()?))) {
-            let is_named = request.names(Some(origin));
-            let is_alike =
-                request.shuffles_as(earlier.job, origin) && origin.has_the_place_of(&request.origin);
-            if !is_named && !is_alike {
+        stored: &Stored,
+        others: &mut Vec<Job>,
+    ) -> Result<Option<Resumed>> {
+        let request = self.request();
+        let shuffles_alike =
+            |it: &&EarlierJob| it.origin.as_ref().is_some_and(|origin| request.shuffles_as(it.job, origin));
+        let mut held = Vec::from_iter(stored.jobs.iter().filter(shuffles_alike));
+        held.sort_by_key(|it| {
+            Reverse((it.machines, request.names(it.origin.as_ref()), request.resembles(it)))
+        });
+        let (mut first, mut seen) = (None, Vec::new());
+        for earlier in held {
+            let is_named = request.names(earlier.origin.as_ref());
+            let is_meant = request.is_for(earlier.job, earlier.origin.as_ref());
+            if seen.contains(&earlier.job) || first.is_some() && is_meant {
                 continue;
             }
-            let is_the_jobs = |manifest: &Manifest| self.resumes(earlier, manifest);
-            let mut found = kept.clone().filter(is_the_jobs);
-            // The very same line gets that manifest by indexing, unless it may leave new files out.
-            let needs_recovery = is_named || is_pinned || !request.is_for(earlier.job, Some(origin));
-            if let (None, Some(recipe), true) = (&found, &earlier.recipe, needs_recovery) {
-                let selection =
-                    &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
+            seen.push(earlier.job);
+            let may_grow = (is_named || self.args.manifest.is_some()) && !self.args.new_job;
+            let lines = Vec::from_iter(stored.jobs.iter().filter(|it| it.job == earlier.job));
+            let strays = if may_grow && !self.has_moved(&lines) { Strays::Ignore } else { Strays::Refuse };
+            match self
+                .manifest_of(corpus, earlier, stored)?
+                .map(|kept| self.resume_on(corpus, kept, stored, strays))
+            {
+                Some(Resumed::Failed(error)) if error.is_transient() => return Err(error.into()),
+                Some(Resumed::OtherSamples(_)) if !is_named => others.push(earlier.job),
+                Some(Resumed::Failed(_)) | None if !request.resembles(earlier) => {}
+                outcome => _ = first.get_or_insert(outcome),
+            }
+        }
+        Ok(first.flatten())
+    }
+
+    /// A stored job's manifest, as this machine has kept it or can make it again.
+    fn manifest_of(
+        &self,
+        corpus: &CorpusSpec,
+        earlier: &EarlierJob,
+        stored: &Stored,
+    ) -> Result<Option<Manifest>> {
+        let (request, has_changed) = (self.request(), stored.has_changed(earlier.job));
+        let is_the_jobs = |manifest: &Manifest| self.resumes(earlier, manifest);
+        let mut found = Manifest::open(&self.folder.last_manifest()).ok().filter(is_the_jobs);
+        if let (None, Some(recipe)) = (&found, &earlier.recipe) {
+            let selection = &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
+            let may_grow = (request.names(earlier.origin.as_ref()) || self.args.manifest.is_some())
+                && !self.args.new_job;
+            // Otherwise the line gives that job only if plain indexing gives its manifest.
+            if has_changed || request.resembles(earlier) && (may_grow || *selection != corpus.selection) {
                 let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
                 found = match lost.recover(corpus) {
                     Err(error) if error.is_transient() => return Err(error.into()),
+                    // The job's samples then stay unexplained, which gives nothing up.
                     outcome => outcome.unwrap_or_default(),
                 };
             }
-            if let Some(manifest) = found {
-                return Ok(Some((manifest, is_named)));
-            }
         }
-        Ok(None)
+        // `--new-job` is how a job moves on to this version's rules of indexing.
+        Ok(found.filter(|it| !(self.args.new_job && it.is_of_an_earlier_version()) || has_changed))
+    }
+
+    fn resume_on(&self, corpus: &CorpusSpec, kept: Manifest, stored: &Stored, strays: Strays) -> Resumed {
+        let outcome = kept_changes::allow_for(&kept, &self.args.job, &stored.changed);
+        match outcome.and_then(|()| pinning::hold_to(corpus, &kept, strays, true)) {
+            Ok(()) => Resumed::Yes(kept),
+            Err(CorpusError::OtherSelection { .. } | CorpusError::OtherCorpus { .. }) => {
+                Resumed::OtherSamples(kept)
+            }
+            Err(error) => Resumed::Failed(error),
+        }
+    }
+
+    /// Whether the corpus is in another place than on these `lines` of one job. A job may go on beside a stray file,
+    /// but a larger corpus in another place is another corpus.
+    fn has_moved(&self, lines: &[&EarlierJob]) -> bool {
+        let here = self.request().origin;
+        let origins =
+            Vec::from_iter(lines.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())));
+        // A machine that lacks the corpus notes its path all the same, so only our own note outweighs a link's.
+        let own = self.folder.last_launch().filter(|last| lines.iter().any(|it| it.job == last.job));
+        let was_here = own.and_then(|last| last.origin.as_ref()).is_some_and(|it| it.place() == here.place());
+        let elsewhere = Vec::from_iter(origins.iter().filter(|it| it.place() != here.place()));
+        let led_elsewhere =
+            elsewhere.iter().any(|it| it.typed_place() == here.typed_place() && it.corpus != it.typed);
+        !origins.is_empty() && elsewhere.len() == origins.len() || led_elsewhere && !was_here
     }
 
     /// The manifest of a job that this line may mean, if the cache lacks it and the corpus gives it. A launch that was
@@ -222,17 +296,8 @@ impl Launch {
         let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore, false).is_err();
         let is_new = resumed.is_empty()
             && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
-        // A job may go on beside a stray file, but a larger corpus in another place is another corpus.
-        let here = self.request().origin;
-        let origins = Vec::from_iter(
-            resumed.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())),
-        );
-        // A machine that lacks the corpus notes its path all the same, so only our own note outweighs a link's.
-        let own = self.folder.last_launch().filter(|last| resumed.iter().any(|it| it.job == last.job));
-        let was_here = own.and_then(|last| last.origin.as_ref()).is_some_and(|it| it.corpus == here.corpus);
-        let elsewhere = Vec::from_iter(origins.iter().filter(|it| it.corpus != here.corpus));
-        let led_elsewhere = elsewhere.iter().any(|it| it.typed == here.typed && it.corpus != it.typed);
-        let has_moved = !origins.is_empty() && elsewhere.len() == origins.len() || led_elsewhere && !was_here;
+        let (here, has_moved) = (self.request().origin, self.has_moved(&resumed));
+        let origins = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()));
         let must_be_there = is_new || has_moved;
         let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
         let has_copies = !resumed.is_empty() || corpus.selecting_as(given).staging_path().exists();
@@ -290,7 +355,7 @@ impl Launch {
         Ok(record.map(|record| EarlierJob::of(&record, 0)))
     }
 
-    fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
+    pub(super) fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
         self.args.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
     }
 
@@ -333,8 +398,12 @@ impl Launch {
             return Ok(());
         }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
-        let running = self.record_of(start).as_earlier_job(1);
-        let index = move || _ = send.send(launch.index(&Roles::default(), &[running], None));
+        let running = Stored {
+            jobs: vec![self.record_of(start).as_earlier_job(1)],
+            changed: Vec::from_iter(self.folder.changed_job().cloned()),
+        };
+        let index =
+            move || _ = send.send(launch.index(&Roles::default(), &running, None).map(|it| it.manifest));
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;

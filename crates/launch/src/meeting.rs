@@ -157,6 +157,7 @@ impl Launch {
             head_address,
             may_run,
             last: self.folder.last_launch().cloned(),
+            record: self.folder.job_record().cloned(),
             wants_a_new_job: self.args.new_job,
             answers_for_last: self.launch_to_rule_out().is_some(),
             disk: self.args.disk.limit(),

@@ -155,6 +155,7 @@ impl Launch {
             job.evict_after = NEVER;
         }
 
+        let former_name = args.former_name_in_etcd(start.job.id).filter(|_| start.was_unnamed);
         let mut nodes = Vec::new();
         for &(kind, number) in &start.roles.0 {
             let flags = match kind {
@@ -166,6 +167,7 @@ impl Launch {
                     corpus.clone(),
                     job.to_args(),
                     args.master_args()?,
+                    former_name.clone().map_or(Vec::new(), |name| flag("--former-etcd-job", name)),
                 ],
                 NodeKind::Sender => {
                     let all = Vec::from_iter(start.senders.iter().map(SocketAddr::to_string));

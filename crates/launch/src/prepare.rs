@@ -12,13 +12,17 @@ use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Manifest, Sharing};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{advice::Adviser, host, logging, ports::claim_port, sharing};
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, record::JobRecord};
 
 use super::{
     Launch,
     earlier::Earlier,
     etcd::{Stranger, decisions_in},
+    folder::Clearing,
+    job::{Samples, Verdict},
     keeper::Signals,
+    manifest::{Indexed, Stored},
+    masters::Asker,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
@@ -35,10 +39,12 @@ const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
 struct Findings {
     earlier: Earlier,
     stranger: Stranger,
-    indexing: Option<JoinHandle<Result<Manifest>>>,
-    manifest: Option<Manifest>,
+    indexing: Option<JoinHandle<Result<Indexed>>>,
+    indexed: Option<Indexed>,
+    /// What the machines held as the indexing began.
+    indexed_for: Stored,
     has_tried_to_keep: bool,
-    /// The manifest, if the folder had no room for its copy.
+    /// The manifest, if its copy must wait until the last job's data has been cleared.
     unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
@@ -56,12 +62,16 @@ enum Readiness {
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
     /// Also returns a manifest that has yet to be [kept](Self::keep).
-    pub(super) fn await_start(self: &Arc<Self>, meeting: &mut Meeting) -> Result<(Start, Option<Manifest>)> {
+    pub(super) fn await_start(
+        self: &Arc<Self>,
+        meeting: &mut Meeting,
+    ) -> Result<(Start, Clearing, Option<Manifest>)> {
         let mut found = Findings::default();
         let mut start = self.await_the_others(meeting, &mut found)?;
         let offered = start.roles.0.pop_if(|(kind, _)| start.joining.is_some() && *kind == NodeKind::Master);
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
+        let clearing = self.folder.clearing_for(&self.request(), &start)?;
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
@@ -73,7 +83,7 @@ impl Launch {
         if let Some((name, etcd)) = self.args.named_in_etcd()?.filter(|_| start.roles.has(NodeKind::Master)) {
             let is_taken = || {
                 Ok(self
-                    .free_name(name, &etcd, start.job, &mut found.earlier, &mut found.stranger)
+                    .free_name(name, &etcd, &start, &mut found.earlier, &mut found.stranger)
                     .unwrap_or_else(|line| Some(format!("etcd; {line}"))))
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
@@ -84,12 +94,19 @@ impl Launch {
                 || record.ask_masters(&self.security, record.asker()).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
-        let is_in_the_way = self.folder.is_in_the_way_of(&record) && !start.roles.has(NodeKind::Master);
-        if is_in_the_way || offered.is_some() {
+        if clearing != Clearing::Keep && !start.roles.has(NodeKind::Master) || offered.is_some() {
             let awaited = format!("a master to answer, at {}", start.master_list());
-            let unproved =
-                || Ok(record.ask_masters(&self.security, record.asker()).is_empty().then(|| awaited.clone()));
-            self.wait_while(&mut meeting.attendee, &record, unproved)?;
+            self.wait_while(&mut meeting.attendee, &record, || {
+                let mut reports =
+                    record.ask_masters(&self.security, Asker { joining: start.joining, ..record.asker() });
+                if clearing == Clearing::DeleteTrial {
+                    reports.retain(|it| it.job.is_some() && it.is_worker_silent);
+                    reports
+                        .iter()
+                        .try_for_each(|it| self.folder.check_changes_are_in(it.changed.as_ref()))?;
+                }
+                Ok(reports.is_empty().then(|| awaited.clone()))
+            })?;
         }
         if let Some((_, number)) = offered {
             match self.prepare_master_again(&start, number) {
@@ -99,7 +116,7 @@ impl Launch {
                 }
             }
         }
-        Ok((start, found.unkept))
+        Ok((start, clearing, found.unkept))
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
@@ -172,8 +189,7 @@ impl Launch {
         found: &mut Findings,
         meeting: &Meeting,
     ) -> Result<Readiness> {
-        let is_head = meeting.head.is_some();
-        let Preparation { roles, earlier_jobs, machines, round, disks, .. } = preparation;
+        let Preparation { roles, earlier_jobs, records, machines, round, disks, .. } = preparation;
         let (request, last) = (self.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
             return Ok(Readiness::Reached(Stage::Ready));
@@ -183,50 +199,70 @@ impl Launch {
         }
         let own = last.map(|last| last.as_earlier_job(1));
         // Returns what to wait for. A sender's machine may never reach etcd.
-        let add_job_in_etcd = |jobs: &mut Vec<EarlierJob>| {
+        let add_job_in_etcd = |stored: &mut Stored, votes: Option<usize>| {
             match self.args.named_in_etcd()?.map_or(Ok(None), |(_, etcd)| decisions_in(&etcd)) {
-                Ok(record) => jobs.extend(record.map(|record| EarlierJob::of(&record, *machines))),
+                Ok(record) => record.into_iter().for_each(|record| {
+                    stored.jobs.extend(votes.map(|votes| EarlierJob::of(&record, votes)));
+                    stored.note(&record.spec);
+                }),
                 Err(line) if roles.has_first_master() => return Ok(Some(format!("etcd; {line}"))),
                 Err(_) => {}
             }
             anyhow::Ok(None)
         };
-        if found.manifest.is_none() && found.indexing.is_none() {
-            let (launch, roles) = (self.clone(), roles.clone());
-            let mut earlier_jobs = Vec::from_iter(earlier_jobs.iter().cloned().chain(own.clone()));
+        let mut stored = Stored { jobs: earlier_jobs.clone(), changed: Vec::new() };
+        stored.jobs.extend(
+            own.clone()
+                .filter(|own| earlier_jobs.iter().all(|it| (it.job, &it.origin) != (own.job, &own.origin))),
+        );
+        records.iter().chain(self.folder.job_record()).for_each(|record| stored.note(&record.payload.spec));
+        // Machines may come or go while the corpus is indexed.
+        if found.indexing.is_none() && (found.indexed.is_none() || found.indexed_for != stored) {
+            let (launch, roles, mut known) = (self.clone(), roles.clone(), stored.clone());
             // On machines that are all new, only etcd knows the samples of a job with this name.
-            let is_unknown = request.origin.name.is_some()
-                && !earlier_jobs.iter().any(|it| request.names(it.origin.as_ref()));
-            if is_unknown && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)? {
+            let is_unknown = !stored.jobs.iter().any(|it| match request.origin.name {
+                Some(_) => request.names(it.origin.as_ref()),
+                None => request.resembles(it),
+            });
+            if (is_unknown || request.origin.grid.is_some())
+                && let Some(awaited) = add_job_in_etcd(&mut known, is_unknown.then_some(*machines))?
+            {
                 return Ok(Readiness::Awaits(awaited));
             }
-            request.check_settings(&earlier_jobs)?;
+            request.check_settings(&known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
-            let index = move || launch.index(&roles, &earlier_jobs, sharing);
+            let index = move || launch.index(&roles, &known, sharing);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
+            (found.indexed, found.indexed_for) = (None, stored.clone());
+            (found.has_tried_to_keep, found.unkept) = (false, None);
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
-            found.manifest = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
+            found.indexed = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
         }
-        let Some(manifest) = &found.manifest else { return Ok(Readiness::Indexing) };
-        let mut earlier_jobs = earlier_jobs.clone();
-        earlier_jobs.extend(own.clone().filter(|own| earlier_jobs.iter().all(|it| it.job != own.job)));
-        let under = |recorded| Job::of(&self.args.job.resuming(recorded).spec(manifest));
+        let Some(Indexed { manifest, with_other_samples }) =
+            found.indexed.as_ref().filter(|_| found.indexed_for == stored)
+        else {
+            return Ok(Readiness::Indexing);
+        };
+        let verdict_on = |earlier: &EarlierJob| match () {
+            () if self.resumes(earlier, manifest) => request.judge(earlier, Samples::Same),
+            () if with_other_samples.contains(&earlier.job) => request.judge(earlier, Samples::Other),
+            () => request.judge(earlier, Samples::Unexplained),
+        };
         // New machines remember no scheme, and the default may have changed with the transport.
-        if !earlier_jobs.iter().any(|earlier| request.may_mean(under, earlier))
-            && let Some(awaited) = add_job_in_etcd(&mut earlier_jobs)?
+        if stored.jobs.iter().all(|earlier| verdict_on(earlier) == Verdict::Another)
+            && let Some(awaited) = add_job_in_etcd(&mut stored, Some(*machines))?
         {
             return Ok(Readiness::Awaits(awaited));
         }
-        let job = *found.job.insert(request.identify(under, &earlier_jobs, *machines)?);
-        // Only the head's own machine knows that the others' votes are real.
-        let is_outvoted = own.is_some_and(|own| own.job != job && request.may_mean(under, &own));
-        ensure!(
-            is_head || !is_outvoted || !self.folder.node_dir(Role::Master).exists(),
-            "{} holds the record of another job than the head says that most machines hold; give the --scheme that \
-             your job began with, or empty that folder if it is left from a trial",
-            self.folder.path.display()
+        let (earlier_jobs, new) = (&stored.jobs, Job::of(&self.args.job.spec(manifest)));
+        let job = *found.job.insert(request.identify(new, verdict_on, earlier_jobs, *machines)?);
+        let outvoted = Vec::from_iter(
+            earlier_jobs.iter().filter(|it| it.job != job && verdict_on(it) != Verdict::Another),
         );
+        outvoted.iter().try_for_each(|it| self.check_may_outvote(job, it, &stored, records))?;
+        let mut given_up = Vec::from_iter(earlier_jobs.iter().map(|it| it.job));
+        given_up.retain(|&other| other != job && outvoted.iter().all(|it| it.job != other));
         if roles.has_first_master() && found.advised_on != *disks {
             let adviser = Adviser::new(&self.args.job.resuming(Some(job.scheme)), manifest)?;
             let is_new_job = earlier_jobs.iter().all(|earlier| earlier.job != job);
@@ -237,10 +273,11 @@ impl Launch {
         }
         if !found.has_tried_to_keep {
             found.has_tried_to_keep = true;
-            match self.keep(manifest) {
-                // The last job's samples may take the room, and go only once the launch starts.
-                Err(error) if host::is_of_a_full_disk(&error) => found.unkept = Some(manifest.clone()),
-                outcome => outcome?,
+            // The launch may yet be refused, and the last job then needs its own manifest.
+            match last.is_none_or(|last| last.job == job).then(|| self.keep(manifest)) {
+                Some(Err(error)) if !host::is_of_a_full_disk(&error) => return Err(error),
+                Some(Ok(())) => {}
+                _ => found.unkept = Some(manifest.clone()),
             }
         }
         let mut recorded = None;
@@ -256,7 +293,41 @@ impl Launch {
             round: *round,
             recorded,
             recipe: Some(Recipe::of(manifest)),
+            given_up,
         }))
+    }
+
+    /// Fails unless a count of machines is reason enough to go on with `job`, though the line may mean the `other`.
+    fn check_may_outvote(
+        &self,
+        job: Job,
+        other: &EarlierJob,
+        stored: &Stored,
+        records: &[JobRecord],
+    ) -> Result<()> {
+        ensure!(
+            other.is_given_up || !stored.has_changed(other.job),
+            "this line may mean either of two jobs in the machines' folders, and the one that fewer machines hold has \
+             added or dropped samples; delete the job's folder in --dir on the machines that have the one you do not want"
+        );
+        let own = self.folder.last_launch().filter(|last| last.job == other.job);
+        let Some(own) = own.filter(|_| self.args.security.has(Role::Master).is_ok_and(|has| has)) else {
+            return Ok(());
+        };
+        // A vote takes only a worker's credentials. A sealed record shows that a master has really run that job.
+        let sealer = self.args.security.load(&[Role::Master])?.sealer();
+        let is_proof = |record: &JobRecord| {
+            (record.payload.spec.id(), record.payload.name.as_ref()) == (job.id, own.name())
+                && !own.given_up.contains(&record.number.launch)
+                && sealer.accepts(record)
+        };
+        ensure!(
+            records.iter().any(is_proof),
+            "{} holds another job than most machines say that they hold, and none of them shows a record of theirs \
+             that a master has sealed; delete the job's folder on the machines that have the one you do not want",
+            self.folder.path.display()
+        );
+        Ok(())
     }
 
     /// The senders among which this machine's indexing is divided, if there are several.

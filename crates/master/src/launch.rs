@@ -138,6 +138,8 @@ impl Master {
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
             && joining.is_none_or(|id| roster.joinings.get(&worker) == Some(&id));
+        let changed =
+            self.spec().filter(|it| joining.is_some() && !is_heard && it.has_changed_corpus()).cloned();
         let (job, notes) = (self.spec().map(|spec| spec.id()), &mut self.launch);
         if self.config.launch == Some(theirs) {
             notes.note_question(now, worker, has_ended && (is_member || link.is_some()));
@@ -152,6 +154,7 @@ impl Master {
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),
             ended: notes.ended.iter().cloned().collect(),
             was_removed,
+            changed,
             is_replaced: notes.is_replaced,
         }
     }

@@ -57,7 +57,8 @@ pub fn index_again(
     path: &Path,
     options: &IndexOptions,
 ) -> Result<Manifest, CorpusError> {
-    reshuffle_corpus::setting_aside(path, || index(location, path, options)).inspect(|_| note_as_chosen(path))
+    index(location, path, &IndexOptions { sets_aside: true, ..options.clone() })
+        .inspect(|_| note_as_chosen(path))
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`.

@@ -114,6 +114,9 @@ pub struct LaunchReport {
     pub was_removed: bool,
     /// A later launch has asked this one to end.
     pub is_replaced: bool,
+    /// For a machine that is joining, until its worker is heard: the job's settings, if it has added or dropped samples.
+    #[serde(default)]
+    pub changed: Option<JobSpec>,
 }
 
 /// Where the master found the corpus and its manifest, and the settings that select its samples.

@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
             corpus.location.refuse_path_inside("the staging folder", &corpus.staging_path())?;
             tracing::warn!("{error}");
         }
-        Err(error @ CorpusError::BadManifest { .. }) => {
+        Err(error @ (CorpusError::BadManifest { .. } | CorpusError::OtherCorpus { .. })) => {
             return Err(start_again_with(manifest.digest(), &search, &error.into()));
         }
         outcome => outcome?,

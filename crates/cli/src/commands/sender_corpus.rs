@@ -129,6 +129,7 @@ fn is_a_mistake_in_the_flags(error: &CorpusError) -> bool {
     match error {
         CorpusError::Write { cause, .. } => !matches!(cause.kind(), StorageFull | QuotaExceeded),
         CorpusError::OtherSelection { .. }
+        | CorpusError::OtherCorpus { .. }
         | CorpusError::OtherVersion { .. }
         | CorpusError::BadManifest { .. } => true,
         _ => false,

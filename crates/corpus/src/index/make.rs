@@ -74,11 +74,11 @@ pub fn remake(
 }
 
 /// Sets aside the manifest at this path if `replace` puts another there, since a job that runs may need it again.
-pub fn setting_aside(
+/// The caller holds the lock.
+fn setting_aside(
     manifest_path: &Path,
     replace: impl FnOnce() -> Result<Manifest, CorpusError>,
 ) -> Result<Manifest, CorpusError> {
-    refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
     let Ok(digest) = Manifest::open(manifest_path).map(|old| old.digest()) else { return replace() };
     let aside = set_aside_path(manifest_path, digest);
     _ = fs::remove_file(&aside);
@@ -152,19 +152,20 @@ pub fn open_or_make(
 
     location.refuse_path_inside("manifest", manifest_path)?;
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
-    match (&storage, existing(manifest_path)?) {
-        (_, Some(manifest)) if !options.refresh && is_current(&manifest, &options.selection)? => Ok(manifest),
-        (Storage::Synthetic(synthetic), _) => synthetic::index(synthetic, manifest_path, &meter),
-        (Storage::Mixture(sources), _) => index_mixture(sources, manifest_path, options, progress),
-        (Storage::Files(source), Some(old)) if !options.refresh && old.is_of_an_earlier_version() => {
-            setting_aside(manifest_path, || {
-                Indexing { source: &**source, path: manifest_path, options, meter: &meter }.run(None)
-            })
-        }
-        (Storage::Files(source), old) => {
-            Indexing { source: &**source, path: manifest_path, options, meter: &meter }.run(old)
-        }
+    let old = existing(manifest_path)?;
+    if let Some(old) = old.as_ref().filter(|_| !options.refresh)
+        && is_current(old, &options.selection)?
+    {
+        return Ok(old.clone());
     }
+    let is_outdated = !options.refresh && old.as_ref().is_some_and(Manifest::is_of_an_earlier_version);
+    let replace = || match &storage {
+        Storage::Synthetic(synthetic) => synthetic::index(synthetic, manifest_path, &meter),
+        Storage::Mixture(sources) => index_mixture(sources, manifest_path, options, progress),
+        Storage::Files(source) => Indexing { source: &**source, path: manifest_path, options, meter: &meter }
+            .run(old.filter(|_| !is_outdated)),
+    };
+    if options.sets_aside || is_outdated { setting_aside(manifest_path, replace) } else { replace() }
 }
 
 /// Makes the manifest of the sources as they are now. Theirs stay beside it, so that only changes are read next time.
@@ -193,7 +194,8 @@ pub(super) fn mix(
             _ = reshuffle_folder::copy(&cached, &own);
         }
         let staging = options.staging.as_deref().map(|folder| staging_of(source, &selection, folder));
-        let options = IndexOptions { refresh: true, selection, staging, ..options.clone() };
+        let options =
+            IndexOptions { refresh: true, sets_aside: false, selection, staging, ..options.clone() };
         Ok(Part { name: source.name().into(), manifest: index_part(number, source, &own, &options)? })
     };
     write_mixture(

@@ -19,6 +19,6 @@ mod validation;
 mod vetting;
 
 pub use given::{Strays, check_files};
-pub use make::{index, remake, setting_aside, take_back};
+pub use make::{index, remake, take_back};
 pub use options::IndexOptions;
 pub use recover::{index_new_files, index_the_oldest};

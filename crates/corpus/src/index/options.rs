@@ -11,6 +11,8 @@ use crate::{
 pub struct IndexOptions {
     /// Accept changes to the corpus or the selection, hashing only the files concerned.
     pub refresh: bool,
+    /// Keep the manifest that is replaced beside the new one, for any job that still runs on it.
+    pub sets_aside: bool,
     /// A job has begun with this selection, so a glob that matches nothing now is no typo, and a manifest of an
     /// earlier version stands.
     pub has_begun: bool,

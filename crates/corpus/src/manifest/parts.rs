@@ -33,6 +33,18 @@ pub struct Part {
     pub manifest: Manifest,
 }
 
+impl Manifest {
+    /// The flags that it was made with, less the places of the corpus and the sources, which it does not note.
+    pub fn flags(&self) -> String {
+        let whole = self.selection();
+        let of_source = |Part { name, manifest }: &Part| match manifest.selection().format {
+            format if format == whole.format => format!("--source {name}=... "),
+            format => format!("--source {name}=... --format {name}={format} "),
+        };
+        String::from_iter(self.parts().iter().map(of_source)) + &whole.to_string()
+    }
+}
+
 /// Which of the sources that have these profiles has the sample, and its id there.
 pub fn locate<'a>(
     profiles: impl Iterator<Item = &'a SizeProfile> + Clone,

@@ -280,7 +280,7 @@ impl Manifest {
     }
 
     pub(crate) fn of_another_corpus(&self) -> CorpusError {
-        CorpusError::BadManifest { path: self.path().into(), problem: "belongs to another corpus".into() }
+        CorpusError::OtherCorpus { path: self.path().into(), made_with: self.flags() }
     }
 }
 

@@ -4,13 +4,21 @@ use std::{
     fs::{File, TryLockError},
     io,
     path::{Path, PathBuf},
+    thread,
 };
 
 use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_program::host;
 use reshuffle_wire::access::Role;
 
-use super::contents::Contents;
+use super::{
+    MANIFEST,
+    contents::{Contents, read_last_launch},
+};
+use crate::{
+    LaunchFlags,
+    wait::{ASK_AGAIN_AFTER, Wait},
+};
 
 pub const LOCK: &str = "run.lock";
 /// 0.1.0 takes only a folder that has this, and deletes its job if it reads the corpus otherwise.
@@ -36,6 +44,37 @@ impl Claim {
                 anyhow::bail!("{shown} holds {name:?}, which is not ours; give another --dir")
             }
             Err(ClaimError::Unusable(error)) => Err(unusable(path, &error)),
+        }
+    }
+
+    /// Waits for the launch that holds the folder, or stops it under `--replace`. Absent if the folder is in use, and
+    /// its holder no longer `is_awaited`.
+    pub fn after_the_launch_in(
+        path: &Path,
+        args: &LaunchFlags,
+        advice: &str,
+        is_awaited: impl Fn() -> bool,
+    ) -> anyhow::Result<Option<Self>> {
+        let awaited = format!(
+            "an earlier launch of this job to end, which holds {}; stop it, or give --replace; {advice}",
+            path.display()
+        );
+        // A later note would be of a launch that has begun meanwhile.
+        let earlier = read_last_launch(path);
+        let (mut wait, mut operator) = (Wait::new(args.launch_timeout), None);
+        loop {
+            let claim = Self::try_new(path)?;
+            if claim.is_some() || !is_awaited() {
+                return Ok(claim);
+            }
+            wait.go_on(&awaited)?;
+            if let Some(earlier) = &earlier {
+                if operator.is_none() {
+                    operator = args.operator_to_replace(earlier, &path.join(MANIFEST))?;
+                }
+                operator.iter().for_each(|operator| earlier.ask_to_end(operator));
+            }
+            thread::sleep(earlier.as_ref().map_or(ASK_AGAIN_AFTER, |it| it.pause(ASK_AGAIN_AFTER)));
         }
     }
 

@@ -3,12 +3,14 @@
 use std::{fs, path::Path};
 
 use reshuffle_folder::belongs_to_another_user;
+use reshuffle_master::Saved;
 use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_program::host;
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::{FolderDisk, Header, OpenError};
 use reshuffle_wire::{
     access::Role,
+    control::LaunchId,
     frame::Incarnation,
     record::{JobRecord, RecordLabel, seat_of},
 };
@@ -28,6 +30,10 @@ pub struct Contents {
     pub heir: Option<JobId>,
     /// The job's settings, if samples have been added to it or dropped.
     pub changed: Option<JobSpec>,
+    /// The later of the worker's and the master's.
+    pub record: Option<JobRecord>,
+    /// The latest launch that either node has voted in. They join no earlier one.
+    pub promised: LaunchId,
 }
 
 impl Contents {
@@ -53,19 +59,24 @@ impl Contents {
         let kept = disk.and_then(|disk| WorkerRecord::read(&disk).ok()?);
         let record = kept.as_ref().and_then(|kept| kept.holder.record());
         let counted = record.map(|record| Recipe::counting(&record.payload.spec));
-        let last = recall(path, header.as_ref(), record)
+        let saved = FileLedger::read(&path.join(Role::Master.name())).ok().flatten();
+        let last = recall(path, header.as_ref(), record, saved.as_ref())
             .map(|last| LastLaunch { recipe: last.recipe.clone().or(counted), ..last });
         let is_open =
             |it: &&JobRecord| last.as_ref().is_some_and(|last| last.may_go_on && last.id == it.number.launch);
         let is_inherited = record.is_none() && kept.as_ref().is_some_and(|kept| kept.heritage.is_some());
         let heir = header.as_ref().filter(|_| is_inherited).map(|header| header.job);
-        let changed = record.map(|it| &it.payload.spec).filter(|spec| spec.has_changed_corpus()).cloned();
+        let holders = || kept.iter().map(|it| &it.holder).chain(saved.iter().map(|it| &it.holder));
+        let latest = holders().filter_map(|it| it.record()).max_by_key(|it| it.number).cloned();
+        let promised = holders().map(|it| it.promised().launch).max().unwrap_or_default();
+        let changed =
+            latest.as_ref().map(|it| &it.payload.spec).filter(|spec| spec.has_changed_corpus()).cloned();
         let vote = record.filter(is_open).zip(header).map(|(record, header)| Vote {
             folder: seat_of(header.identity, Incarnation(0)).folder,
             rank: RecordLabel::of(record).rank(),
             voters: record.open_lists().cloned().collect(),
         });
-        Self { released: record.and_then(last_release), vote, last, heir, changed }
+        Self { released: record.and_then(last_release), vote, last, heir, changed, record: latest, promised }
     }
 }
 
@@ -80,13 +91,17 @@ fn last_release(record: &JobRecord) -> Option<Released> {
 
 /// The last launch. The nodes' own records say most of it too, and stand in where its file is damaged, or is of
 /// 0.1.0 and has no origin.
-fn recall(path: &Path, header: Option<&Header>, workers: Option<&JobRecord>) -> Option<LastLaunch> {
+fn recall(
+    path: &Path,
+    header: Option<&Header>,
+    workers: Option<&JobRecord>,
+    saved: Option<&Saved>,
+) -> Option<LastLaunch> {
     let written = read_last_launch(path);
     if written.as_ref().is_some_and(|last| last.origin.is_some()) {
         return written;
     }
-    let saved = FileLedger::read(&path.join(Role::Master.name())).ok().flatten();
-    let masters = saved.as_ref().and_then(|saved| Some((saved.holder.record()?, &saved.logbook.corpus)));
+    let masters = saved.and_then(|saved| Some((saved.holder.record()?, &saved.logbook.corpus)));
     let Some(record) = masters.map(|(record, _)| record).or(workers) else { return written };
     let (roster, corpus) = (&record.payload.roster, masters.map(|(_, paths)| Origin::corpus_of(paths)));
     let last = written.unwrap_or_else(|| {

@@ -64,7 +64,7 @@ impl MachineFolder {
 }
 
 /// To try a lock instead would turn away a `run` that is claiming the folder just then.
-fn has_a_running_worker(path: &Path) -> bool {
+pub fn has_a_running_worker(path: &Path) -> bool {
     let folder = Folder::open(&path.join(Role::Worker.name()));
     folder.is_ok_and(|folder| UnixStream::connect(folder.entry(FolderDisk::SOCKET)).is_ok())
 }

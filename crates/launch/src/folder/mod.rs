@@ -11,9 +11,11 @@
 //! |---|---|
 //! | `named`, `unnamed` | which folder a line takes, with `--job` and without |
 //! | `claim`, `contents` | holding a folder, and reading what earlier launches have left in it |
+//! | `clearing` | deleting an earlier job's data, or setting it aside |
 //! | `lookup` | finding the masters' folders, for commands that are given a `--dir` |
 
 mod claim;
+mod clearing;
 mod contents;
 mod lookup;
 mod named;
@@ -35,9 +37,9 @@ use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_program::{host, logging};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
-use reshuffle_wire::access::Role;
-use reshuffle_worker::bequeath;
+use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
 
+pub use self::clearing::Clearing;
 use self::{
     claim::{Claim, LOCK, OLD_LOCK},
     contents::{Contents, LAST_LAUNCH},
@@ -45,7 +47,6 @@ use self::{
 };
 use super::{
     LaunchFlags,
-    job::Request,
     place::Place,
     rendezvous::protocol::{LastLaunch, Released, Rival, Start, Vote},
     wait::Wait,
@@ -81,8 +82,8 @@ impl MachineFolder {
         let named = args.job_name.name().map(|name| named::claim(&root, name, args, place)).transpose()?;
         let Choice { claim, rivals, beside } = match &named {
             Some(own) if own.contents.last.is_some() => Choice::default(),
-            Some(_) => unnamed::of_the_same_job(&root, &Request::of(args), place)?,
-            None => unnamed::any(&root, &Request::of(args), place)?,
+            Some(_) => unnamed::of_the_same_job(&root, args, place)?,
+            None => unnamed::any(&root, args, place)?,
         };
         let claims = match named {
             Some(own) => Claims { own, unnamed: claim },
@@ -143,14 +144,18 @@ impl MachineFolder {
         self.contents.released.clone()
     }
 
+    pub fn job_record(&self) -> Option<&JobRecord> {
+        self.contents.record.as_ref()
+    }
+
     pub fn changed_job(&self) -> Option<&JobSpec> {
         self.contents.changed.as_ref()
     }
 
-    /// The job's settings and its last epoch, if a master has left its record here.
-    pub fn last_epoch(&self) -> Option<(JobSpec, Epoch)> {
+    /// The job's settings and its last epoch, if a master has left its record here `since` that launch began.
+    pub fn last_epoch(&self, since: LaunchId) -> Option<(JobSpec, Epoch)> {
         let saved = FileLedger::read(&self.node_dir(Role::Master)).ok()??;
-        let decided = &saved.holder.record()?.payload;
+        let decided = &saved.holder.record().filter(|it| it.number.launch >= since)?.payload;
         Some((decided.spec.clone(), decided.release.as_ref()?.epoch))
     }
 
@@ -170,9 +175,11 @@ impl MachineFolder {
     /// Gives the unnamed job's folder this one's name, if the launch goes on from that job's. Otherwise leaves it.
     fn adopt_if_resumed(&self, launch: &LastLaunch) -> io::Result<()> {
         let mut claims = self.claims();
-        let is_resumed = self
-            .last_launch()
-            .is_some_and(|last| last.job == launch.job && launch.follows.contains(&last.id));
+        let brings_changes =
+            launch.came_late && self.changed_job().is_some() && self.contents.promised <= launch.id;
+        let is_resumed = self.last_launch().is_some_and(|last| {
+            last.job == launch.job && (launch.follows.contains(&last.id) || brings_changes)
+        });
         let Some(unnamed) = claims.unnamed.take().filter(|_| is_resumed) else { return Ok(()) };
         // The unnamed folder has no manifest, or another job's, unless its machine ran a master or a sender.
         let of_the_job = launch.recipe.as_ref().and_then(|recipe| recipe.digest);
@@ -196,23 +203,20 @@ impl MachineFolder {
         self.replace_sockets()
     }
 
-    /// Whether the folder's data would keep its nodes out of a launch: it is of another job, or of a later launch,
-    /// such as a test of this machine while it was away from its own.
-    pub fn is_in_the_way_of(&self, launch: &LastLaunch) -> bool {
-        !self.may_adopt()
-            && self.last_launch().is_some_and(|last| last.job.id != launch.job.id || last.id > launch.id)
-    }
-
-    /// Records a new launch. Data that is in its way goes first, but for samples that the new job `can_inherit`.
-    pub fn begin(&self, launch: &LastLaunch, can_inherit: bool, timeout: Duration) -> Result<()> {
-        let (shown, is_in_the_way) = (self.path.display(), self.is_in_the_way_of(launch));
+    /// Records a new launch, once the data that is in its way has been cleared.
+    pub(super) fn begin(
+        &self,
+        launch: &LastLaunch,
+        clearing: Clearing,
+        can_inherit: bool,
+        timeout: Duration,
+    ) -> Result<()> {
+        let shown = self.path.display();
         self.adopt_if_resumed(launch).with_context(|| format!("cannot move the job's folder to {shown}"))?;
         unless_missing(fs::rename(self.path.join(OLD_LOCK), self.path.join(LOCK)))
             .with_context(|| format!("cannot write in {shown}"))?;
-        if is_in_the_way || self.contents.heir.is_some_and(|heir| heir != launch.job.id) {
-            self.remove_data(can_inherit.then_some(launch))
-                .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
-        }
+        self.clear(clearing, can_inherit.then_some(launch))
+            .with_context(|| format!("cannot remove the earlier job's data from {shown}"))?;
         let mut wait = Wait::new(timeout);
         host::retry_while_disk_is_full(|| {
             wait.go_on(&format!("room on the disk of {shown}"))?;
@@ -236,28 +240,6 @@ impl MachineFolder {
             overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
         }
         self.link_socket()
-    }
-
-    /// Removes only what the nodes have written. Each one's own lock refuses a folder that holds anything else.
-    fn remove_data(&self, heir: Option<&LastLaunch>) -> Result<()> {
-        let (master, worker) = (self.node_dir(Role::Master), self.node_dir(Role::Worker));
-        let had_a_worker = worker.exists();
-        let (_lock, disk) = (FileLedger::lock(&master)?, FolderDisk::open(&worker)?);
-        fs::remove_dir_all(master)?;
-        let heir = heir.and_then(|launch| Some((launch.job.id, launch.recipe.as_ref()?.digest?)));
-        let is_inherited = heir.is_some_and(|(job, corpus)| matches!(bequeath(&disk, job, corpus), Ok(true)));
-        if had_a_worker {
-            let but = if is_inherited { ", but for its samples" } else { "" };
-            logging::notice(&format!("replacing the data of an earlier job in {}{but}", self.path.display()));
-        }
-        if !is_inherited {
-            fs::remove_dir_all(worker)?;
-        }
-        let logs = fs::read_dir(self.path.join(LOGS)).into_iter().flatten().flatten();
-        for log in logs.filter(|entry| entry.file_name().to_str().is_some_and(is_a_nodes_log)) {
-            fs::remove_file(log.path())?;
-        }
-        Ok(self.claims().own.handle.sync()?)
     }
 
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
@@ -284,20 +266,23 @@ impl MachineFolder {
     }
 }
 
+/// Replaces `to` in one step, and durably.
 pub fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
     let from = from.canonicalize()?;
     // It may be the only manifest that is left of a corpus as it was.
     if to.canonicalize().is_ok_and(|to| to == from) {
         return Ok(());
     }
-    unless_missing(fs::remove_file(to))?;
-    fs::hard_link(&from, to).or_else(|_| copy(&from, to).map(drop))
-}
-
-/// Such as `m0.log` or `w12.log`.
-fn is_a_nodes_log(name: &str) -> bool {
-    let number = name.strip_prefix(['m', 's', 'r', 'w']).and_then(|rest| rest.strip_suffix(".log"));
-    number.is_some_and(|number| number.parse::<u32>().is_ok())
+    // Machines may share the folder of a cache.
+    let draft = to.with_added_extension(format!("{:016x}.next", host::random()));
+    let outcome = fs::hard_link(&from, &draft)
+        .or_else(|_| copy(&from, &draft).map(drop))
+        .and_then(|()| fs::File::open(&draft)?.sync_all())
+        .and_then(|()| fs::rename(&draft, to));
+    // A rename leaves both names if they are links to one file.
+    unless_missing(fs::remove_file(&draft))?;
+    outcome?;
+    to.parent().map_or(Ok(()), |folder| Folder::open(folder)?.sync())
 }
 
 fn unless_missing(removal: io::Result<()>) -> io::Result<()> {

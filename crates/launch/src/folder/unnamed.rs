@@ -8,15 +8,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reshuffle_folder::belongs_to_another_user;
 use reshuffle_program::logging;
 
 use super::{
     claim::Claim,
     contents::{Contents, read_last_launch},
+    lookup::has_a_running_worker,
 };
 use crate::{
+    LaunchFlags,
     job::Request,
     place::Place,
     rendezvous::protocol::{LastLaunch, Rival},
@@ -31,21 +33,20 @@ pub struct Choice {
 }
 
 /// Takes a free folder: one of the job that is asked for, or else one that this rank had, or else the first.
-pub fn any(root: &Path, request: &Request, place: &Place) -> Result<Choice> {
+pub fn any(root: &Path, args: &LaunchFlags, place: &Place) -> Result<Choice> {
     let folders = Folders::under(root);
-    folders.claim_first(folders.by_merit(request, place).chain(0..), |_| true)
+    folders.claim_first(folders.by_merit(&Request::of(args), place).chain(0..), args, place)
 }
 
 /// Takes a free folder of the job that is asked for, if there is one.
-pub fn of_the_same_job(root: &Path, request: &Request, place: &Place) -> Result<Choice> {
-    let mut folders = Folders::under(root);
+pub fn of_the_same_job(root: &Path, args: &LaunchFlags, place: &Place) -> Result<Choice> {
+    let (mut folders, request) = (Folders::under(root), &Request::of(args));
     // The corpus may have moved, and only its manifest can tell.
     folders
         .known
         .retain(|(_, last)| last.origin.as_ref().is_some_and(|it| request.shuffles_as(last.job, it)));
     let rest = BTreeSet::from_iter(folders.known.iter().map(|(number, _)| *number));
-    let may_be_meant = |last: &LastLaunch| request.is_for(last.job, last.origin.as_ref());
-    folders.claim_first(folders.by_merit(request, place).chain(rest), may_be_meant)
+    folders.claim_first(folders.by_merit(request, place).chain(rest), args, place)
 }
 
 pub fn number_of(name: &str) -> Option<u32> {
@@ -98,25 +99,35 @@ impl<'a> Folders<'a> {
         BTreeSet::from_iter(self.known.iter().filter_map(with_merit)).into_iter().map(|(_, number)| number)
     }
 
-    /// Warns if the machine starts empty because a folder that `may_be_meant` is in use.
+    /// Passes over a folder that is in use, and warns if the machine starts empty because of that. A line that is to
+    /// replace the launch in that folder, or to give its job a name, waits for it instead.
     fn claim_first(
         &self,
         numbers: impl Iterator<Item = u32>,
-        may_be_meant: impl Fn(&LastLaunch) -> bool,
+        args: &LaunchFlags,
+        place: &Place,
     ) -> Result<Choice> {
-        let (mut choice, mut held) = (Choice::default(), None);
+        let (mut choice, mut held, request) = (Choice::default(), None, Request::of(args));
+        let is_named = request.origin.name.is_some();
+        let may_be_meant = |last: &LastLaunch| request.resembles(&last.as_earlier_job(1));
         for path in numbers.map(|number| self.path(number)).filter(|path| !belongs_to_another_user(path)) {
-            choice.claim = Claim::try_new(&path)?;
+            // Another of this host's tasks may hold the folder for the very launch that this one is to join.
+            let earlier = read_last_launch(&path)
+                .filter(|last| (is_named || args.replace) && may_be_meant(last))
+                .filter(|last| place.local_rank == 0 || last.rank == place.rank);
+            let is_awaited = || earlier.as_ref().is_some_and(|last| still_holds(last, &path));
+            choice.claim =
+                Claim::after_the_launch_in(&path, args, "a trial takes another --dir", is_awaited)?;
             if choice.claim.is_some() {
                 break;
             }
             if let Some(last) = read_last_launch(&path) {
-                held = may_be_meant(&last).then_some(path).or(held);
+                held = (!is_named || may_be_meant(&last)).then_some(path).or(held);
                 choice.beside.push(last);
             }
         }
         match (choice.claim.as_ref().filter(|claim| claim.contents.last.is_some()), held) {
-            (Some(claim), _) => choice.rivals = self.rivals_of(claim),
+            (Some(claim), _) => choice.rivals = self.rivals_of(claim, args.manifest.is_some())?,
             (None, Some(held)) => logging::warning(&format!(
                 "{} is in use, so this machine starts with no samples and no name; if an earlier launch still runs \
                  there, stop it first",
@@ -128,17 +139,33 @@ impl<'a> Folders<'a> {
     }
 
     /// The launches in other folders, but for those that run, in which the claimed folder's job may have gone on.
-    fn rivals_of(&self, claim: &Claim) -> Vec<Rival> {
-        let rival = |(number, theirs): &(u32, LastLaunch)| {
-            claim
-                .contents
-                .last
-                .as_ref()
-                .filter(|own| own.job == theirs.job && !own.is_in_line_with(theirs))?;
-            let path = self.path(*number);
-            let members = Contents::peek(&path).released?.members;
-            Some(Rival { folders: [&claim.path, &path].map(|it| it.display().to_string()), members })
+    /// Fails if one has changes of the corpus that this launch would lack.
+    fn rivals_of(&self, claim: &Claim, has_change_files: bool) -> Result<Vec<Rival>> {
+        let own = claim.contents.last.as_ref();
+        let is_rival = |theirs: &LastLaunch| {
+            own.is_some_and(|own| own.job == theirs.job && !own.is_in_line_with(theirs))
         };
-        self.known.iter().filter_map(rival).collect()
+        let mut rivals = Vec::new();
+        for path in self.known.iter().filter(|(_, last)| is_rival(last)).map(|(number, _)| self.path(*number))
+        {
+            let Contents { released, changed, .. } = Contents::peek(&path);
+            let Some(released) = released else { continue };
+            let folders = [&claim.path, &path].map(|it| it.display().to_string());
+            ensure!(
+                has_change_files
+                    || changed.is_none_or(|it| it.changes_beyond(claim.contents.changed.as_ref()).is_none()),
+                "{} and {} hold separate launches of this job, and the second has added or dropped samples that the \
+                 first has not; on each machine, delete the one that you are not resuming, and give each job a --job",
+                folders[0],
+                folders[1]
+            );
+            rivals.push(Rival { folders, members: released.members });
+        }
+        Ok(rivals)
     }
+}
+
+/// Whether a folder that is in use is held by that launch, and not by a `run` that has claimed it since.
+fn still_holds(launch: &LastLaunch, path: &Path) -> bool {
+    launch.socket.as_ref().map_or_else(|| has_a_running_worker(path), |name| path.join(name).is_symlink())
 }

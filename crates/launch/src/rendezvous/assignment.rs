@@ -9,7 +9,7 @@ use std::{
 
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{JobId, Membership};
-use reshuffle_wire::control::LaunchId;
+use reshuffle_wire::{control::LaunchId, record::JobRecord};
 
 use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
@@ -210,17 +210,19 @@ fn launch_to_resume<'a>(
 /// The jobs that the machines' folders hold, each once for every line that they remember of it. A machine that was
 /// away has not heard that the corpus has moved.
 pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
-    let mut launches = BTreeMap::<_, Vec<_>>::new();
+    let mut launches = BTreeMap::<_, Vec<&LastLaunch>>::new();
     for last in machines.iter().filter_map(|machine| machine.last.as_ref()) {
         launches.entry(last.job.id.0).or_default().push(last);
     }
     // A line that names no corpus would match any.
     let detail = |last: &LastLaunch| last.origin.as_ref().map(|origin| origin.corpus.is_some());
+    let given_up = BTreeSet::from_iter(launches.values().flatten().flat_map(|last| &last.given_up));
     let mut jobs = Vec::new();
     for held in launches.values() {
         let most = held.iter().filter_map(|last| detail(last)).max();
+        let is_given_up = held.iter().all(|last| given_up.contains(&last.id));
         for last in held.iter().filter(|last| detail(last) == most) {
-            let earlier = last.as_earlier_job(held.len());
+            let earlier = EarlierJob { is_given_up, ..last.as_earlier_job(held.len()) };
             if !jobs.contains(&earlier) {
                 jobs.push(earlier);
             }
@@ -229,8 +231,18 @@ pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
     jobs
 }
 
+/// The latest record of each launch of each run. A trial may go on from a record beside the job itself.
+pub fn records(machines: &[&Arrival]) -> Vec<JobRecord> {
+    let mut latest = BTreeMap::new();
+    for record in machines.iter().filter(|it| it.last.is_some()).filter_map(|it| it.record.as_ref()) {
+        let known = latest.entry((record.run.0, record.number.launch)).or_insert(record);
+        *known = max_by_key(*known, record, |it| it.number);
+    }
+    latest.into_values().cloned().collect()
+}
+
 /// Machines that missed a `--new-job` still hold the job that it deleted. A launch resumes the job that most folders
-/// hold and deletes any other, so this fails unless that is also the one that ran last.
+/// hold, so this fails unless that is also the one that ran last.
 pub fn check_one_job_has_the_name(machines: &[&Arrival]) -> Result<(), String> {
     let named = || {
         let held = machines.iter().filter_map(|machine| Some((machine, machine.last.as_ref()?)));

@@ -151,7 +151,7 @@ impl Head {
         let arrivals: Vec<_> = counted.iter().map(|arrival| &**arrival).collect();
         let roles = assignment::roles(&arrivals, &self.settings)?;
         assignment::check_one_job_has_the_name(&as_they_came)?;
-        let earlier_jobs = assignment::earlier_jobs(&arrivals);
+        let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
         let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
         let senders = assignment::senders(&arrivals, &roles);
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
@@ -171,6 +171,7 @@ impl Head {
                 FromHead::Prepare(Preparation {
                     roles,
                     earlier_jobs,
+                    records: if is_a_reader { records.clone() } else { Vec::new() },
                     machines: count,
                     round,
                     disks,
@@ -247,14 +248,19 @@ fn participants(
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let has_first_master = roles.iter().position(Roles::has_first_master);
-    let (recorded, recipe) = match has_first_master.map(|at| &machines[at].1.stage) {
-        Some(Stage::Prepared { recorded, recipe, .. }) => (recorded.as_ref(), recipe.as_ref()),
-        _ => (None, None),
+    let (recorded, recipe, given_up) = match has_first_master.map(|at| &machines[at].1.stage) {
+        Some(Stage::Prepared { recorded, recipe, given_up, .. }) => {
+            (recorded.as_ref(), recipe.as_ref(), &given_up[..])
+        }
+        _ => (None, None, &[][..]),
     };
+    let given_up = succession::launches_given_up(arrivals, job.id, given_up);
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
     let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id));
+    let mut held = arrivals.iter().filter_map(|it| it.last_launch_of(job.id));
+    let was_unnamed = !follows.is_empty() && held.all(|last| last.name().is_none());
 
     let (addresses, senders) = (assignment::addresses(arrivals), assignment::senders(arrivals, &roles));
     let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
@@ -280,6 +286,8 @@ fn participants(
             needs_the_head,
             head,
             follows,
+            given_up: given_up.clone(),
+            was_unnamed,
             machines: machines.len(),
             rank,
             worker,

@@ -12,6 +12,7 @@ use reshuffle_wire::{
     access::Role,
     control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
+    record::JobRecord,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,9 @@ pub enum FromHead {
 pub struct Preparation {
     pub roles: Roles,
     pub earlier_jobs: Vec<EarlierJob>,
+    /// For a machine that reads the corpus: the latest record that the machines have of each run of those jobs.
+    #[serde(default)]
+    pub records: Vec<JobRecord>,
     /// How many have come, and a number that stands for which. The job follows from what they remember.
     #[serde(default)]
     pub machines: usize,
@@ -87,6 +91,9 @@ pub struct Arrival {
     /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
+    /// Its folder's copy of that job's record.
+    #[serde(default)]
+    pub record: Option<JobRecord>,
     /// It is not ready until that launch is out of the way.
     #[serde(default)]
     pub answers_for_last: bool,
@@ -213,6 +220,9 @@ pub enum Stage {
         #[serde(default)]
         recorded: Option<Recorded>,
         recipe: Option<Recipe>,
+        /// Those of the machines' jobs that the line gives up.
+        #[serde(default)]
+        given_up: Vec<Job>,
     },
     /// Its nodes run. A machine that came late may have been unable to start the master that it was given.
     Started {
@@ -252,6 +262,12 @@ pub struct Start {
     /// See [`LastLaunch::follows`].
     #[serde(default)]
     pub follows: Vec<LaunchId>,
+    /// See [`LastLaunch::given_up`].
+    #[serde(default)]
+    pub given_up: Vec<LaunchId>,
+    /// Machines hold the job, and none of them under a name.
+    #[serde(default)]
+    pub was_unnamed: bool,
     /// How many machines there are, this one included.
     #[serde(default)]
     pub machines: usize,

@@ -9,9 +9,11 @@ use reshuffle_agreement::{Seat, Voters};
 use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, LastLaunch};
+use super::protocol::{Arrival, Job, LastLaunch};
 
 const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
+/// How far behind the head's clock is taken to be, on one machine's word. Any machine accepts an id with this lead.
+const HEADS_CLOCK_LAGS_BY_MS: u64 = 180 * CLOCKS_AGREE_WITHIN_MS;
 /// A command that fails at once can be launched hundreds of times in a night.
 const REMEMBERED_LAUNCHES: usize = 1024;
 
@@ -37,15 +39,28 @@ pub fn launch_id(machines: &[&Arrival], job: JobId, clock_ms: u64) -> LaunchId {
     known.sort_unstable_by(|one, other| other.cmp(one));
     // On the word of one other machine alone, ids could be driven to where no later launch can follow.
     let vouched = [Some(clock_ms), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
-    let believed = known.into_iter().find(|&id| id <= vouched.unwrap_or(clock_ms) + CLOCKS_AGREE_WITHIN_MS);
+    let limit = (vouched.unwrap_or(clock_ms) + CLOCKS_AGREE_WITHIN_MS).max(clock_ms + HEADS_CLOCK_LAGS_BY_MS);
+    let believed = known.into_iter().find(|&id| id <= limit);
     LaunchId(clock_ms.max(believed.unwrap_or(0) + 1))
 }
 
 /// The launches of the job that these machines have ruled out, now or before.
 pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
     let remembered = machines.iter().filter_map(|machine| machine.last_launch_of(job));
-    let ids: BTreeSet<_> = remembered.flat_map(|last| last.follows.iter().chain([&last.id])).collect();
-    ids.into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
+    latest(remembered.flat_map(|last| last.follows.iter().chain([&last.id])))
+}
+
+/// The launches whose jobs the user has given up for this one: before, or `now`.
+pub fn launches_given_up(machines: &[&Arrival], job: JobId, now: &[Job]) -> Vec<LaunchId> {
+    let held = || machines.iter().filter_map(|machine| machine.last.as_ref());
+    let before =
+        held().filter(|last| last.job.id == job || now.contains(&last.job)).flat_map(|last| &last.given_up);
+    let ended = held().filter(|last| now.contains(&last.job));
+    latest(before.chain(ended.flat_map(|last| last.follows.iter().chain([&last.id]))))
+}
+
+fn latest<'a>(ids: impl Iterator<Item = &'a LaunchId>) -> Vec<LaunchId> {
+    BTreeSet::from_iter(ids).into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
 }
 
 /// Of the machines' last launches, those that could release epochs without them.

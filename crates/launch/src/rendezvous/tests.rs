@@ -21,6 +21,7 @@ const LAST_CALL: Duration = Duration::from_secs(30);
 fn arrival(number: u64, machines: &str) -> Arrival {
     let own = |number| if number == 0 { [127, 0, 1, 1] } else { [10, 0, 0, number as u8] };
     Arrival {
+        record: None,
         incarnation: number,
         share_port: None,
         host: format!("host{number}"),
@@ -112,6 +113,7 @@ impl Meeting {
 /// For a launch of machines 0 to `last`.
 fn prepared(last: u64) -> Stage {
     Stage::Prepared {
+        given_up: Vec::new(),
         job: JOB,
         master_port: Some(7400),
         round: (0..=last).sum(),

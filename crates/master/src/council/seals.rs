@@ -24,7 +24,7 @@ impl Sealer {
         self.key.is_some()
     }
 
-    pub(super) fn accepts(&self, record: &JobRecord) -> bool {
+    pub fn accepts(&self, record: &JobRecord) -> bool {
         self.key.is_none() || self.seal_of(record) == record.seal
     }
 

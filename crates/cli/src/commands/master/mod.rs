@@ -80,6 +80,9 @@ pub struct Args {
     /// The job's name in etcd [default: --job, or else made from the corpus and settings]
     #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
     etcd_job: Option<String>,
+    /// The name in etcd that the job had before --job. `reshuffle run` gives this
+    #[arg(long, value_name = "NAME", requires = "etcd", hide = true)]
+    former_etcd_job: Option<String>,
     #[command(flatten)]
     corpus: node::CorpusFlags,
     #[command(flatten)]
@@ -166,7 +169,11 @@ pub fn run(args: Args) -> Result<()> {
     let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{name}/");
     let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
-    node.lead_when_elected(network, Candidate::new(etcd, args.name, args.launch, paths, copy.clone()), &copy)
+    node.lead_when_elected(
+        network,
+        Candidate::new(etcd, args.name, args.launch, paths, copy.clone()).formerly(args.former_etcd_job),
+        &copy,
+    )
 }
 
 /// What lasts from one of a master's times in office to the next.

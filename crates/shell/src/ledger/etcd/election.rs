@@ -29,6 +29,8 @@ const STANDING_BY: &str = "standing by";
 
 pub struct Candidate {
     etcd: Etcd,
+    /// The job's name in etcd before it was given one.
+    former_job: Option<String>,
     name: String,
     launch: Option<LaunchId>,
     /// Where this master has the corpus, which the leader may read at another path.
@@ -70,6 +72,7 @@ impl Candidate {
     ) -> Self {
         Self {
             etcd,
+            former_job: None,
             name,
             launch,
             corpus,
@@ -79,6 +82,11 @@ impl Candidate {
             led_last: false,
             blank_since: None,
         }
+    }
+
+    /// Goes on from the record under this name, for as long as there is none under the job's own.
+    pub fn formerly(self, former_job: Option<String>) -> Self {
+        Self { former_job, ..self }
     }
 
     /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, or one that
@@ -165,16 +173,17 @@ impl Candidate {
         let is_whole = |saved: &Saved| number_of(saved) >= number_of(&own);
         let (stored, saved) = self.read_from(&self.etcd)?;
         let saved = saved.unwrap_or_default();
-        if is_whole(&saved) {
-            return Ok((stored, saved));
-        }
         // A job that is being given a name has its record under the default one until the first save.
-        if let Some(record) = own.holder.record().filter(|it| it.payload.name.is_none()) {
-            let (_, former) =
-                self.read_from(&self.etcd.of_job(&Etcd::default_name(record.payload.spec.id())))?;
+        let unnamed = own.holder.record().filter(|it| it.payload.name.is_none() && !is_whole(&saved));
+        let former_job = self.former_job.clone().filter(|_| saved.holder.record().is_none());
+        if let Some(name) = former_job.or(unnamed.map(|it| Etcd::default_name(it.payload.spec.id()))) {
+            let (_, former) = self.read_from(&self.etcd.of_job(&name))?;
             if let Some(former) = former.filter(is_whole) {
                 return Ok((stored, former));
             }
+        }
+        if is_whole(&saved) {
+            return Ok((stored, saved));
         }
         let Logbook { epochs, events, .. } = own.logbook;
         Ok((stored, Saved { logbook: Logbook { epochs, events, ..saved.logbook }, ..Saved::default() }))

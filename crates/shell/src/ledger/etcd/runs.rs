@@ -54,6 +54,11 @@ impl Etcd {
         Ok(self.read_run(None)?.saved().ok().flatten())
     }
 
+    /// As [`record`](Self::record), and absent also if this user of etcd is allowed only another name's keys.
+    pub fn record_if_allowed(&self) -> Result<Option<Saved>, String> {
+        self.record().or_else(|line| if line.contains("permission denied") { Ok(None) } else { Err(line) })
+    }
+
     /// Deletes the records of all runs, unless a master leads. Returns whether it did.
     pub fn delete_record(&self) -> Result<bool, String> {
         let deletions = self.read_runs()?.iter().map(RunKeys::deletion).collect();

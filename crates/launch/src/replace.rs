@@ -1,0 +1,44 @@
+//! `--replace`: which line may stop a launch that is running.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use reshuffle_corpus::{Manifest, Strays};
+use reshuffle_program::pinning;
+use reshuffle_shell::security::Security;
+use reshuffle_wire::access::Role;
+
+use crate::{LaunchFlags, job::Request, rendezvous::protocol::LastLaunch};
+
+impl LaunchFlags {
+    /// The credentials with which this machine is to stop the `earlier` launch, if any. A line that would then be
+    /// refused must stop nothing, so one that names other files is first held to the job's `manifest`. A machine that
+    /// lacks the manifest leaves the stop to one that has it.
+    pub(crate) fn operator_to_replace(
+        &self,
+        earlier: &LastLaunch,
+        manifest: &Path,
+    ) -> Result<Option<Security>> {
+        if !self.replace || !self.security.has(Role::Operator)? {
+            return Ok(None);
+        }
+        let request = Request::of(self);
+        request.check_settings(&[earlier.as_earlier_job(1)])?;
+        let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
+        if let Some(theirs) =
+            theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)
+        {
+            let Ok(manifest) = Manifest::open(manifest) else { return Ok(None) };
+            let may_grow = earlier.name().is_some() || self.manifest.is_some();
+            let strays = if may_grow && theirs.has_the_place_of(&request.origin) {
+                Strays::Ignore
+            } else {
+                Strays::Refuse
+            };
+            pinning::hold_to(&self.selection.of(&self.location()), &manifest, strays, true).context(
+                "--replace has not stopped the earlier launch, since this line may not give its samples",
+            )?;
+        }
+        self.security.load(&[Role::Operator]).map(Some)
+    }
+}
