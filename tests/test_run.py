@@ -674,11 +674,10 @@ def test_a_new_job_with_a_manifest_refuses_a_tar_that_has_grown_into_its_padding
     assert_refused_by_all([site.start("a", "--manifest", "manifest", command=["true"])], "0.tar changed")
 
 
-def test_a_new_job_with_a_manifest_only_lists_files_that_its_senders_will_check(site, corpus, tmp_path):
+def test_a_new_job_with_a_manifest_refuses_a_file_that_has_changed_and_kept_its_size(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
-    # To hash it would be to refuse it.
     (tmp_path / "corpus" / min(corpus)).write_bytes(bytes(len(corpus[min(corpus)])))
-    assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
+    assert_refused_by_all([site.start("a", "--manifest", "manifest", command=["true"])], min(corpus))
 
 
 def test_a_job_with_a_manifest_resumes_from_its_disks_while_its_corpus_is_away(site, corpus, tmp_path):

@@ -84,7 +84,7 @@ impl Launch {
         // A snapshot of etcd may bring back a job that was given up long ago.
         let is_given_up =
             self.args.new_job && other.name.is_some() && other.name.as_ref() == self.args.job_name.name()
-                || start.given_up.contains(&writer);
+                || !start.follows.is_empty() && start.given_up.contains(&writer);
         let launch = Some((other.spec.id(), writer));
         if is_given_up
             && !has_ended

@@ -126,6 +126,9 @@ impl Launch {
             if start.roles.reads_the_corpus() {
                 self.cache_under_the_jobs_name();
             }
+            if start.roles.has_first_master() && !start.is_late() {
+                self.note_a_new_job(start.job)?;
+            }
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
     CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
 };
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
     indexing,
@@ -64,6 +64,8 @@ pub struct Indexed {
     pub manifest: Manifest,
     /// The stored jobs whose manifests show that the line selects other samples.
     pub with_other_samples: Vec<Job>,
+    /// The scheme under which the job's changes are kept beside `--manifest`.
+    pub kept_scheme: Option<SchemeKind>,
 }
 
 impl Recipe {
@@ -91,7 +93,7 @@ enum Resumed {
 impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
     pub(super) fn index(&self, roles: &Roles, stored: &Stored, sharing: Option<Sharing>) -> Result<Indexed> {
-        let (earlier_jobs, mut others) = (&stored.jobs, Vec::new());
+        let (earlier_jobs, mut others, mut kept_scheme) = (&stored.jobs, Vec::new(), None);
         let mut corpus = CorpusSpec { sharing, ..self.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
@@ -99,17 +101,29 @@ impl Launch {
         let manifest = if let Some(place) = &self.args.manifest {
             let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, &mut others))?;
             let has_readers = self.args.job.grid.key().is_some();
-            let read = || KeptChanges::read(place, self.args.job_name.name()).map(|it| it.all());
-            let kept = if has_readers { indexing::outlasting_outages(|| false, read)? } else { Vec::new() };
-            kept_changes::allow_for(&manifest, &self.args.job, kept.iter().chain(&stored.changed))?;
-            let is_resumed = earlier_jobs.iter().any(|it| self.resumes(it, &manifest));
+            let read = || KeptChanges::read(place, self.args.job_name.name());
+            let kept =
+                if has_readers { indexing::outlasting_outages(|| false, read)? } else { Default::default() };
+            kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
+            let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
+            let is_resumed = !resumed.is_empty();
+            kept_scheme = match kept.scheme(&manifest, &self.args.job) {
+                Err(_) if is_resumed || self.args.new_job => None,
+                scheme => scheme?,
+            };
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
+            } else if self.args.senders == 0 && self.has_moved(&resumed) {
+                // The workers' disks need no sender, and so would pass the last corpus off as this one.
+                pinning::hold_to(&corpus, &manifest, Strays::Refuse).with_context(|| format!(
+                    "{place} is of a job whose corpus was elsewhere; give the --manifest of this corpus or, if it has \
+                     only moved and this machine cannot read it, keep the former --corpus on this line"
+                ))?;
             } else if manifest.selection() != corpus.selection
                 || manifest.is_of_an_earlier_version() && !is_resumed
             {
-                pinning::hold_to(&corpus, &manifest, Strays::Ignore, false)?;
+                pinning::hold_to(&corpus, &manifest, Strays::Ignore)?;
             }
             manifest
         } else {
@@ -124,7 +138,7 @@ impl Launch {
                 show_bytes(sizes.bytes())
             ));
         }
-        Ok(Indexed { manifest, with_other_samples: others })
+        Ok(Indexed { manifest, with_other_samples: others, kept_scheme })
     }
 
     /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` the stored jobs
@@ -238,7 +252,7 @@ impl Launch {
 
     fn resume_on(&self, corpus: &CorpusSpec, kept: Manifest, stored: &Stored, strays: Strays) -> Resumed {
         let outcome = kept_changes::allow_for(&kept, &self.args.job, &stored.changed);
-        match outcome.and_then(|()| pinning::hold_to(corpus, &kept, strays, true)) {
+        match outcome.and_then(|()| pinning::hold_to(corpus, &kept, strays)) {
             Ok(()) => Resumed::Yes(kept),
             Err(CorpusError::OtherSelection { .. } | CorpusError::OtherCorpus { .. }) => {
                 Resumed::OtherSamples(kept)
@@ -293,36 +307,48 @@ impl Launch {
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
         let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
-        let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore, false).is_err();
+        let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore).is_err();
         let is_new = resumed.is_empty()
             && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         let (here, has_moved) = (self.request().origin, self.has_moved(&resumed));
         let origins = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()));
         let must_be_there = is_new || has_moved;
         let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
-        let has_copies = !resumed.is_empty() || corpus.selecting_as(given).staging_path().exists();
-        let check = || pinning::hold_to(corpus, given, strays, has_copies);
-        let outcome = if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() };
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
         let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
-        let cause_of_absence = match (&outcome, &corpus.location) {
-            (Err(CorpusError::NoCorpus { corpus }), Location::Folder(_)) if is_the_jobs_path => {
+        let check = |corpus: &CorpusSpec, manifest: &Manifest| {
+            let check = || pinning::hold_to(corpus, manifest, strays);
+            if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() }
+        };
+        let cause_of_absence = |error: &CorpusError, location: &Location| match (error, location) {
+            (CorpusError::NoCorpus { corpus }, Location::Folder(_)) if is_the_jobs_path => {
                 Some(format!("{corpus} does not exist"))
             }
             _ if must_be_there => None,
-            (Err(error), _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
-            (Err(_), Location::Folder(folder)) if is_a_bare_mount_point(folder) => {
-                Some(format!("{} is empty", corpus.location))
+            (error, _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
+            (_, Location::Folder(folder)) if is_a_bare_mount_point(folder) => {
+                Some(format!("{location} is empty"))
             }
             _ => None,
         };
+        // A source that is out of reach excuses no change in another.
+        let mut absence = None;
+        let outcome = corpus.by_source(given).iter().try_for_each(|(source, manifest)| {
+            let Err(error) = check(source, manifest) else { return Ok(()) };
+            let Some(cause) = cause_of_absence(&error, &source.location) else { return Err(error) };
+            absence = Some((
+                cause,
+                error.is_denied() && absence.as_ref().is_none_or(|(_, was_denied)| *was_denied),
+            ));
+            Ok(())
+        });
         // The workers' disks may hold all that the job needs.
-        if let Some(cause) = cause_of_absence {
+        if let Some((cause, is_only_denied)) = absence {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
             // Keys that may not list the corpus may still read it.
-            if outcome.is_err_and(|it| it.is_denied()) {
+            if is_only_denied {
                 indexing::stage_all(&corpus.selecting_as(given), given)?;
             }
             return Ok(());
@@ -366,6 +392,13 @@ impl Launch {
         {
             _ = link_or_copy(&self.folder.manifest(), &cached);
         }
+    }
+
+    /// Spares later launches the `--new-job` with which this job has taken its name over from another.
+    pub(super) fn note_a_new_job(&self, job: Job) -> Result<()> {
+        let Some(place) = self.args.manifest.as_ref().filter(|_| self.args.new_job) else { return Ok(()) };
+        let spec = self.args.job.resuming(Some(job.scheme)).spec(&Manifest::open(&self.folder.manifest())?);
+        KeptChanges::begin_anew(place, self.args.job_name.name(), &spec)
     }
 
     fn path_in_cache(&self) -> Option<PathBuf> {
@@ -412,10 +445,16 @@ impl Launch {
     }
 }
 
-/// It holds nothing, or only an empty file that marks it, such as `NOT_MOUNTED`.
+/// It holds nothing, or only a few notes that mark it, such as `NOT_MOUNTED` or a `README`. Any other file may be of
+/// a corpus that has taken the job's place.
 fn is_a_bare_mount_point(folder: &Path) -> bool {
-    let is_a_mark = |entry: DirEntry| entry.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
-    folder.read_dir().is_ok_and(|mut entries| {
-        entries.next().is_none_or(|first| first.is_ok_and(is_a_mark)) && entries.next().is_none()
-    })
+    const MOST_NOTES: usize = 4;
+    let is_a_note = |entry: DirEntry| {
+        let name = entry.file_name().to_string_lossy().to_lowercase();
+        let is_named_so = name.starts_with('.') || name.contains("readme") || name.contains("mount");
+        entry.metadata().is_ok_and(|it| it.is_file() && (it.len() == 0 || is_named_so))
+    };
+    folder
+        .read_dir()
+        .is_ok_and(|entries| entries.enumerate().all(|(at, it)| at < MOST_NOTES && it.is_ok_and(is_a_note)))
 }

@@ -239,7 +239,7 @@ impl Launch {
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.indexed = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
         }
-        let Some(Indexed { manifest, with_other_samples }) =
+        let Some(Indexed { manifest, with_other_samples, kept_scheme }) =
             found.indexed.as_ref().filter(|_| found.indexed_for == stored)
         else {
             return Ok(Readiness::Indexing);
@@ -255,7 +255,8 @@ impl Launch {
         {
             return Ok(Readiness::Awaits(awaited));
         }
-        let (earlier_jobs, new) = (&stored.jobs, Job::of(&self.args.job.spec(manifest)));
+        let (earlier_jobs, new) =
+            (&stored.jobs, Job::of(&self.args.job.resuming(*kept_scheme).spec(manifest)));
         let job = *found.job.insert(request.identify(new, verdict_on, earlier_jobs, *machines)?);
         let outvoted = Vec::from_iter(
             earlier_jobs.iter().filter(|it| it.job != job && verdict_on(it) != Verdict::Another),

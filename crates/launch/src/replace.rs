@@ -35,7 +35,7 @@ impl LaunchFlags {
             } else {
                 Strays::Refuse
             };
-            pinning::hold_to(&self.selection.of(&self.location()), &manifest, strays, true).context(
+            pinning::hold_to(&self.selection.of(&self.location()), &manifest, strays).context(
                 "--replace has not stopped the earlier launch, since this line may not give its samples",
             )?;
         }

@@ -156,6 +156,24 @@ impl CorpusSpec {
         Self { selection: manifest.selection(), ..self.clone() }
     }
 
+    /// Each source as a corpus, with its part of the manifest. Just this corpus, unless the manifest has those sources.
+    pub fn by_source(&self, manifest: &Manifest) -> Vec<(Self, Manifest)> {
+        let parts = manifest.parts().iter();
+        match &self.location {
+            Location::Mixture(sources)
+                if parts.clone().map(|it| &it.name).eq(sources.iter().map(NamedSource::name)) =>
+            {
+                let of = |source: &NamedSource| Self {
+                    location: source.location.clone(),
+                    selection: sources.selection_for(source, &self.selection),
+                    ..self.clone()
+                };
+                sources.iter().map(of).zip(parts.map(|it| it.manifest.clone())).collect()
+            }
+            _ => vec![(self.clone(), manifest.clone())],
+        }
+    }
+
     pub fn earlier_manifest_paths(&self) -> Vec<PathBuf> {
         earlier_manifest_paths(&self.location, &self.selection)
     }

@@ -125,8 +125,27 @@ pub fn try_to_remake(
     path: &Path,
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
-    let index = || index_if(corpus, path, |it| it.digest() == digest);
-    take_back(corpus, path, digest).map_or_else(index, |manifest| Ok(Some(manifest)))
+    if let Some(manifest) = take_back(corpus, path, digest) {
+        return Ok(Some(manifest));
+    }
+    let remade = index_if(corpus, path, |it| it.digest() == digest);
+    // A manifest that is damaged further on still says how many samples the corpus had before it grew.
+    let damaged =
+        Manifest::open(path).ok().filter(|it| it.digest() == digest && !matches!(remade, Ok(Some(_))));
+    match damaged.map(|it| index_the_oldest(corpus, it.sizes().all_samples())) {
+        Some(Ok(oldest)) if oldest.digest() == digest => {
+            reshuffle_corpus::take_back(path, digest, &[oldest.path().into()])
+        }
+        _ => remade,
+    }
+}
+
+/// The manifest of the oldest files that hold so many samples. It lies in the cache.
+pub(crate) fn index_the_oldest(corpus: &CorpusSpec, samples: u64) -> Result<Manifest, CorpusError> {
+    let path = corpus.default_manifest_path().with_added_extension(format!("first-{samples}"));
+    with_progress(|progress| {
+        reshuffle_corpus::index_the_oldest(&corpus.location, &path, &corpus.selection, samples, progress)
+    })
 }
 
 fn index_if(

@@ -20,7 +20,7 @@ use reshuffle_wire::status::CorpusPaths;
 use crate::{
     corpus::CorpusSpec,
     host::{self, path_text},
-    indexing::with_progress,
+    indexing::{index_the_oldest, with_progress},
 };
 
 /// The value of `--manifest`.
@@ -191,21 +191,9 @@ impl fmt::Display for ManifestPlace {
 }
 
 /// Holds the corpus to a job's manifest, and says how many files are new. See [`reshuffle_corpus::check_files`].
-pub fn hold_to(
-    corpus: &CorpusSpec,
-    manifest: &Manifest,
-    strays: Strays,
-    has_copies: bool,
-) -> Result<(), CorpusError> {
+pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Result<(), CorpusError> {
     let new = with_progress(|progress| {
-        reshuffle_corpus::check_files(
-            &corpus.location,
-            &corpus.selection,
-            manifest,
-            strays,
-            has_copies,
-            progress,
-        )
+        reshuffle_corpus::check_files(&corpus.location, &corpus.selection, manifest, strays, progress)
     })?;
     manifest.warn_of_what_it_leaves_out();
     let what = match &new[..] {
@@ -222,7 +210,7 @@ pub fn hold_to(
 /// Checks that a stored job may go on with the manifest that it has kept. New files stop it unless the line
 /// `is_named` with that job's `--job`. Flags that select other samples give [`CorpusError::OtherSelection`].
 pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<(), CorpusError> {
-    hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse }, true)
+    hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse })
 }
 
 /// What is known of a job whose manifest this machine has not kept.
@@ -247,16 +235,6 @@ impl LostManifest<'_> {
         if let Some(manifest) = at_hand.find(self.is_the_jobs) {
             return Ok(Some(manifest));
         }
-        let path = usual.with_added_extension(format!("first-{}", self.samples));
-        let made = with_progress(|progress| {
-            reshuffle_corpus::index_the_oldest(
-                &corpus.location,
-                &path,
-                self.selection,
-                self.samples,
-                progress,
-            )
-        })?;
-        Ok(Some(made).filter(self.is_the_jobs))
+        Ok(Some(index_the_oldest(&corpus, self.samples)?).filter(self.is_the_jobs))
     }
 }

@@ -93,7 +93,7 @@ impl RunFolder {
             self.path.display()
         );
         allow_for_changes(&manifest)?;
-        pinning::hold_to(spec, &manifest, Strays::Ignore, true)?;
+        pinning::hold_to(spec, &manifest, Strays::Ignore)?;
         if recorded.is_none() {
             self.mark(&spec.location)?;
         }
@@ -163,7 +163,11 @@ impl RunFolder {
         let checked = match Manifest::open(&own) {
             // A start that was refused may have left one that is not the job's.
             Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
-                allow_for_changes(&kept).and_then(|()| pinning::resume(spec, &kept, is_named)).map(|()| kept)
+                allow_for_changes(&kept)
+                    .and_then(|()| {
+                        pinning::resume(spec, &kept, is_named && self.has_had(corpus, &first_corpus))
+                    })
+                    .map(|()| kept)
             }
             _ => indexing::index(corpus, &own, &options),
         };
@@ -174,6 +178,13 @@ impl RunFolder {
             _ if first_corpus == corpus.to_string() => error.into(),
             _ => anyhow!("{run} belongs to another job, on the corpus {first_corpus}; give another --dir"),
         })
+    }
+
+    /// Whether the job has run on the corpus in this place. A larger corpus in another place is another corpus.
+    fn has_had(&self, corpus: &Location, first_corpus: &str) -> bool {
+        let recorded = |dir: &PathBuf| Some(FileLedger::read(dir).ok()??.logbook.corpus.location);
+        let last = Self::master_dirs(&self.path).iter().find_map(recorded);
+        [Some(first_corpus), last.as_deref()].contains(&Some(&corpus.to_string()))
     }
 
     fn mark(&self, corpus: &Location) -> Result<()> {
@@ -209,9 +220,13 @@ impl RunFolder {
                 let name = format!("{}.{:016x}", without_suffix(&old), host::random());
                 let place = Path::new(&original.path);
                 let is_in_sight =
-                    name_in(place) == Some(old) && matches!(self.handle.is_at(place), Ok(false));
+                    name_in(place).as_ref() == Some(&old) && matches!(self.handle.is_at(place), Ok(false));
                 if !is_in_sight {
-                    keys.at_any_member(|etcd| etcd.copy_record_to(&name)).map_err(unreachable)?;
+                    let is_related = |other: &str| without_suffix(other) == without_suffix(&old);
+                    keys.at_any_member(|etcd| {
+                        etcd.latest_at(&original.path, is_related)?.copy_record_to(&name)
+                    })
+                    .map_err(unreachable)?;
                 }
                 logging::notice(&format!(
                     "{} is a copy of {}, and goes on as a job of its own",

@@ -65,7 +65,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         skips_metadata,
         fingerprint,
         mut findings,
-    } = Listing::of(source, selection, meter)?;
+    } = Listing::of(source, options, meter)?;
     let validation = validation::filter(source.location(), selection, &files)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;

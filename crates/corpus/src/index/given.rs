@@ -33,15 +33,11 @@ pub enum Strays {
 
 /// Fails unless the manifest's files still give its samples, and returns the full names of the strays. Reads only
 /// files whose stamps are new. `selection` may differ from the manifest's, if it chooses the same samples.
-///
-/// Unless something `has_copies` of the samples, senders will read and check them all. Then this reads only tars,
-/// which can gain a sample or rename one and keep their size.
 pub fn check_files(
     location: &Location,
     selection: &Selection,
     manifest: &Manifest,
     strays: Strays,
-    has_copies: bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
     IndexOptions { selection: selection.clone(), ..Default::default() }.check(location)?;
@@ -53,7 +49,7 @@ pub fn check_files(
             let mut new = Vec::new();
             for (source, part) in with_manifests(sources, manifest)? {
                 let selection = sources.selection_for(source, selection);
-                new.extend(check_files(&source.location, &selection, part, strays, has_copies, progress)?);
+                new.extend(check_files(&source.location, &selection, part, strays, progress)?);
             }
             return Ok(new);
         }
@@ -86,10 +82,7 @@ pub fn check_files(
     if let (Strays::Refuse, Some(stray)) = (strays, new.first()) {
         return Err(source.changed(&stray.path, Change::Added));
     }
-    own.retain(|file| {
-        let earlier = &expected[&file.path];
-        !is_known(file, earlier) && (has_copies || is_plain_tar(earlier))
-    });
+    own.retain(|file| !is_known(file, &expected[&file.path]));
     read_and_compare(source, own, &expected, manifest, indexed, &meter)?;
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
 }

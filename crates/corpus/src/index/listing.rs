@@ -11,6 +11,7 @@ use std::{
 use rayon::prelude::*;
 
 use super::{
+    options::IndexOptions,
     records::{self, Listed},
     tar_indexes,
     vetting::OuterLists,
@@ -210,14 +211,26 @@ pub fn is_unchanged(
     Ok(!is_in_question.into_inner() && sum == indexed.fingerprint)
 }
 
+/// Every file that `--exclude` lets through, whatever it holds.
+pub fn all_files(
+    source: &dyn Source,
+    selection: &Selection,
+    meter: &ProgressMeter,
+) -> Result<Vec<File>, CorpusError> {
+    Sieve::new(selection)?.list_sorted(source, meter)
+}
+
 impl Listing {
     pub fn of(
         source: &dyn Source,
-        selection: &Selection,
+        options: &IndexOptions,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let sieve = Sieve::new(selection)?;
-        let files = sieve.list_sorted(source, meter)?;
+        let sieve = Sieve::new(&options.selection)?;
+        let mut files = sieve.list_sorted(source, meter)?;
+        if !options.unlisted.is_empty() {
+            files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));
+        }
         Self::among(files, sieve, source, meter)
     }
 

@@ -145,7 +145,7 @@ pub fn open_or_make(
             return Ok(manifest);
         }
         if manifest.is_of_an_earlier_version() && options.has_begun || !manifest.parts().is_empty() {
-            return check_files(location, &options.selection, &manifest, Strays::Refuse, true, progress)
+            return check_files(location, &options.selection, &manifest, Strays::Refuse, progress)
                 .map(|_| manifest);
         }
     }

@@ -20,6 +20,8 @@ pub struct IndexOptions {
     pub selection: Selection,
     /// Files that came after the job began, by their paths.
     pub left_out: BTreeSet<Vec<u8>>,
+    /// Files to take for absent, by their full names. Unlike those that are left out, they get nothing refused.
+    pub unlisted: BTreeSet<String>,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.
     pub staging: Option<PathBuf>,
     /// The senders that read the files in this process's place. Each stages its share, and nothing else is staged.

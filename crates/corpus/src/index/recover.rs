@@ -8,6 +8,7 @@ use std::{
 
 use super::{
     files::Indexing,
+    listing,
     make::{mix, open_or_make, path_of_part},
     options::IndexOptions,
 };
@@ -31,10 +32,11 @@ pub fn index_the_oldest(
     samples: u64,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let options =
+    let mut options =
         IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     // Machines that share a cache must not see each other's first pass at `manifest_path`.
-    let whole = open_or_make(location, &beside(manifest_path, ".whole"), &options, progress)?;
+    let whole =
+        index_what_passes(location, &beside(manifest_path, ".whole"), &mut options, samples, progress)?;
     if whole.sizes().all_samples() <= samples {
         return Ok(whole);
     }
@@ -76,6 +78,70 @@ pub fn index_the_oldest(
         }
         _ => without_the_newer(0, manifest_path, &options, whole.path()),
     }
+}
+
+/// Indexes all files or, if that is refused, enough of the oldest to hold so many `samples`. A newer file may still be
+/// being written, or be of another kind. The rest stay in `options.unlisted`.
+fn index_what_passes(
+    location: &Location,
+    path: &Path,
+    options: &mut IndexOptions,
+    samples: u64,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let is_refusal =
+        |it: &CorpusError| matches!(it, CorpusError::Unusable { .. } | CorpusError::Changed { .. });
+    let refusal = match open_or_make(location, path, options, progress) {
+        Err(error) if is_refusal(&error) => error,
+        outcome => return outcome,
+    };
+    let names = names_by_age(location, &options.selection, &ProgressMeter::new(progress))?;
+    // A search from the newest end, in steps that double and then halve. No file that passes is hashed twice.
+    let (mut too_few, mut too_many, mut step) = (0, names.len(), 1);
+    while too_few + 1 < too_many {
+        let count = too_many - step.min((too_many - too_few) / 2);
+        options.unlisted = names[count..].iter().map(|(_, name)| name.clone()).collect();
+        match open_or_make(location, path, options, progress) {
+            Ok(manifest) if manifest.sizes().all_samples() >= samples => return Ok(manifest),
+            Ok(_) | Err(CorpusError::Empty { .. }) => too_few = count,
+            Err(error) if is_refusal(&error) => (too_many, step) = (count, step * 2),
+            Err(error) => return Err(error),
+        }
+    }
+    Err(refusal)
+}
+
+/// The full names of a corpus's files, the oldest first.
+fn names_by_age(
+    location: &Location,
+    selection: &Selection,
+    meter: &ProgressMeter,
+) -> Result<Vec<(SystemTime, String)>, CorpusError> {
+    let mut names = Vec::new();
+    match source::connect(location, Patience::Waits)? {
+        Storage::Files(source) => {
+            let dated = |file: source::File| {
+                Ok::<_, CorpusError>((source.written_at(&file.path)?, source.name(&file.path)))
+            };
+            names = on_threads(
+                source.useful_concurrency(),
+                listing::all_files(&*source, selection, meter)?,
+                dated,
+            )?;
+        }
+        Storage::Mixture(sources) => {
+            for source in sources.iter() {
+                names.extend(names_by_age(
+                    &source.location,
+                    &sources.selection_for(source, selection),
+                    meter,
+                )?);
+            }
+        }
+        Storage::Synthetic(_) => {}
+    }
+    names.sort_unstable();
+    Ok(names)
 }
 
 /// Indexes the files that none of the `earlier` manifests has, but for those of a validation split: all, or the

@@ -32,6 +32,11 @@ impl Manifest {
         Ok(())
     }
 
+    /// Whether a job is known to have changed this manifest's samples, and so to have begun on it.
+    pub fn has_allowance(&self) -> bool {
+        self.parts().first().map_or(self, |part| &part.manifest).0.allowance.get().is_some()
+    }
+
     pub(crate) fn is_spent(&self, path: &[u8]) -> bool {
         self.0.allowance.get().is_some_and(|it| it.spent_files.contains(path))
     }

@@ -21,7 +21,7 @@ fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
         let (path, all) = (corpus.manifest_path().with_extension("lost"), Selection::default());
         let made = index_the_oldest(&corpus.location, &path, &all, 2, &|_| ()).unwrap();
         assert_eq!(made.digest(), jobs);
-        let new = check_files(&corpus.location, &all, &made, Strays::Ignore, true, &|_| ()).unwrap();
+        let new = check_files(&corpus.location, &all, &made, Strays::Ignore, &|_| ()).unwrap();
         assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
     });
 }

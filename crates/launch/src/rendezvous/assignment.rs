@@ -184,8 +184,19 @@ fn launch_to_resume<'a>(
     machines: &[&Arrival],
     remembered: &[Option<Remembered<'a>>],
 ) -> Result<Option<Remembered<'a>>, String> {
+    let each = || machines.iter().zip(remembered).filter_map(|(it, own)| Some((it, (*own)?)));
+    // A launch is out of date if a later one has trained with as many machines as there are now. One with fewer may
+    // have been a trial.
+    let has_trained = |machine: &Arrival, own: &Remembered| {
+        own.latest.names().len() == machines.len()
+            && machine.released.as_ref().is_some_and(|it| it.launch == Some(own.launch))
+    };
+    let successors =
+        each().filter(|(machine, own)| has_trained(machine, own)).filter_map(|(it, _)| it.last.as_ref());
+    let outdated =
+        BTreeSet::from_iter(successors.flat_map(|last| last.follows.iter().filter(|&&id| id < last.id)));
     let mut launches = BTreeMap::new();
-    for (machine, own) in machines.iter().zip(remembered).filter_map(|(it, own)| Some((it, (*own)?))) {
+    for (machine, own) in each().filter(|(_, own)| !outdated.contains(&own.launch)) {
         let (votes, last, _) = launches.entry(own.latest.names()).or_insert((0, own, &machine.host));
         (*votes, *last) = (*votes + 1, max_by_key(*last, own, |it| it.launch));
     }

@@ -16,7 +16,7 @@ use reshuffle_program::{
     indexing, kept_changes,
     pinning::{self, ManifestPlace},
 };
-use reshuffle_shell::security::Security;
+use reshuffle_shell::{ledger::etcd::FormerName, security::Security};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::commands::node::CorpusFlags;
@@ -98,6 +98,20 @@ impl GivenCorpus {
         CorpusPaths { pinned, ..self.corpus.to_record(&self.manifest_path) }
     }
 
+    /// The unnamed job that an earlier version began with this very corpus and these flags.
+    pub fn as_upgraded_job(&self, job: &JobFlags) -> FormerName {
+        let (ours, job) = (self.paths(), job.clone());
+        FormerName::OfUpgradedJob(Box::new(move |saved| {
+            let (theirs, spec) = (&saved.logbook.corpus, saved.holder.record().map(|it| &it.payload.spec));
+            (&theirs.location, &theirs.selection) == (&ours.location, &ours.selection)
+                && job.grid.key().is_none()
+                && spec.is_some_and(|it| {
+                    (it.seed, it.spare) == (job.seed, job.spare)
+                        && job.scheme.is_none_or(|own| own == it.scheme)
+                })
+        }))
+    }
+
     pub fn manifest_path(&self) -> &Path {
         &self.manifest_path
     }
@@ -110,9 +124,9 @@ impl GivenCorpus {
         }
         let holds = |it: &&Manifest| {
             self.trusts_the_manifest
-                || is_pinned
+                || (is_pinned || it.has_allowance())
                     && it.selection() == self.corpus.selection
-                    && pinning::hold_to(&self.corpus, it, Strays::Ignore, true).is_ok()
+                    && pinning::hold_to(&self.corpus, it, Strays::Ignore).is_ok()
         };
         if let Some(manifest) = at_hand.as_ref().filter(holds) {
             return Ok(manifest.clone());

@@ -30,7 +30,7 @@ use reshuffle_shell::{
     Network,
     ledger::{
         FileLedger, LedgerThread, Storage,
-        etcd::{Candidate, Etcd, FolderCopy, LeaderLease, Leadership},
+        etcd::{Candidate, Etcd, FolderCopy, FormerName, LeaderLease, Leadership},
     },
 };
 use reshuffle_wire::{
@@ -157,6 +157,9 @@ pub fn run(args: Args) -> Result<()> {
         return node.lead_alone(network, ledger, &args.dir, address);
     }
 
+    let may_be_upgraded = args.launch.is_none() && args.etcd_job.is_none() && node.config.job.is_some();
+    let upgraded = node.corpus.as_ref().filter(|_| may_be_upgraded).map(|it| it.as_upgraded_job(&args.job));
+    let former_name = args.former_etcd_job.map(FormerName::Known).or(upgraded);
     let name = match (args.etcd_job.or(node.config.job.as_ref().map(ToString::to_string)), record) {
         (Some(name), _) => name,
         (None, Some(record)) => Etcd::default_name(record.payload.spec.id()),
@@ -171,7 +174,7 @@ pub fn run(args: Args) -> Result<()> {
     let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
     node.lead_when_elected(
         network,
-        Candidate::new(etcd, args.name, args.launch, paths, copy.clone()).formerly(args.former_etcd_job),
+        Candidate::new(etcd, args.name, args.launch, paths, copy.clone()).formerly(former_name),
         &copy,
     )
 }

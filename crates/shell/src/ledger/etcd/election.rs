@@ -15,7 +15,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy,
+    ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy, FormerName,
     lease::{LEASE, LeaderLease},
     runs::RunKeys,
 };
@@ -30,7 +30,7 @@ const STANDING_BY: &str = "standing by";
 pub struct Candidate {
     etcd: Etcd,
     /// The job's name in etcd before it was given one.
-    former_job: Option<String>,
+    former_job: Option<FormerName>,
     name: String,
     launch: Option<LaunchId>,
     /// Where this master has the corpus, which the leader may read at another path.
@@ -85,7 +85,7 @@ impl Candidate {
     }
 
     /// Goes on from the record under this name, for as long as there is none under the job's own.
-    pub fn formerly(self, former_job: Option<String>) -> Self {
+    pub fn formerly(self, former_job: Option<FormerName>) -> Self {
         Self { former_job, ..self }
     }
 
@@ -175,7 +175,10 @@ impl Candidate {
         let saved = saved.unwrap_or_default();
         // A job that is being given a name has its record under the default one until the first save.
         let unnamed = own.holder.record().filter(|it| it.payload.name.is_none() && !is_whole(&saved));
-        let former_job = self.former_job.clone().filter(|_| saved.holder.record().is_none());
+        let former_job =
+            self.former_job.as_ref().filter(|_| saved.holder.record().is_none() && unnamed.is_none());
+        let former_job =
+            former_job.map(|it| it.find(&self.etcd)).transpose().map_err(Failure::EtcdUnavailable)?.flatten();
         if let Some(name) = former_job.or(unnamed.map(|it| Etcd::default_name(it.payload.spec.id()))) {
             let (_, former) = self.read_from(&self.etcd.of_job(&name))?;
             if let Some(former) = former.filter(is_whole) {

@@ -15,6 +15,7 @@ mod gateway;
 mod lease;
 mod owner;
 mod parts;
+mod relatives;
 mod resolver;
 mod runs;
 
@@ -35,6 +36,7 @@ pub use self::{
     gateway::member_url,
     lease::LeaderLease,
     owner::Owner,
+    relatives::FormerName,
     runs::EtcdLedger,
 };
 

@@ -40,6 +40,12 @@ impl Owner {
 }
 
 impl Etcd {
+    pub(super) fn owner(&self) -> Result<Option<Owner>, String> {
+        let answer =
+            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.folder_key) }), ANSWER_WITHIN)?;
+        Ok(answer["kvs"].get(0).map(|pair| Owner::parse(&from_base64(&pair["value"]))))
+    }
+
     /// Notes `claimant` as the owner, unless another folder is, which is then returned. `unnoted` stands in where
     /// etcd has no note, as after 0.1.0.
     pub fn claim_for(&self, claimant: &Owner, unnoted: Option<&Owner>) -> Result<Option<Owner>, String> {

@@ -31,7 +31,7 @@ pub(super) struct RunKeys {
     pub prefix: String,
     parts: Parts,
     /// etcd's revision when one of them was last written.
-    revision: u64,
+    pub revision: u64,
 }
 
 impl RunKeys {
@@ -52,11 +52,6 @@ impl Etcd {
     /// What was saved last under the job's name. Absent also if it cannot be used, which is for a master to report.
     pub fn record(&self) -> Result<Option<Saved>, String> {
         Ok(self.read_run(None)?.saved().ok().flatten())
-    }
-
-    /// As [`record`](Self::record), and absent also if this user of etcd is allowed only another name's keys.
-    pub fn record_if_allowed(&self) -> Result<Option<Saved>, String> {
-        self.record().or_else(|line| if line.contains("permission denied") { Ok(None) } else { Err(line) })
     }
 
     /// Deletes the records of all runs, unless a master leads. Returns whether it did.
@@ -104,7 +99,7 @@ impl Etcd {
     }
 
     /// Where 0.1.0 and 0.2.0 kept the record.
-    fn old_prefix(&self) -> String {
+    pub(super) fn old_prefix(&self) -> String {
         format!("{}{RECORD}", self.root)
     }
 }

@@ -1,0 +1,308 @@
+"""Only something that the user typed gives a job up, and a job is never taken for another."""
+
+import json
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from cluster import status_at, wait_until
+from launches import assert_refused_by_all, finish, train
+from recipes import command
+from test_named_launch import epochs_in, go_on
+
+NAMED = ("--job", "mine", "--readers", 6)
+UNNAMED = NAMED[2:]
+
+
+def succeed(*arguments):
+    done = command(*arguments)
+    assert done.returncode == 0, done.stderr
+
+
+def run_and_drop(site, corpus, hosts, *flags, add=False):
+    """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
+    train(machines := site.launch(hosts, *flags), 0, corpus)
+    change = ["corpus", f"127.0.0.1:{site.port}"]
+    anywhere = ["--on-disks-only"] * ("--on-disks-only" in command("corpus", "--help").stdout)
+    if add:
+        write_later(site.folder / "corpus/added", b"added")
+        succeed(*change, *anywhere, "add", f"more={site.folder}/corpus")
+    (site.folder / "keys").write_text(gone := min(corpus))
+    succeed(*change, *anywhere, "drop", "--keys", site.folder / "keys")
+    left = {key: corpus[key] for key in corpus if key != gone} | ({"more/added": b"added"} if add else {})
+    train(machines, 1, left)
+    finish(machines)
+    return left
+
+
+def write_later(path, content):
+    """A file's time is coarse, and this one must count as newer than all others."""
+    time.sleep(0.02)
+    path.write_bytes(content)
+
+
+def start_elastic(site, host, *flags):
+    return site.start(
+        host, "--machines", "1:3", "--head", "127.0.0.1", *flags, PET_RDZV_CONF="last_call_timeout=1"
+    )
+
+
+def refuse(site, hosts, text, *flags, **options):
+    assert_refused_by_all(machines := site.launch(hosts, *flags, command=["true"], **options), text)
+    return machines[0].log.read_text()
+
+
+@pytest.mark.parametrize("cause", ["a new file", "a mistyped seed"])
+def test_a_machine_that_comes_late_keeps_a_job_that_nobody_has_given_up(site, corpus, tmp_path, cause):
+    go_on(site, corpus, "ab", 3, *NAMED)
+    write_later(tmp_path / "corpus/new", b"new")
+    shutil.rmtree(tmp_path / "cache")
+    flags = [*NAMED, *(["--seed", 1] if "seed" in cause else [])]
+    train([first := start_elastic(site, "c", *flags)], 0, corpus | {"new": b"new"})
+    late = start_elastic(site, "a", *flags)
+    assert_refused_by_all([late], "--seed 0" if "seed" in cause else "nobody has given up")
+    finish([first])
+    shutil.rmtree(tmp_path / "c/mine")
+    go_on(site, corpus, "ac", 4, *NAMED)
+    assert epochs_in(tmp_path / "a") == [3, 4]
+
+
+def test_a_machine_that_missed_a_new_job_rejoins_late(site, corpus):
+    run_and_drop(site, corpus, "abc", *NAMED)
+    go_on(site, corpus, "ab", 0, *NAMED, "--seed", 1, "--new-job")
+    head, lost = machines = site.launch("ab", *NAMED, "--seed", 1)
+    train(machines, 1, corpus)
+    lost.cut_power()
+    train([head, site.start("c", *NAMED, "--seed", 1, NNODES=2, NODE_RANK=1)], 2, corpus)
+
+
+def test_a_job_that_is_outnumbered_is_set_aside_and_can_be_resumed(site, corpus):
+    go_on(site, corpus, "ab", 0)
+    go_on(site, corpus, "c", 7, "--scheme", "ring")
+    go_on(site, corpus, "abc", 1)
+    aside = re.search(r"now under (\S+);", site.machines[-1].log.read_text())[1]
+    go_on(site, corpus, [str(shutil.move(aside, site.folder / "d").name)], 8)
+    assert epochs_in(site.folder / "d") == [7, 8]
+
+
+def test_a_job_with_changes_is_not_outnumbered(site, corpus, tmp_path):
+    left = run_and_drop(site, corpus, "ab", *NAMED)
+    write_later(tmp_path / "corpus/new", b"new")
+    go_on(site, corpus | {"new": b"new"}, "cd", 0, *NAMED, XDG_CACHE_HOME=tmp_path / "empty")
+    refuse(site, "cdb", "has added or dropped samples", *NAMED)
+    for host in "cd":
+        shutil.rmtree(tmp_path / host / "mine")
+    go_on(site, left, "cdb", 2, *NAMED)
+
+
+def test_a_machine_that_has_dropped_samples_in_a_later_launch_does_not_rejoin_an_earlier_one(site, corpus):
+    head, lost = machines = site.launch("ab", *NAMED)
+    train(machines, 0, corpus)
+    port = site.port
+    site.new_port()
+    left = run_and_drop(site, corpus, "c", *NAMED)
+    site.port = port
+    lost.cut_power()
+    assert_refused_by_all([site.start("c", *NAMED, NNODES=2, NODE_RANK=1)], "launch again on all machines")
+    head.cut_power()
+    go_on(site, left, "ac", 2, *NAMED)
+
+
+def test_votes_that_no_master_has_sealed_do_not_replace_the_heads_job(site, corpus, tmp_path):
+    succeed("credentials", tmp_path / "credentials")
+    flags = ["--job", "mine", "--credentials", tmp_path / "credentials"]
+    go_on(site, corpus, "abc", 5, *flags)
+    go_on(site, corpus, "d", 0, "--job", "mine", "--scheme", "ring")
+    other = json.loads((tmp_path / "d/mine/launch.json").read_text())["job"]
+    for note in (tmp_path / host / "mine/launch.json" for host in "bc"):
+        note.write_text(json.dumps(json.loads(note.read_text()) | {"job": other}))
+        shutil.rmtree(note.parent / "worker")
+    refuse(site, "abc", "that a master has sealed", *flags)
+    for host in "bc":
+        shutil.rmtree(tmp_path / host / "mine")
+    go_on(site, corpus, "abc", 6, *flags)
+    assert epochs_in(tmp_path / "a") == [5, 6]
+
+
+@pytest.mark.parametrize("flags", [(), ("--job", "mine")], ids=["unnamed", "named"])
+def test_a_new_head_finds_the_jobs_samples_beside_files_that_indexing_refuses(site, corpus, tmp_path, flags):
+    go_on(site, corpus, "ab", 0, *flags)
+    for name in ["new-0", "new-1.jsonl", "new-2", "new-3", "new-4"]:
+        write_later(tmp_path / "corpus" / name, b'{"cut": ')
+    flags = flags or ("--exclude", "new-*")
+    go_on(site, corpus, "cb", 1, *flags, XDG_CACHE_HOME=tmp_path / "empty")
+    assert status_at(tmp_path / "c")["run"] == status_at(tmp_path / "a")["run"]
+
+
+def test_other_flags_give_an_unnamed_job_up_only_once_its_manifest_shows_other_samples(
+    site, corpus, tmp_path
+):
+    go_on(site, corpus, "ab", 4)
+    key, empty = min(corpus), tmp_path / "empty"
+    write_later(tmp_path / "corpus/new", b"new")
+    # The files' times now mislead, so a new head cannot make the manifest again.
+    write_later(tmp_path / "corpus" / key, corpus[key])
+    refuse(site, "cb", "give as --manifest", "--exclude", "new", XDG_CACHE_HOME=empty)
+    go_on(site, corpus, "cb", 5, "--exclude", "new", "--manifest", "a/run-0/manifest", XDG_CACHE_HOME=empty)
+    assert status_at(tmp_path / "c")["run"] == status_at(tmp_path / "a")["run"]
+    del corpus[key]
+    go_on(site, corpus, "cb", 0, "--exclude", "new", "--exclude", key)
+
+
+def test_new_job_resumes_a_job_whose_own_changes_explain_the_corpus(site, corpus):
+    left = run_and_drop(site, corpus, "ab", *NAMED, "--new-job", add=True)
+    go_on(site, left, "ab", 2, *NAMED, "--new-job")
+
+
+@pytest.mark.parametrize("known_by", ["folders", "etcd"])
+def test_a_new_head_resumes_a_job_that_has_taken_in_new_files(site, corpus, tmp_path, request, known_by):
+    flags = [*NAMED, "--etcd", request.getfixturevalue("etcd").url] if known_by == "etcd" else UNNAMED
+    left = run_and_drop(site, corpus, "ab", *flags, add=True)
+    go_on(site, left, "cd" if known_by == "etcd" else "ba", 2, *flags, XDG_CACHE_HOME=tmp_path / "empty")
+
+
+def test_a_head_that_missed_a_drop_excuses_the_deleted_file(site, corpus, tmp_path):
+    go_on(site, corpus, "abc", 0, *NAMED)
+    left = run_and_drop(site, corpus, "bc", *NAMED)
+    (tmp_path / "corpus" / min(corpus)).unlink()
+    go_on(site, left, "abc", 2, *NAMED)
+
+
+SLOW_CLOCK = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int outcome = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= DAYS * 86400L;
+    return outcome;
+}
+"""
+
+
+@pytest.mark.parametrize("days", [2, 300])
+def test_a_new_heads_slow_clock_costs_the_survivor_nothing(site, corpus, tmp_path, days):
+    compiler = ["cc", "-shared", "-fPIC", f"-DDAYS={days}", "-o", tmp_path / "slow.so", "-xc", "-"]
+    subprocess.run(compiler, input=SLOW_CLOCK, text=True, check=True)
+    left = run_and_drop(site, corpus, "ab", *NAMED)
+    head = site.start("c", *NAMED, command=["true"], NNODES=2, NODE_RANK=0, LD_PRELOAD=tmp_path / "slow.so")
+    survivor = site.start("b", *NAMED, command=["true"], NNODES=2, NODE_RANK=1)
+    if days == 2:
+        assert (head.exit_code(), survivor.exit_code()) == (0, 0)
+    else:
+        assert_refused_by_all([head, survivor], "set the clocks")
+    go_on(site, left, "cb", 2, *NAMED)
+
+
+@pytest.mark.parametrize("flags", [["--replace"], ["--job", "mine"], ["--job", "mine", "--replace"]], ids=str)
+def test_an_unnamed_folder_that_is_in_use_is_replaced_or_awaited(site, corpus, tmp_path, flags):
+    train(first := site.launch("ab"), 3, corpus)
+    site.new_port()
+    second = site.launch("ab", *flags)
+    if "--replace" in flags:
+        assert_refused_by_all(first, "has replaced this one")
+    else:
+        second[0].await_line("an earlier launch of this job to end")
+        finish(first)
+    train(second, 4, corpus)
+    finish(second)
+    assert epochs_in(tmp_path / "a") == [3, 4]
+
+
+def test_a_drop_in_a_second_folder_is_not_passed_over(site, corpus, tmp_path):
+    train(leftover := site.launch("a", *UNNAMED), 0, corpus)
+    site.new_port()
+    left = run_and_drop(site, corpus, "a", *UNNAMED)
+    finish(leftover)
+    refuse(site, "a", "the second has added or dropped", *UNNAMED)
+    shutil.rmtree(tmp_path / "a/run-0")
+    go_on(site, left, "a", 2, *UNNAMED)
+
+
+@pytest.mark.parametrize("slip", [("--seed", 71), ("--corpus", "corpsu")], ids=str)
+def test_a_line_that_is_refused_replaces_no_launch(site, corpus, slip):
+    train(machines := site.launch("a", "--job", "mine"), 0, corpus)
+    assert site.launch("a", "--job", "mine", "--replace", *slip)[0].exit_code() == 2
+    train(machines, 1, corpus)
+    finish(machines)
+
+
+def test_a_first_name_goes_on_from_the_unnamed_jobs_record_in_etcd(site, corpus, etcd):
+    go_on(site, corpus, "abc", 0, *UNNAMED, "--etcd", etcd.url)
+    left = run_and_drop(site, corpus, "abd", *UNNAMED, "--etcd", etcd.url)
+    refuse(site, "efg", "launch once without --job", *NAMED, "--etcd", etcd.url)
+    go_on(site, corpus, "h", 0, "--job", "other", *UNNAMED, "--etcd", etcd.url, "--new-job")
+    go_on(site, left, "efc", 2, *NAMED, "--etcd", etcd.url)
+
+
+def test_a_name_whose_changes_are_under_other_settings_takes_new_job_once(site, corpus, tmp_path):
+    succeed("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    flags = [*NAMED, "--manifest", "manifest"]
+    left = run_and_drop(site, corpus, "a", *flags)
+    refuse(site, "b", "--new-job", *flags, "--seed", 1)
+    go_on(site, left, "c", 2, *flags, "--transport", "relay")
+    go_on(site, corpus, "d", 0, *flags, "--seed", 1, "--new-job")
+    go_on(site, corpus, "e", 1, *flags, "--seed", 1)
+
+
+def test_a_larger_corpus_in_another_place_is_not_the_named_jobs(site, corpus, tmp_path):
+    go_on(site, corpus, "a", 0, "--job", "mine")
+    shutil.copytree(tmp_path / "corpus", tmp_path / "full")
+    (tmp_path / "full/new").write_bytes(b"new")
+    refuse(site, "a", "--new-job", "--job", "mine", "--corpus", "full")
+    go_on(site, corpus, "a", 1, "--job", "mine", "--corpus", "full", "--exclude", "new")
+    go_on(site, corpus | {"new": b"new"}, "a", 0, "--job", "mine", "--corpus", "full", "--new-job")
+
+
+def test_with_no_senders_a_manifest_does_not_pass_for_another_corpus(site, corpus, tmp_path):
+    succeed("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    go_on(site, corpus, "a", 0, "--manifest", "manifest")
+    shutil.rmtree(tmp_path / "corpus")
+    refuse(site, "a", "keep the former --corpus", "--manifest", "manifest", "--senders", 0, "--corpus", "far")
+    go_on(site, corpus, "a", 1, "--manifest", "manifest", "--senders", 0)
+
+
+def test_a_mixture_with_a_manifest_is_told_its_flags_and_outlasts_an_absent_source(site, corpus, tmp_path):
+    (tmp_path / "tokens").mkdir()
+    (tmp_path / "tokens/0.bin").write_bytes(bytes(range(256)) * 4)
+    sources = ["--source", f"t={tmp_path}/tokens", "--source", f"a={tmp_path}/corpus"]
+    sources += ["--format", "t=tokens", "--token-bytes", 2]
+    succeed("index", *sources, "--window", 16, "--manifest", tmp_path / "manifest")
+
+    def launch(*flags):
+        machine = site.start(
+            "a", *NAMED, *sources, *flags, command=["true"], prefix=["env", "-uRESHUFFLE_CORPUS"]
+        )
+        return machine.exit_code(), machine.log.read_text()
+
+    pinned = ["--window", 16, "--manifest", "manifest"]
+    assert launch(*pinned)[0] == 0
+    for slip in [["--window", 8], [*pinned, "--source", "z=synthetic:samples=9,size=99"]]:
+        code, said = launch(*slip)
+        assert (code, "--format t=tokens" in said, "delete it and run" in said) == (2, True, False)
+    (tmp_path / "corpus").rename(tmp_path / "unmounted")
+    assert launch(*pinned)[0] == 0
+    (tmp_path / "corpus").mkdir()
+    (tmp_path / "corpus/README").write_text("Mount the corpus here.")
+    assert launch(*pinned)[0] == 0
+    (tmp_path / "tokens/0.bin").write_bytes(bytes(1024))
+    assert launch(*pinned)[0] == 2
+
+
+def test_machines_of_an_outdated_launch_do_not_outvote_a_survivor_on_the_names(site, corpus):
+    go_on(site, corpus, "abcd", 0, "--job", "mine")
+    names = go_on(site, corpus, "cde", 1, "--job", "mine")
+    assert sorted(go_on(site, corpus, "cab", 1, "--job", "mine")) == sorted(names)
+
+
+def test_a_former_head_names_no_offset(site, corpus):
+    go_on(site, corpus, "ab", 0, *NAMED)
+    go_on(site, corpus, "ba", 4, *NAMED)
+    assert [re.findall(r"--epoch-offset (\d+)", it.log.read_text()) for it in site.machines[2:]] == [
+        ["5"],
+        [],
+    ]
