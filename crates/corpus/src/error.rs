@@ -44,9 +44,9 @@ pub enum CorpusError {
     #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
     BadManifest { path: PathBuf, problem: String },
 
-    /// The manifest is sound, and may be all that a job has. `made_with` is given as flags.
+    /// The manifest is sound, and may be all that a job has.
     #[error(
-        "manifest {} belongs to another corpus, and was made with `{made_with}`; give the corpus and the flags that \
+        "manifest {} belongs to another corpus, and was made with {made_with}; give the corpus and the flags that \
          its job began with, or another --manifest for another job",
         shown(path)
     )]

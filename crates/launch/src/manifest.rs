@@ -158,9 +158,9 @@ impl Launch {
             Some(Resumed::Failed(error)) if !self.args.new_job || !error.can_be_undone() => Err(error),
             _ if self.args.new_job => return Ok(index_anew()?),
             Some(Resumed::OtherSamples(kept)) => bail!(
-                "this job began with `{}`, and this line selects other samples; give the former, or another --job, or \
+                "this job began with {}, and this line selects other samples; give the former, or another --job, or \
                  --new-job to delete it and begin anew",
-                kept.flags()
+                kept.made_with()
             ),
             _ => match indexing::index_after(&self.folder.last_manifest(), corpus, &path) {
                 // The name says that this job is new, so a manifest in the cache is some other job's.
@@ -343,7 +343,7 @@ impl Launch {
             Ok(())
         });
         // The workers' disks may hold all that the job needs.
-        if let Some((cause, is_only_denied)) = absence {
+        if let Some((cause, is_only_denied)) = absence.filter(|_| outcome.is_ok()) {
             logging::warning(&format!(
                 "the job resumes with no check of its corpus against --manifest: {cause}"
             ));
@@ -398,7 +398,7 @@ impl Launch {
     pub(super) fn note_a_new_job(&self, job: Job) -> Result<()> {
         let Some(place) = self.args.manifest.as_ref().filter(|_| self.args.new_job) else { return Ok(()) };
         let spec = self.args.job.resuming(Some(job.scheme)).spec(&Manifest::open(&self.folder.manifest())?);
-        KeptChanges::begin_anew(place, self.args.job_name.name(), &spec)
+        KeptChanges::begin_anew(&place.absolute()?, self.args.job_name.name(), &spec)
     }
 
     fn path_in_cache(&self) -> Option<PathBuf> {

@@ -34,14 +34,16 @@ pub struct Part {
 }
 
 impl Manifest {
-    /// The flags that it was made with, less the places of the corpus and the sources, which it does not note.
-    pub fn flags(&self) -> String {
+    /// Completes "made with ...": the flags, and the names of any sources. It does not note their places.
+    pub fn made_with(&self) -> String {
         let whole = self.selection();
-        let of_source = |Part { name, manifest }: &Part| match manifest.selection().format {
-            format if format == whole.format => format!("--source {name}=... "),
-            format => format!("--source {name}=... --format {name}={format} "),
-        };
-        String::from_iter(self.parts().iter().map(of_source)) + &whole.to_string()
+        let formats = self.parts().iter().map(|part| (&part.name, part.manifest.selection().format));
+        let formats = formats.filter(|(_, format)| *format != whole.format);
+        let formats = String::from_iter(formats.map(|(name, format)| format!("--format {name}={format} ")));
+        match Vec::from_iter(self.parts().iter().map(|part| &*part.name)).join(", ") {
+            names if names.is_empty() => format!("`{whole}`"),
+            names => format!("`{formats}{whole}` and a --source for each of {names}"),
+        }
     }
 }
 

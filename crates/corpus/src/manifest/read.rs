@@ -280,7 +280,7 @@ impl Manifest {
     }
 
     pub(crate) fn of_another_corpus(&self) -> CorpusError {
-        CorpusError::OtherCorpus { path: self.path().into(), made_with: self.flags() }
+        CorpusError::OtherCorpus { path: self.path().into(), made_with: self.made_with() }
     }
 }
 
