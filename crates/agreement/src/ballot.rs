@@ -21,6 +21,8 @@ pub struct Circumstances<'a> {
     pub ledgers: usize,
     /// A listed master has said that it belongs to another job or run. It saves nothing, and so counts as blank.
     pub has_foreign_ledger: bool,
+    /// As [`Grounds::has_etcd`].
+    pub has_etcd: bool,
     /// As [`Grounds::is_late`].
     pub is_late: bool,
     pub word: Option<&'a Word>,
@@ -135,7 +137,7 @@ impl<H: Copy + Ord> Ballot<H> {
     fn count_answers<'a, P>(
         &self,
         base: &Record<P>,
-        Circumstances { ledgers, has_foreign_ledger, is_late, word }: Circumstances<'a>,
+        Circumstances { ledgers, has_foreign_ledger, has_etcd, is_late, word }: Circumstances<'a>,
     ) -> Option<(Attendance, Grounds<'a>)> {
         let (mut attendance, mut ledgers_heard, mut has_blank_ledger) =
             (Attendance::default(), 0, has_foreign_ledger);
@@ -155,7 +157,7 @@ impl<H: Copy + Ord> Ballot<H> {
         attendance.set_base(Some(base));
         Some((
             attendance,
-            Grounds { has_every_ledger: ledgers_heard >= ledgers, has_blank_ledger, is_late, word },
+            Grounds { has_every_ledger: ledgers_heard >= ledgers, has_blank_ledger, has_etcd, is_late, word },
         ))
     }
 

@@ -24,7 +24,9 @@ pub struct Attendee {
 pub struct Grounds<'a> {
     pub has_every_ledger: bool,
     pub has_blank_ledger: bool,
-    /// The ledger is etcd, and the absent voters have been silent for as long as an eviction takes.
+    /// The only ledger is etcd, which is not lost along with any worker's machine.
+    pub has_etcd: bool,
+    /// Nobody waits for the absent voters any more: they are overdue for eviction, or an operator removes them.
     pub is_late: bool,
     pub word: Option<&'a Word>,
 }
@@ -32,8 +34,8 @@ pub struct Grounds<'a> {
 /// What an operator has said, to let a ballot pass that has no quorum.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Word {
-    /// Only these voters count. Force also excuses ledgers that are silent or blank.
-    Keep { names: BTreeSet<String>, is_forced: bool },
+    /// `--force`: only these voters count, and ledgers may be silent or blank.
+    Keep { names: BTreeSet<String> },
     /// A launch, or the founding of a job. It needs all of these workers, and no earlier voter.
     Begin { names: BTreeSet<String> },
 }
@@ -45,7 +47,7 @@ pub enum Quorum {
     Warm,
     /// Every name and every ledger is there, and either half of the folders or all ledgers have lasted.
     Cold,
-    /// Most voters have their folders, and etcd vouches for the rest.
+    /// Every ledger has lasted, and enough voters have their folders to vouch for the rest.
     Late,
     ByWord,
 }
@@ -78,14 +80,24 @@ impl Count {
             && (has_half_the_folders || !grounds.has_blank_ledger)
     }
 
+    /// A master's folder may have been put back along with that of the worker on its machine. So without etcd, the
+    /// folders less one must still share a voter with every majority.
+    fn is_late(self, grounds: Grounds) -> bool {
+        let outlasts_a_machine = grounds.has_etcd || 2 * (self.folders - 1) >= self.voters;
+        grounds.is_late
+            && grounds.has_every_ledger
+            && !grounds.has_blank_ledger
+            && self.has_most_folders()
+            && outlasts_a_machine
+    }
+
     fn quorum(self, grounds: Grounds) -> Option<Quorum> {
-        let etcd_vouches = grounds.is_late && grounds.has_every_ledger && !grounds.has_blank_ledger;
         if self.has_most_folders() && 2 * self.processes >= self.voters {
             Some(Quorum::Warm)
         } else if self.voters > 0 && self.is_cold(grounds) {
             Some(Quorum::Cold)
         } else {
-            (self.has_most_folders() && etcd_vouches).then_some(Quorum::Late)
+            self.is_late(grounds).then_some(Quorum::Late)
         }
     }
 }
@@ -147,13 +159,9 @@ impl Attendance {
         match grounds.word {
             None => count.quorum(grounds),
             Some(Word::Begin { names }) => names.iter().all(|name| self.has(name)).then_some(Quorum::ByWord),
-            Some(Word::Keep { names, is_forced }) => count.quorum(grounds).or_else(|| {
-                let kept = self.count(list.iter().filter(|(name, _)| names.contains(*name)));
-                // To remove a minority overrules nothing, so it counts as if it had answered from empty folders.
-                let is_a_minority = 2 * kept.voters > count.voters;
-                let is_cold = kept.is_cold(grounds)
-                    && (!is_a_minority || Count { names: count.voters, ..count }.is_cold(grounds));
-                (is_cold || *is_forced && kept.names == kept.voters).then_some(Quorum::ByWord)
+            Some(Word::Keep { names }) => count.quorum(grounds).or_else(|| {
+                let mut kept = list.keys().filter(|name| names.contains(*name));
+                kept.all(|name| self.has(name)).then_some(Quorum::ByWord)
             }),
         }
     }

@@ -2,18 +2,18 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use reshuffle_agreement::Word;
 use reshuffle_node::{Time, machine::ms, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::Standing, status::Status};
 
-use crate::{Master, director::clipped};
+use crate::{Master, director::clipped, requests::word_to_keep};
 
 /// With all members there, it is no cause for alarm until then that they are no quorum.
 const SETTLES_WITHIN: Duration = ms(3000);
 /// A master that may soon hand etcd's lease on gives its advice before that. So does one whose missing workers may
 /// stay with another run's master.
 const ADVISE_EARLY_WITHIN: Duration = ms(7000);
+pub const FORCE_RISKS: &str = "which undoes any release or change that only the missing ones remember";
 
 impl Master {
     pub(crate) fn has_quorum(&self, now: Time) -> bool {
@@ -22,7 +22,8 @@ impl Master {
 
     /// Whether only a late quorum is left to hope for, and the time for it has come.
     fn is_late(&self, now: Time) -> bool {
-        !self.council.has_warm_quorum() && self.director.are_the_absent_overdue(now)
+        !self.council.has_warm_quorum()
+            && self.director.are_the_absent_overdue(now, &self.latest_roster().members)
     }
 
     pub(crate) fn work_out_standing(&self, now: Time) -> Standing {
@@ -81,7 +82,11 @@ impl Master {
                 (self.council.is_stalled(now), "the master to save the job record"),
             ];
             let own = own.into_iter().filter(|(holds, _)| *holds).map(|(_, reason)| reason.to_owned());
-            own.chain(self.director.waiting_for(now, |link| self.council.awaits(link)))
+            let slow = self.council.slow_savers(now);
+            let is_held_up = !slow.is_empty() && !self.is_settled();
+            let saves = is_held_up.then(|| format!("{} to save the job record", some_of(slow.iter())));
+            own.chain(saves)
+                .chain(self.director.waiting_for(now, |link| self.council.awaits(link)))
                 .collect::<Vec<_>>()
                 .join("; ")
         })
@@ -114,7 +119,7 @@ impl Master {
         if self.is_idle_standby() {
             return None;
         }
-        if self.council.has_quorum(true) && self.may_decide() {
+        if self.could_evict() && self.may_decide() || self.has_quorum(now) {
             return self.members_to_evict(now).err();
         }
         if self.council.led_in().is_some() && !self.council.is_leading() {
@@ -148,17 +153,22 @@ impl Master {
             return "the workers' folders hold a job with no name, whose corpus is not known to be this master's; give the master \
  that job's --corpus, or the workers empty folders".into();
         }
-        let members = self.director.roster().members.names();
+        // A change that was cut short still needs the workers that it adds, and those that it removes.
+        let members = self.latest_roster().members.names();
+        let lists = self.council.latest().into_iter().flat_map(|record| record.open_lists());
+        let needed = BTreeSet::from_iter(lists.flat_map(|list| list.keys()).chain(members));
         let (heard, missing): (BTreeSet<_>, _) =
-            members.iter().cloned().partition(|name| self.director.hears(now, name));
+            needed.iter().copied().cloned().partition(|name| self.director.hears(now, name));
         let cause = if self.council.latest().is_none() {
             "and has yet to begin the job"
-        } else if heard.len() * 2 > members.len() {
+        } else if self.is_upgrade_under_way() && !missing.is_empty() {
+            "and evicts nobody until each has been restarted with its version and credentials"
+        } else if heard.len() * 2 > needed.len() {
             "but too few of those can vouch for what happened before they started"
         } else {
             "which is no majority"
         };
-        let count = format!("this master hears {} of {} workers, {cause}", heard.len(), members.len());
+        let count = format!("this master hears {} of {} workers, {cause}", heard.len(), needed.len());
         let count = match self.council.foreign_master() {
             Some(address) => format!(
                 "{} is the master of another job, or of another run of this one; give whichever is left over an empty \
@@ -167,10 +177,10 @@ impl Master {
             ),
             None => count,
         };
-        let Ok(rest) = Membership::new(&heard) else {
+        let Ok(rest) = Membership::new(members.iter().filter(|name| heard.contains(*name))) else {
             return format!("{count}; start the workers, or mend the network");
         };
-        let remedy = match self.need_for_force(&rest, heard) {
+        let remedy = match self.need_for_force(&rest) {
             Some(doubt) if missing.is_empty() && self.council.may_be_left_over() => format!(
                 "{doubt}; for a new job, empty those folders; or go on from them by `reshuffle members RUN keep --force`"
             ),
@@ -179,21 +189,13 @@ impl Master {
                  this master's record by `reshuffle members RUN keep --force`"
             ),
             Some(doubt) => format!(
-                "{doubt}; bring back {}; or, once they are stopped, go on without them by {}",
+                "{doubt}; bring back {}; or, once they are stopped, go on without them by {}, {FORCE_RISKS}",
                 some_of(missing.iter()),
                 removal_command(missing.iter(), " --force")
             ),
-            None if missing.is_empty() => {
-                match self.director.roster().removed.last().filter(|_| self.council.awaits_a_word(&rest)) {
-                    Some(name) => format!(
-                        "a removal was cut short; finish it by {}",
-                        removal_command([name].into_iter(), "")
-                    ),
-                    None => "an election is under way".into(),
-                }
-            }
+            None if missing.is_empty() => "an election is under way".into(),
             None => format!(
-                "bring back {}; or, once they are stopped or can reach no other master, go on without them by {}",
+                "bring back {}; or go on without them by {}",
                 some_of(missing.iter()),
                 removal_command(missing.iter(), "")
             ),
@@ -201,25 +203,28 @@ impl Master {
         format!("{count}; {remedy}")
     }
 
-    /// Why these workers can go on, with these as the members, only by force, if that is so.
-    pub(crate) fn need_for_force(&self, members: &Membership, names: BTreeSet<String>) -> Option<String> {
+    /// Why the job can go on with these members only by force, if that is so.
+    pub(crate) fn need_for_force(&self, members: &Membership) -> Option<String> {
         if self.council.latest().is_none() {
             return (!self.may_found() && !self.awaits_init())
                 .then(|| "the workers list another master first".into());
         }
-        let passes = |is_forced| {
-            self.council
-                .quorum_for(members, false, Some(&Word::Keep { names: names.clone(), is_forced }))
-                .is_some()
-        };
-        (passes(true) && !passes(false)).then(|| match self.council.missing_master() {
+        let word = word_to_keep(&self.director.roster().members, members);
+        let passes = |word| self.council.quorum_for(members, true, word).is_some();
+        (passes(Some(&word)) && !passes(None)).then(|| match self.council.missing_master() {
             _ if self.council.may_be_left_over() => format!(
                 "this master's record is a copy from {}, and may be left from another run of this job",
                 some_of(self.council.workers_with_the_run())
             ),
             Some((address, true)) => format!("the master at {} has a quorum", clipped(address.clone())),
             Some((address, false)) => format!("the master at {} does not answer", clipped(address.clone())),
-            None => "most workers have lost their folders, and so has a master or etcd".into(),
+            None if self.council.has_blank_ledger() => {
+                "too few workers are here with their folders, and a master or etcd has lost its record".into()
+            }
+            None => {
+                "too few workers are here with their folders to show that this master's record is the latest"
+                    .into()
+            }
         })
     }
 }

@@ -39,6 +39,7 @@ use reshuffle_wire::{
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
     record::{Decisions, JobRecord},
+    version,
 };
 
 pub use self::{
@@ -83,6 +84,8 @@ pub struct Master {
     proposed: Option<Purpose>,
     /// Some worker has it first in its `--master`.
     is_listed_first: bool,
+    /// The record that it started with was made under another version of the protocol, or other credentials.
+    began_with_an_upgrade: bool,
     was_leading: bool,
     /// As of the last decision. Every node of another master may ask for it.
     standing: Standing,
@@ -106,6 +109,9 @@ impl Master {
     ) -> Result<Self, Exit> {
         let found = found.unwrap_or_default();
         config.check(&found)?;
+        let began_with_an_upgrade = found.holder.record().is_some_and(|record| {
+            found.logbook.protocol != version::NODES.version || !config.sealer.could_have_made(record)
+        });
         let mut master = Self {
             council: Council::new(config.clone(), found.holder, ledger),
             director: Director::new(&config, found.logbook, now),
@@ -117,6 +123,7 @@ impl Master {
             changes_kept: Ok(0),
             proposed: None,
             is_listed_first: false,
+            began_with_an_upgrade,
             was_leading: false,
             standing: Standing::default(),
             is_deposed: false,
@@ -175,6 +182,12 @@ impl Master {
     /// Whether it should leave etcd's lease to another master, which the workers may be able to reach.
     pub fn should_yield(&self, now: Time) -> bool {
         now >= self.heard_most_members_at + YIELD_AFTER && self.requests.is_empty()
+    }
+
+    /// Whether silent members may only await their own upgrade or new credentials. The first ballot ends that, since
+    /// it needs every member that no operator has removed.
+    fn is_upgrade_under_way(&self) -> bool {
+        self.began_with_an_upgrade && !self.council.has_accepted()
     }
 
     fn has_stood_still(&self, now: Time) -> bool {
@@ -240,7 +253,7 @@ impl Master {
         }
         self.exchange_news(now, out);
         if !self.has_stood_still(now) {
-            self.director.count_silence(now, elapsed, self.council.has_quorum(true));
+            self.director.count_silence(now, elapsed, self.could_evict());
         }
         (self.decided_at, self.has_news) = (now, false);
         if self.has_named_record() {
@@ -284,6 +297,9 @@ impl Master {
     /// Takes the outcome of a save if there is one, and begins the next.
     fn save(&mut self, now: Time, out: &mut Outbox) {
         while !self.is_deposed {
+            if self.council.has_accepted() {
+                self.director.note_own_protocol();
+            }
             let has_changed = self.director.take_need_to_save();
             self.council.begin_save_if_due(now, self.director.logbook(), has_changed);
             match self.council.finish_save(now, out) {
@@ -325,7 +341,7 @@ impl Machine for Master {
                     self.on_first_message(now, link, message, out)
                 }
                 Ok(ToMaster::Vote(vote)) => self.council.take_vote(now, link, vote, out),
-                Ok(ToMaster::CheckRecord { number }) => self.council.take_record_check(now, link, number),
+                Ok(ToMaster::CheckRecord { number }) => self.council.take_record_check(link, number),
                 Ok(ToMaster::Leaving { term }) => _ = self.council.hear_claimed_term(None, term),
                 Ok(message) => {
                     self.has_news = had_news || !self.director.is_mere_heartbeat(link, &message);

@@ -58,6 +58,10 @@ impl Master {
         if !self.requests.is_empty() && self.council.waits_needlessly(now) {
             self.council.give_up();
         }
+        let needs_every_member = self.proposed == Some(Purpose::Release) && self.requests.is_empty();
+        if self.council.waits_for_a_spare_disk(now, needs_every_member) {
+            self.council.give_up();
+        }
         if self.council.is_proposing() {
             return;
         }
@@ -138,7 +142,7 @@ impl Master {
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
-            let is_late = self.director.are_the_absent_overdue(now);
+            let is_late = self.director.are_the_absent_overdue(now, &decisions.roster.members);
             let quorum = self.council.quorum_for(&decisions.roster.members, is_late, word.as_ref())?;
             Some((purpose, Motion { decisions, word, quorum, needs_every_member: false }))
         };
@@ -201,6 +205,11 @@ impl Master {
     /// Whether this master leads, and has no proposal open. Only then are the director's members those of the base.
     pub(crate) fn is_settled(&self) -> bool {
         self.council.is_leading() && self.council.latest().is_some_and(|it| it.is_committed)
+    }
+
+    /// Whether those that are heard could evict the rest. Only then does silence count.
+    pub(crate) fn could_evict(&self) -> bool {
+        self.council.has_quorum(true) && !self.is_upgrade_under_way()
     }
 
     /// The members that have been silent for too long, or why they must stay.

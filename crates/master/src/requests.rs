@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use reshuffle_agreement::Word;
-use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
+use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::{JobSpec, Membership, grid::CorpusChange};
 use reshuffle_wire::{
     control::{CONFIRM_WITHIN, JoiningId, Order, Roster},
     record::Decisions,
 };
 
-use crate::{Master, motions::Purpose, roster};
+use crate::{Master, advice::FORCE_RISKS, motions::Purpose, roster};
 
 /// A worker that was added back turns its trainers away until it knows, so the answer waits for that.
 const AWAIT_THE_ADDED_FOR: Duration = ms(2000);
@@ -60,11 +60,9 @@ impl Wish {
         matches!(self, Self::Change { is_forced: true, .. })
     }
 
-    /// To remove members is to say that the job is to go on with the rest of those that `status` has shown.
+    /// `--force` says that the job is to go on with the rest of the members that `status` has shown.
     pub fn word(&self, shown: &Membership, after: &Membership) -> Option<Word> {
-        let Self::Change { remove, is_forced, .. } = self else { return None };
-        let names = shown.names().iter().filter(|name| after.contains(name)).cloned().collect();
-        (*is_forced || !remove.is_empty()).then_some(Word::Keep { names, is_forced: *is_forced })
+        self.is_forced().then(|| word_to_keep(shown, after))
     }
 
     fn added(&self) -> Vec<&String> {
@@ -76,6 +74,10 @@ impl Wish {
             Self::Corpus(_) | Self::Init => Vec::new(),
         }
     }
+}
+
+pub fn word_to_keep(shown: &Membership, after: &Membership) -> Word {
+    Word::Keep { names: shown.names().iter().filter(|name| after.contains(name)).cloned().collect() }
 }
 
 pub struct Request {
@@ -131,6 +133,11 @@ impl Master {
             || self.changes_kept.as_ref().is_ok_and(|&kept| kept >= changed)
     }
 
+    /// The one that the next ballot builds on. It has any change that was proposed, and is not yet confirmed.
+    pub(crate) fn latest_roster(&self) -> &Roster {
+        self.council.latest().map_or(self.director.roster(), |record| &record.payload.roster)
+    }
+
     pub(crate) fn has_named_record(&self) -> bool {
         self.council.current().is_some_and(|record| record.payload.name.is_some())
     }
@@ -181,23 +188,28 @@ impl Master {
         {
             return is_informed.then_some(Order::Refused(line));
         }
-        let members = match wish.applied_to(self.director.roster(), self.spec()) {
+        let members = match wish.applied_to(self.latest_roster(), self.spec()) {
             Err(line) => return is_informed.then_some(Order::Refused(line)),
             Ok(roster) => roster.members,
         };
         if waited >= AWAIT_THE_HOLDERS_FOR
             && !request.was_proposed
-            && let Some(Word::Keep { names, is_forced: false }) =
-                wish.word(&self.director.roster().members, &members)
-            && let Some(doubt) = self.need_for_force(&members, names)
+            && matches!(wish, Wish::Change { remove, is_forced: false, .. } if !remove.is_empty())
+            && let Some(doubt) = self.need_for_force(&members)
         {
             return Some(Order::Refused(format!(
-                "that leaves no majority, and {doubt}, so the job may have gone on elsewhere; once the other masters \
-                 or the workers that you remove are stopped, repeat this with --force"
+                "{doubt}, so the job may have gone on elsewhere; bring back what is missing; or, once the other \
+                 masters or the workers that you remove are stopped, repeat this with --force, {FORCE_RISKS}"
             )));
         }
         (waited >= CONFIRM_WITHIN).then(|| {
-            Order::Unconfirmed(if self.proposed == Some(Purpose::Request(link)) {
+            let slow = self.council.slow_savers(now);
+            Order::Unconfirmed(if !slow.is_empty() {
+                format!(
+                    "too few have saved it, since the disks of {} fail, hang or are full; mend them, or stop those nodes",
+                    some_of(slow.iter())
+                )
+            } else if self.proposed == Some(Purpose::Request(link)) {
                 "too few workers have saved it".into()
             } else if self.has_quorum(now) {
                 "too few of the members that it leaves are heard; start them, or remove them too".into()

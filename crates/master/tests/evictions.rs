@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{EVICT_AFTER_S, Job, change, named};
-use reshuffle_master::MasterConfig;
+use reshuffle_master::{MasterConfig, Sealer};
 
 #[test]
 fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
@@ -61,7 +61,7 @@ fn an_operator_need_not_name_a_worker_that_was_evicted() {
     job.run_for(EVICT_AFTER_S + 1);
     job.route(&[1], None);
     job.restart(&[0]);
-    assert!(job.confirms(0, change(&[], &["w1"], false)) && job.releases(1));
+    assert!(job.confirms(0, change(&[], &["w1"], true)) && job.releases(1));
 }
 
 #[test]
@@ -74,4 +74,50 @@ fn a_restarted_worker_is_not_charged_for_a_stall_at_whose_end_it_was_heard() {
     (job.paused_master, job.workers[1].is_paused) = (None, true);
     assert!(job.run_until(2, |job| job.members(0).len() == 2));
     assert!(job.now >= wakes_at + Duration::from_millis(1500));
+}
+
+#[test]
+fn after_a_power_cut_a_dead_worker_is_evicted_or_removed_only_where_that_outlasts_the_loss_of_a_machine() {
+    for (workers, dead, goes_on) in [(2, 1, false), (3, 1, false), (4, 1, true), (5, 2, false), (6, 2, true)]
+    {
+        for is_by_an_operator in [false, true] {
+            let (mut job, all) = (Job::running(workers, 1), Vec::from_iter(0..workers));
+            job.restart_master(0);
+            job.restart(&all);
+            job.route(&all[..dead], None);
+            if is_by_an_operator {
+                assert_eq!(job.confirms(0, change(&[], &["w0", "w1"][..dead], false)), goes_on);
+                assert_eq!(job.needs_force(), !goes_on);
+            } else {
+                job.run_for(EVICT_AFTER_S + 1);
+            }
+            assert_eq!(job.releases(1), goes_on, "{dead} of {workers}");
+            assert!(goes_on || job.follows_the_advice(0) && job.releases(1));
+        }
+    }
+}
+
+#[test]
+fn a_master_with_a_new_version_or_new_credentials_evicts_nobody_until_all_have_come() {
+    for (has_etcd, is_new_version) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut job = if has_etcd { Job::under_etcd(5) } else { Job::running(5, 1) };
+        job.stop_master(0);
+        if is_new_version {
+            job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol -= 1;
+        } else {
+            job.config.sealer = Sealer::new(b"new");
+        }
+        let cut_power = |job: &mut Job| {
+            job.restart_master(0);
+            job.restart(&[0, 1, 2, 3, 4]);
+            job.route(&[4], None);
+            job.run_for(2 * EVICT_AFTER_S);
+            job.members(0).len()
+        };
+        assert_eq!([cut_power(&mut job), cut_power(&mut job)], [5, 5]);
+        assert!(job.advice(0).contains("with its version and credentials"));
+        job.route(&[4], Some(0));
+        assert!(job.releases(1));
+        assert_eq!(cut_power(&mut job), 4);
+    }
 }

@@ -3,7 +3,6 @@
 mod common;
 
 use common::{EVICT_AFTER_S, Job, change};
-use reshuffle_wire::control::{Order, ToMaster};
 
 #[test]
 fn a_standby_takes_over_with_a_majority_that_has_run_throughout() {
@@ -187,16 +186,22 @@ fn a_master_that_stalls_in_every_round_still_counts_the_votes() {
 }
 
 #[test]
-fn a_record_is_confirmed_without_a_stopped_master_though_the_question_is_renewed_again_and_again() {
-    let mut job = Job::running(2, 2);
-    job.stop_master(1);
-    job.run_for(1);
-    let mut number = 0;
-    assert!(job.run_until(2, |job| {
-        if job.now.as_millis().is_multiple_of(400) {
-            number += 1;
-            job.say(0, &ToMaster::CheckRecord { number });
-        }
-        job.workers[0].inbox.contains(&Order::RecordIsLatest { number })
-    }));
+fn a_change_is_confirmed_only_once_a_quorum_has_saved_it_and_waits_for_no_other_disk() {
+    for (workers, is_confirmed) in [(2, false), (3, true)] {
+        let mut job = Job::running(workers, 1);
+        job.workers[1].has_failing_disk = true;
+        assert!(!job.releases(1));
+        assert_eq!(job.confirms(0, change(&["new"], &[], false)), is_confirmed);
+        assert!(is_confirmed || format!("{:?}", job.answer).contains("the disks of w1 fail"));
+    }
+}
+
+#[test]
+fn a_release_waits_only_seconds_for_a_standby_whose_disk_hangs() {
+    let mut job = Job::running(3, 2);
+    job.ledgers[1].0.borrow_mut().hangs = true;
+    job.ask_for(1);
+    job.run_for(3);
+    assert!(job.status(0).next.unwrap().waiting_for.contains("the master at 1 to save the job record"));
+    assert!(job.releases(1) && job.releases(2));
 }

@@ -16,16 +16,14 @@ fn left_with_one() -> Job {
 }
 
 #[test]
-fn a_majority_that_is_not_heard_is_removed_only_by_force_unless_no_other_master_can_have_it() {
-    for (rest_follow, is_cut_off, needs_force) in
-        [(None, false, false), (None, true, true), (Some(1), false, true)]
-    {
+fn a_majority_that_is_not_heard_is_removed_only_by_force() {
+    for (rest_follow, is_cut_off) in [(None, false), (None, true), (Some(1), false)] {
         let mut job = Job::running(3, 2);
         job.route(&[1, 2], rest_follow);
         job.are_masters_cut_off = is_cut_off;
         job.run_for(5);
-        assert_eq!(job.confirms(0, change(&[], &["w1", "w2"], false)), !needs_force);
-        assert_eq!((job.needs_force(), job.leads(0)), (needs_force, !needs_force));
+        assert!(!job.confirms(0, change(&[], &["w1", "w2"], false)));
+        assert!(job.needs_force() && !job.leads(0));
         job.stop_master(1);
         assert!(job.confirms(0, change(&[], &["w1", "w2"], true)) && job.releases(1));
     }
@@ -175,17 +173,17 @@ fn a_power_cut_before_any_worker_has_saved_a_removal_takes_no_force() {
     assert!(job.leads(0));
 }
 
-/// The operator's word has died with the master, and the record still needs a quorum of those that it removes.
+/// The record still needs a quorum of those that it removes.
 #[test]
 fn a_removal_that_was_cut_short_is_named_and_can_be_repeated() {
     let mut job = Job::running(3, 1);
-    job.route(&[1, 2], None);
     job.workers[0].has_hung_disk = true;
     assert!(!job.confirms(0, change(&[], &["w1", "w2"], false)));
     job.workers[0].has_hung_disk = false;
     job.restart_master(0);
-    assert!(!job.leads(0) && job.advice(0).contains("`reshuffle members RUN remove w2`"));
-    assert!(job.confirms(0, change(&[], &["w2"], false)) && job.releases(1));
+    job.route(&[1, 2], None);
+    assert!(!job.leads(0) && job.advice(0).contains("`reshuffle members RUN --force remove w1 w2`"));
+    assert!(job.follows_the_advice(0) && job.releases(1));
 }
 
 /// Only `w1` still has the confirmed change, and it is down.
@@ -201,4 +199,33 @@ fn removing_a_minority_takes_force_if_most_folders_and_the_ledger_are_missing() 
     assert!(!job.confirms(0, change(&[], &["w1"], false)) && job.needs_force());
     job.route(&[1], Some(0));
     assert_eq!((job.leads(0), job.members(0).len()), (true, 4));
+}
+
+/// Only `w1` still has the confirmed change, and nothing shows that the head is an old one.
+#[test]
+fn removing_one_of_three_takes_force_since_the_head_may_be_back_from_a_backup() {
+    let mut job = Job::running(3, 1);
+    let (ledger, holder) = (job.ledgers[0].0.borrow().saved.clone(), job.workers[0].holder.clone());
+    job.route(&[2], None);
+    assert!(job.confirms(0, change(&["w3"], &[], false)));
+    job.route(&[1], None);
+    job.restart(&[0, 2]);
+    (job.ledgers[0].0.borrow_mut().saved, job.workers[0].holder) = (ledger, holder);
+    job.restart_master(0);
+    job.route(&[2], Some(0));
+    assert!(!job.confirms(0, change(&[], &["w1"], false)) && job.needs_force());
+    job.route(&[1], Some(0));
+    assert_eq!((job.leads(0), job.members(0).len()), (true, 4));
+}
+
+#[test]
+fn newcomers_that_are_lost_during_their_ballot_are_named_and_can_be_removed() {
+    let mut job = Job::running(2, 1);
+    let newcomers = ["w2", "w3"].map(|name| job.start_worker(name));
+    job.run_for(1);
+    newcomers.iter().for_each(|&worker| job.workers[worker].pauses_at_a_proposal = true);
+    assert!(!job.confirms(0, change(&["w2", "w3"], &[], false)));
+    job.route(&newcomers, None);
+    assert!(job.follows_the_advice(0) && job.releases(1));
+    assert_eq!(job.members(0), ["w0", "w1"]);
 }

@@ -27,7 +27,6 @@ impl World {
         self.give_init();
         if self.injection.is_over && self.now >= self.injection.repaired_at {
             self.vouch_for_a_record();
-            self.repeat_a_removal();
         }
         (0..self.folders.len()).try_for_each(|worker| self.look_after(worker))
     }
@@ -145,18 +144,6 @@ impl World {
         self.judge.forgetting.has_reached_the_first_limit()
             && self.record_in_folder(worker).is_some_and(|record| record.number.term == Term(0))
             && advice.any(|line| line.contains("no master with these credentials has made"))
-    }
-
-    /// A removal that was never confirmed may have to be asked for again.
-    fn repeat_a_removal(&mut self) {
-        let asked = self.statuses().find_map(|(master, status)| {
-            let advice = status.next?.blocked?;
-            let (_, name) = advice.split_once("finish it by `reshuffle members RUN remove ")?;
-            Some((master, vec![name.trim_end_matches('`').to_owned()]))
-        });
-        if let Some((master, remove)) = asked {
-            self.request(master, ToMaster::ChangeMembers { add: Vec::new(), remove, force: false });
-        }
     }
 
     /// Whether `status` says to empty this worker's folder, after a backup has brought back a run that had been lost whole.

@@ -25,6 +25,8 @@ pub enum ToHolder {
     /// To a ledger that has saved the proposal, or a worker whose name is taken. Other workers learn of a commit from
     /// their next directive.
     Commit(Arc<Patch>),
+    /// To a worker. Answered by `Present` at once, which shows that it has not gone on to another master.
+    RollCall,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ pub enum FromHolder {
         record: Option<BallotNumber>,
     },
     Saved(BallotNumber),
+    Present,
 }
 
 impl FromHolder {

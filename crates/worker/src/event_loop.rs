@@ -13,8 +13,11 @@ use reshuffle_node::{
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
 use reshuffle_store::{Disk, Header, OpenError};
 use reshuffle_wire::{
-    ballot::ToHolder,
-    control::{BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, WorkerInfo, WorkerReport},
+    ballot::{FromHolder, ToHolder},
+    control::{
+        BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, ToMaster, WorkerInfo,
+        WorkerReport,
+    },
     local::{JobSummary, Refusal, Request, Response},
     message,
     pool::Buffer,
@@ -155,6 +158,7 @@ impl Worker {
                 self.was_turned_away = true;
                 self.receiver.transport.set_relays(now, Vec::new(), out)
             }
+            Order::Ballot(ToHolder::RollCall) => self.master.send(&ToMaster::Vote(FromHolder::Present), out),
             Order::Ballot(request) => self.take_part_in_ballot(now, request, out),
             Order::Direct(directive) => self.take_directive(now, *directive, out),
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
@@ -324,7 +328,12 @@ impl Worker {
                 }
             }
             Done::Serve(served) => self.server.finish(now, served, out),
-            Done::SaveRecord(outcome) => self.record.finish(now, outcome),
+            Done::SaveRecord(outcome) => {
+                if let (Err(error), Some(cache)) = (&outcome, self.storage.cache_mut()) {
+                    cache.make_room_after(error);
+                }
+                self.record.finish(now, outcome)
+            }
             Done::WriteLease(written) => self.trainers.finish_lease_write(now, written),
         }
     }

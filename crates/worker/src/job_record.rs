@@ -22,7 +22,7 @@ use super::{
 /// Comes first in every version's record. Raise it whenever [`WorkerRecord`] or a type in it changes shape.
 const VERSION: u32 = 6;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
-/// A vote waits no longer for a save, lest one disk stop the job.
+/// A save that a vote has waited for this long is reported as a problem.
 const HANGS_AFTER: Duration = ms(30_000);
 
 /// All that a worker saves beside its samples.
@@ -66,8 +66,7 @@ impl WorkerRecord {
 
 /// Takes part in ballots, and keeps the copy on disk up to date with one save at a time.
 ///
-/// A vote waits for the save that covers it, and goes even if that fails. The process still remembers, and if it
-/// restarts, its disk counts as one that was put back from a copy.
+/// A vote waits until a save that covers it has succeeded, since the master counts it as a copy that outlasts this process.
 #[derive(Default)]
 pub struct RecordKeeper {
     holder: JobHolder,
@@ -126,6 +125,7 @@ impl RecordKeeper {
                 FromHolder::Saved(patch.number())
             }
             ToHolder::Commit(patch) => return self.learn(&patch).map(drop),
+            ToHolder::RollCall => unreachable!("it needs no record, and is answered at once"),
         };
         self.vote = Some((vote, Awaits::NextSave));
         self.waiting_since.get_or_insert(now);
@@ -151,11 +151,11 @@ impl RecordKeeper {
         Some(new)
     }
 
-    /// The vote that may be sent, if there is one. A worker that has no store to save in does not wait for one.
-    pub fn take_vote(&mut self, now: Time, can_save: bool) -> Option<FromHolder> {
-        let waits = can_save && !self.hangs(now);
-        self.waiting_since.take_if(|_| !can_save);
-        self.vote.take_if(|(_, awaits)| !waits || *awaits == Awaits::Nothing).map(|(vote, _)| vote)
+    /// The vote that may be sent, if there is one. A worker that knows of no job has no store to save its promise in.
+    /// It need not, since after a restart it would count as a new folder.
+    pub fn take_vote(&mut self, knows_the_job: bool) -> Option<FromHolder> {
+        self.waiting_since.take_if(|_| !knows_the_job);
+        self.vote.take_if(|(_, awaits)| !knows_the_job || *awaits == Awaits::Nothing).map(|(vote, _)| vote)
     }
 
     fn hangs(&self, now: Time) -> bool {
@@ -166,8 +166,8 @@ impl RecordKeeper {
         self.due_at = Some(Time::ZERO);
     }
 
-    /// Whether trainers may have the release in this record. If they had it before the disk does, a crash could undo
-    /// it under them. But a disk that is full may get room only once they have moved on, so they wait for no second try.
+    /// Whether trainers may work by this committed record. They wait for one try to save it, so that a restart finds
+    /// the disk as they left it. They need wait for no second, since a quorum has the record.
     pub fn has_dealt_with(&self, record: BallotNumber) -> bool {
         self.tried >= record
     }
@@ -199,10 +199,10 @@ impl RecordKeeper {
 
     pub fn finish(&mut self, now: Time, outcome: io::Result<()>) {
         self.tried = self.saving.take().expect("a save was begun");
-        self.waiting_since = matches!(self.vote, Some((_, Awaits::NextSave))).then_some(now);
         if let Some((_, awaits @ Awaits::SaveUnderWay)) = &mut self.vote {
-            *awaits = Awaits::Nothing;
+            *awaits = if outcome.is_ok() { Awaits::Nothing } else { Awaits::NextSave };
         }
+        self.waiting_since = matches!(self.vote, Some((_, Awaits::NextSave))).then_some(now);
         self.failure = outcome.err().map(|error| error.to_string());
         if let Some(error) = &self.failure {
             tracing::warn!(%error, "cannot save this worker's copy of the job record");

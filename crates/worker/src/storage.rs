@@ -49,10 +49,6 @@ impl Storage {
         cache
     }
 
-    pub fn has_failed_to_open(&self) -> bool {
-        matches!(self, Self::Closed { failure: Some(_), .. } | Self::Opening { failure: Some(_) })
-    }
-
     /// What is wrong with the disk, and the remedy.
     pub fn problem(&self, now: Time) -> Option<String> {
         match self {

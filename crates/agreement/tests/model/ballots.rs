@@ -9,7 +9,7 @@ use reshuffle_agreement::{
 };
 
 use crate::{
-    case::{Case, Fault, Masters, Operator, Weakness},
+    case::{Case, Fault, Masters, Weakness},
     state::{
         Attempt, FIRST_LEDGER, NAMES, Phase, Place, Proposed, RUN, RecordIx, STANDBY, State, TERM_GAP, each,
     },
@@ -56,7 +56,7 @@ impl Case {
         let mut terms = BTreeSet::from_iter(state.numbers().iter().map(|number| number.term.0));
         terms.insert(terms.last().expect("the job was founded") + 2 * TERM_GAP);
         let terms = Vec::from_iter(terms.split_off(&numbering.highest_term().0.max(TERM_GAP)));
-        let generations: &[bool] = if self.operator == Operator::Absent { &[false] } else { &[false, true] };
+        let generations: &[bool] = if self.is_forced { &[false, true] } else { &[false] };
         state.ballots_left -= 1;
         let choices = terms.windows(2).flat_map(|gap| generations.iter().map(move |&begins| (gap, begins)));
         let begun = choices.filter_map(|(gap, begins_generation)| {
@@ -146,16 +146,8 @@ impl Case {
             base.earlier_voters.clear();
         }
         let attempt = next.attempt_mut(master);
-        let names = BTreeSet::from_iter(each(attempt.names()).map(|name| NAMES[name].to_owned()));
-        let keeps_most = |it: &Rc<Proposed>| {
-            2 * it.record.voters.keys().filter(|name| names.contains(*name)).count() > it.record.voters.len()
-        };
-        let gives_a_word = match self.operator {
-            Operator::Absent => false,
-            Operator::RemovesAFew => state.records.iter().all(keeps_most),
-            Operator::Removes | Operator::Forces => true,
-        };
-        let word = gives_a_word.then_some(Word::Keep { names, is_forced: self.operator == Operator::Forces });
+        let names = || each(attempt.names()).map(|name| NAMES[name].to_owned()).collect();
+        let word = self.is_forced.then(|| Word::Keep { names: names() });
         let has_foreign_ledger = motion.has_foreign_ledger;
         let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
         let lacks_standby =
@@ -166,7 +158,9 @@ impl Case {
         let circumstances = Circumstances {
             ledgers: 1 + usize::from(has_two && !has_foreign_ledger || lacks_standby),
             has_foreign_ledger,
-            is_late: self.masters == Masters::Etcd,
+            has_etcd: self.masters == Masters::Etcd || self.is_weak(Weakness::FoldersVouchAsEtcdDoes),
+            // Whoever has not answered may be overdue, or be removed by an operator.
+            is_late: true,
             word: word.as_ref(),
         };
         let members = Vec::from_iter(each(motion.members).map(|name| NAMES[name].into()));

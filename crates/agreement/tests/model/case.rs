@@ -8,7 +8,7 @@ pub enum Masters {
     One,
     /// Each has a folder, and knows of the other.
     Two,
-    /// Two that share one ledger. Absent workers may have been silent for as long as an eviction takes.
+    /// Two that share one ledger.
     Etcd,
     /// A blank master has replaced the only one, which still runs. Neither knows of the other.
     Replaced,
@@ -40,16 +40,8 @@ pub enum Weakness {
     OwnLedgerCommits,
     LatecomersAreAsked,
     StandbysAreNotAsked,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operator {
-    Absent,
-    /// It removes whoever has not answered a ballot.
-    Removes,
-    /// Likewise, but only if those are fewer than half of the voters of any record.
-    RemovesAFew,
-    Forces,
+    FoldersVouchAsEtcdDoes,
+    FailedSavesCount,
 }
 
 #[derive(Clone, Debug)]
@@ -73,7 +65,8 @@ pub struct Case {
     pub has_copies: bool,
     /// No record lists fewer.
     pub least_voters: usize,
-    pub operator: Operator,
+    /// An operator adds `--force`. Without it, one may still remove whoever has not answered a ballot.
+    pub is_forced: bool,
     pub weakness: Option<Weakness>,
 }
 
@@ -90,7 +83,7 @@ impl Case {
             has_foreigners: false,
             has_copies: false,
             least_voters: 1,
-            operator: Operator::Absent,
+            is_forced: false,
             weakness: None,
         }
     }

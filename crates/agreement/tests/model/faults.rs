@@ -62,6 +62,9 @@ impl Case {
             Fault::Restart if self.is_weak(Weakness::PromisesAreNotSaved) => {
                 vec![held.map_or(before_any_record, as_of)]
             }
+            Fault::Restart if self.is_weak(Weakness::FailedSavesCount) => {
+                each(held.map_or(0, |index| state.records[index].line)).map(as_of).collect()
+            }
             Fault::Restart => vec![Node { seat, ..node.clone() }],
             Fault::Replacement if state.nodes[place ^ 1].is_some() => Vec::new(),
             Fault::Wipe | Fault::LedgerWipe | Fault::Replacement => vec![Node::blank(id)],

@@ -2,7 +2,8 @@
 //! small jobs and a few ballots. It is bounded, and so no proof.
 //!
 //! The committed records must form one line. Each stands for some decision, so no release has two memberships, and no
-//! confirmed change is lost. Launches are left out, since each begins a history of its own.
+//! confirmed change is lost. At any ballot, an operator may remove the workers that have not answered. Launches are left
+//! out, since each begins a history of its own.
 //!
 //! `make model` searches further, which takes minutes.
 
@@ -19,8 +20,8 @@ use crate::{
     case::{
         ANY, Case,
         Fault::{self, *},
-        Masters::*,
-        Operator, Weakness,
+        Masters::{self, *},
+        Weakness,
     },
     search::search,
 };
@@ -33,6 +34,12 @@ const ALL_PUT_BACK: [(Fault, u8); 4] = [(OldDisk, ANY), (Wipe, ANY), (OldLedger,
 
 fn with_copies(faults: &[(Fault, u8)]) -> Case {
     Case { has_copies: true, ..Case::new(Etcd, faults) }
+}
+
+/// One worker's disk has this fault, and anything happens to the ledgers.
+fn one_machine(masters: Masters, fault: Fault) -> Case {
+    let faults = [(Restart, ANY), (fault, 1), (LedgerWipe, ANY), (OldLedger, ANY)];
+    Case { least_voters: 2, ..Case::new(masters, &faults) }
 }
 
 /// How far a search goes.
@@ -48,10 +55,6 @@ struct Bounds {
 /// The faults that `docs/promises.md` says cannot fork a job. With each, whether the job must also go on with no
 /// operator once everybody is back.
 fn survivable() -> Vec<(Case, bool)> {
-    let one_machine = |fault| Case {
-        least_voters: 2,
-        ..Case::new(Two, &[(Restart, 1), (fault, 1), (LedgerWipe, ANY), (OldLedger, ANY)])
-    };
     vec![
         (Case::new(Two, &[(Restart, ANY), (LateNews, ANY)]), true),
         (Case::new(Two, &[(OldDisk, ANY)]), true),
@@ -69,12 +72,13 @@ fn survivable() -> Vec<(Case, bool)> {
         (with_copies(&LEDGER_FAULTS), true),
         (with_copies(&WIPES), false),
         (with_copies(&ALL_PUT_BACK), false),
-        (one_machine(Wipe), false),
-        (one_machine(OldDisk), false),
-        (one_machine(Replacement), false),
-        (Case { operator: Operator::Removes, ..Case::new(Two, &[(OldDisk, 1), (Replacement, 1)]) }, false),
-        (Case { operator: Operator::RemovesAFew, ..Case::new(One, &WIPES) }, false),
-        (Case { operator: Operator::RemovesAFew, ..Case::new(One, &LEDGER_FAULTS) }, false),
+        (one_machine(One, Wipe), false),
+        (one_machine(One, OldDisk), false),
+        (one_machine(One, Replacement), false),
+        (one_machine(Two, Wipe), false),
+        (one_machine(Two, OldDisk), false),
+        (one_machine(Two, Replacement), false),
+        (Case::new(One, &LEDGER_FAULTS), true),
         (Case { is_converted: true, ..Case::new(Two, &WORKER_FAULTS) }, false),
         (Case { is_converted: true, ..Case::new(Two, &WIPES) }, false),
     ]
@@ -112,6 +116,15 @@ fn no_fault_that_a_job_must_survive_forks_it() {
     ]);
 }
 
+/// Four is the smallest job in which restarted workers go on without one of them, and without etcd.
+#[test]
+fn going_on_without_one_of_four_workers_outlasts_the_loss_of_a_machine() {
+    [Wipe, OldDisk, Replacement].into_par_iter().for_each(|fault| {
+        let outcome = search(&Case { workers: 4, ballots: 2, most_faults: 4, ..one_machine(One, fault) });
+        assert!(outcome.fork.is_none(), "{outcome:?} after {fault:?}");
+    });
+}
+
 #[test]
 fn two_masters_that_change_the_members_at_once_do_not_fork_a_job() {
     let cases = [Case { workers: 2, interleaves: true, ..Case::new(Two, &[]) }, Case::new(Replaced, &[])];
@@ -138,8 +151,7 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
         with_two_voters(&[(Replacement, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Wipe, 2), (OldLedger, 1)]),
         Case { least_voters: 2, ..with_copies(&[(Replacement, 2), (OldLedger, 1)]) },
-        Case { operator: Operator::Removes, ..Case::new(Two, &[(LedgerWipe, 1)]) },
-        Case { operator: Operator::Forces, ..Case::new(Two, &[]) },
+        Case { is_forced: true, ..Case::new(Two, &[]) },
     ]);
 }
 
@@ -158,6 +170,8 @@ fn each_rule_is_needed() {
             weakness: Some(Weakness::StandbysAreNotAsked),
             ..with_copies(&[(OldDisk, 2), (OldLedger, 1)])
         },
+        Case { weakness: Some(Weakness::FoldersVouchAsEtcdDoes), ..one_machine(One, OldDisk) },
+        Case { weakness: Some(Weakness::FailedSavesCount), least_voters: 2, ..Case::new(One, &WIPES) },
         Case { interleaves: true, ..without(Weakness::LatecomersAreAsked, &[(OldDisk, 2)]) },
     ]);
 }

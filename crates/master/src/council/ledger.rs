@@ -37,6 +37,7 @@ pub struct OwnLedger {
     holder: JobHolder,
     /// Other masters are shown only this, since nobody may hear of a proposal before it is saved here.
     durable: JobHolder,
+    has_accepted: bool,
     is_save_due: bool,
     answers_due: Answers,
     saving: Option<Save>,
@@ -52,7 +53,16 @@ struct Save {
 impl OwnLedger {
     pub fn new(ledger: Box<dyn Ledger>, holder: JobHolder) -> Self {
         let (durable, (answers_due, saving, last_save_took)) = (holder.clone(), Default::default());
-        Self { ledger, holder, durable, is_save_due: true, answers_due, saving, last_save_took }
+        Self {
+            ledger,
+            holder,
+            durable,
+            has_accepted: false,
+            is_save_due: true,
+            answers_due,
+            saving,
+            last_save_took,
+        }
     }
 
     pub fn is_etcd(&self) -> bool {
@@ -61,6 +71,10 @@ impl OwnLedger {
 
     pub fn record(&self) -> Option<&JobRecord> {
         self.holder.record()
+    }
+
+    pub fn has_accepted(&self) -> bool {
+        self.has_accepted
     }
 
     pub fn durable(&self) -> &JobHolder {
@@ -84,6 +98,7 @@ impl OwnLedger {
     pub fn accept(&mut self, asker: HolderId, proposal: JobRecord) -> Result<(), Refused> {
         let ballot = proposal.number;
         self.holder.accept(proposal)?;
+        self.has_accepted = true;
         self.answers_due.insert(asker, FromHolder::Saved(ballot));
         self.save_soon();
         Ok(())

@@ -6,6 +6,7 @@
 //! | `records`, `seals` | the records that it knows, and whether a master made them |
 //! | `intake` | which holders belong to the job, and what they know that this master does not |
 //! | `outlook` | whether those that are there would be a quorum, and what may be served without one |
+//! | `roll_call` | showing a worker that its record is the latest |
 //! | `voting` | the ballot under way, and this master's answers to those of others |
 
 mod intake;
@@ -14,6 +15,7 @@ mod outlook;
 mod peers;
 mod records;
 mod remote;
+mod roll_call;
 mod seals;
 mod voting;
 
@@ -75,6 +77,7 @@ pub struct Council {
     round: Option<Round>,
     /// The term of this master's last commit, and when that was proposed.
     last_commit: Option<(Term, Time)>,
+    last_question: roll_call::Serial,
     news: Vec<News>,
     courier: Courier,
     /// Sent to workers, and not yet counted.
@@ -97,6 +100,7 @@ impl Council {
             in_reach: Attendance::default(),
             round: None,
             last_commit: None,
+            last_question: 0,
             news: Vec::new(),
             courier: Courier::default(),
             control_bytes: 0,
@@ -152,6 +156,11 @@ impl Council {
 
     pub fn has_own_record(&self) -> bool {
         self.ledger.record().is_some()
+    }
+
+    /// Whether its ledger has taken a proposal since this master started.
+    pub fn has_accepted(&self) -> bool {
+        self.ledger.has_accepted()
     }
 
     pub fn has_etcd(&self) -> bool {
@@ -245,6 +254,7 @@ impl Council {
             }
         }
         self.poll_peers(now, out);
+        self.call_the_roll(out);
         self.end_round_if_hopeless(now);
     }
 

@@ -10,7 +10,7 @@ use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
 use super::{
     Council,
     peers::{PeerKind, Peers},
-    remote::{RecordCheck, Remote},
+    remote::Remote,
 };
 
 impl Council {
@@ -42,12 +42,16 @@ impl Council {
         peers.chain([self.ledger.record().is_some_and(|record| record.run == run)])
     }
 
+    pub fn has_blank_ledger(&self) -> bool {
+        self.other_ledgers().is_some_and(Peers::has_foreign) || !self.ledgers_with_record().all(|it| it)
+    }
+
     fn grounds<'a>(&self, is_late: bool, word: Option<&'a Word>) -> Grounds<'a> {
         Grounds {
             has_every_ledger: self.missing_master().is_none(),
-            has_blank_ledger: self.other_ledgers().is_some_and(Peers::has_foreign)
-                || !self.ledgers_with_record().all(|it| it),
-            is_late: is_late && self.has_etcd(),
+            has_blank_ledger: self.has_blank_ledger(),
+            has_etcd: self.has_etcd(),
+            is_late,
             word,
         }
     }
@@ -80,14 +84,7 @@ impl Council {
                 count(&self.attendance).or_else(with_the_stalled)?.1
             }
         };
-        (matches!(word, Some(Word::Keep { is_forced: true, .. })) || !self.may_be_left_over())
-            .then_some(quorum)
-    }
-
-    /// Whether these members could go on only at an operator's word that no other voter counts.
-    pub fn awaits_a_word(&self, members: &Membership) -> bool {
-        let word = Word::Keep { names: members.names().iter().cloned().collect(), is_forced: false };
-        self.quorum_for(members, false, Some(&word)) == Some(Quorum::ByWord)
+        (matches!(word, Some(Word::Keep { .. })) || !self.may_be_left_over()).then_some(quorum)
     }
 
     /// Whether a later launch has begun, or a holder that matters may know of a later record.
@@ -152,24 +149,6 @@ impl Council {
             .map(|(_, proposed_at)| proposed_at)
             .max(self.other_ledgers().map_or(Some(Time::MAX), Peers::all_answered_since))
             >= Some(time)
-    }
-
-    /// As [`Self::is_confirmed_since`], without trust in etcd's lease, which may have run out unnoticed.
-    pub(super) fn has_had_no_successor_by(&self, time: Time) -> bool {
-        let all_answered = self.peers.all_answered_since().filter(|_| self.missing_master().is_none());
-        self.last_commit.map(|(_, proposed_at)| proposed_at).max(all_answered) >= Some(time)
-    }
-
-    pub fn take_record_check(&mut self, now: Time, link: LinkId, number: u64) {
-        self.remotes
-            .entry(link)
-            .and_modify(|it| it.record_check = Some(RecordCheck { number, came_at: now }));
-    }
-
-    /// The number of this worker's question, once no other master can have committed anything before it came.
-    pub fn pass_record_check(&mut self, link: LinkId) -> Option<u64> {
-        self.remotes.get(&link)?.record_check.filter(|it| self.has_had_no_successor_by(it.came_at))?;
-        Some(self.remotes.get_mut(&link)?.record_check.take()?.number)
     }
 
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.

@@ -10,6 +10,8 @@ use reshuffle_wire::{
     record::{HolderSummary, JobRecord, seat_of},
 };
 
+use super::roll_call::RollCall;
+
 /// A holder that has been silent for this long ends a ballot that needs it.
 pub const GONE_AFTER: Duration = ms(10_000);
 /// Bounds the links that a worker can make a master open.
@@ -38,14 +40,7 @@ pub struct Remote {
     /// When it was last asked for a promise.
     pub asked_at: Time,
     pub place: Place,
-    pub record_check: Option<RecordCheck>,
-}
-
-/// A worker's unanswered question whether its record is the latest.
-#[derive(Clone, Copy)]
-pub struct RecordCheck {
-    pub number: u64,
-    pub came_at: Time,
+    pub roll_call: RollCall,
 }
 
 /// How the latest record lists a worker.

@@ -25,7 +25,12 @@ impl Sealer {
     }
 
     pub(super) fn accepts(&self, record: &JobRecord) -> bool {
-        self.key.is_none() || self.seal_of(record) == record.seal
+        self.key.is_none() || self.could_have_made(record)
+    }
+
+    /// Whether the record's master had the same credentials, or likewise none.
+    pub(crate) fn could_have_made(&self, record: &JobRecord) -> bool {
+        self.seal_of(record) == record.seal
     }
 
     fn seal_of(&self, record: &JobRecord) -> Option<Seal> {

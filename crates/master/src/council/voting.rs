@@ -18,11 +18,14 @@ use super::{
     peers::{PeerKind, Peers},
     remote::{GONE_AFTER, Remote},
 };
+use crate::director::clipped;
 
 /// How long a proposal waits for the promise of a holder that it could do without.
 const AWAIT_PROMISES_FOR: Duration = ms(1000);
 /// How long a holder that is heard may take to save a proposal.
 const SAVE_WITHIN: Duration = ms(60_000);
+/// The same, if those that have saved it are a quorum.
+const AWAIT_A_SLOW_DISK_FOR: Duration = ms(4000);
 /// While an operator waits. To begin again at every short stall would never end if workers stall in turn.
 const SIT_OUT_A_STALL_FOR: Duration = ms(CONFIRM_WITHIN.as_millis() as u64 / 2);
 /// The other masters can confirm the lead without a ballot, and usually have by then.
@@ -69,6 +72,36 @@ impl Council {
             && self.remotes.iter().any(|(&link, it)| is_silent(it) && self.awaits(link))
     }
 
+    /// Whether the proposal has long waited only for the disks of holders that are heard, though those that have saved
+    /// it are a quorum. A new ballot leaves them out, since they save no promise either.
+    pub fn waits_for_a_spare_disk(&self, now: Time, needs_every_member: bool) -> bool {
+        let proposed_at = self.round.as_ref().and_then(|round| round.proposed_at);
+        if proposed_at.is_none_or(|at| now < at + AWAIT_A_SLOW_DISK_FOR) {
+            return false;
+        }
+        let is_spare = |it: &Remote| it.is_present && !(needs_every_member && it.place.is_member);
+        let savers = self.remotes.iter().filter(|&(&link, _)| self.has_promised(link)).map(|(_, it)| it);
+        self.remotes.iter().all(|(&link, it)| !self.awaits(link) || is_spare(it))
+            && self.last_of_a_warm_quorum(savers).is_some()
+    }
+
+    /// The workers and other masters that are heard, and have owed the ballot a save for a while.
+    pub fn slow_savers(&self, now: Time) -> Vec<String> {
+        let proposed_at = self.round.as_ref().and_then(|round| round.proposed_at);
+        let slow = self.remotes.iter().filter(|&(&link, it)| {
+            it.is_present
+                && self.awaits(link)
+                && now >= proposed_at.unwrap_or(it.asked_at) + AWAIT_PROMISES_FOR
+        });
+        let master_on = |link| {
+            let (address, _) =
+                self.peers.answers().find(|(_, answer)| answer.is_some_and(|it| it.0 == link))?;
+            Some(format!("the master at {}", clipped(address.clone())))
+        };
+        slow.filter_map(|(&link, it)| it.name().cloned().or_else(|| master_on(link))).collect()
+    }
+
+    /// After the proposal: whether it has saved that too.
     fn has_promised(&self, link: LinkId) -> bool {
         !self.awaits(link) && self.round.as_ref().is_some_and(|it| it.ballot.includes(HolderId::Link(link)))
     }
@@ -79,17 +112,11 @@ impl Council {
         let Some(latest) = self.records.latest_label() else { return false };
         let is_unconfirmed =
             |since| now >= since + CONFIRM_BY_BALLOT_AFTER && !self.is_confirmed_since(since);
-        // A worker's next question replaces its last, so one that is asked often never gets old.
-        let is_unanswered = |since| {
-            (now >= since + CONFIRM_BY_BALLOT_AFTER || self.missing_master().is_some())
-                && !self.has_had_no_successor_by(since)
-        };
         let is_due = |(&link, remote): (&LinkId, &Remote)| match remote.place {
             _ if remote.is_ledger() => {
                 remote.summary.record.as_ref().is_none_or(|it| it.number < latest.number)
                     && self.has_promised(link)
             }
-            _ if remote.record_check.is_some_and(|it| is_unanswered(it.came_at)) => true,
             place if place.is_listed_process => false,
             place => {
                 place.is_member && self.has_promised(link)
@@ -180,6 +207,7 @@ impl Council {
         let circumstances = Circumstances {
             ledgers: 1 + self.other_ledgers().map_or(unheard, Peers::ledgers),
             has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
+            has_etcd: self.has_etcd(),
             is_late: quorum == Quorum::Late,
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
         };
@@ -216,6 +244,7 @@ impl Council {
     pub fn take_vote(&mut self, now: Time, link: LinkId, vote: FromHolder, out: &mut Outbox) {
         match vote {
             FromHolder::Record(patch) => self.take_record(now, link, &patch, out),
+            FromHolder::Present => _ = self.remotes.entry(link).and_modify(|it| it.roll_call.take_reply()),
             vote => self.count_vote(HolderId::Link(link), vote, out),
         }
     }
@@ -320,6 +349,7 @@ impl Council {
                 self.answer_peer(link, Order::Vote(whole), out);
                 return Ok(());
             }
+            ToHolder::RollCall => return Err(Refused),
             ToHolder::Ask(run, number) => {
                 if self.has_warm_quorum() || self.config.launch > Some(number.launch) {
                     return Err(Refused);

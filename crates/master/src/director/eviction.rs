@@ -79,8 +79,11 @@ impl Director {
         }
     }
 
-    pub fn are_the_absent_overdue(&self, now: Time) -> bool {
-        self.members().all(|(_, slot)| slot.is_live(now) || self.eviction.is_due(now, slot))
+    /// Whether each member that is to stay among these is heard, or overdue.
+    pub fn are_the_absent_overdue(&self, now: Time, staying: &Membership) -> bool {
+        self.members().all(|(name, slot)| {
+            slot.is_live(now) || self.eviction.is_due(now, slot) || !staying.contains(name)
+        })
     }
 
     /// The members that have been silent for too long, or why they must stay.

@@ -42,6 +42,7 @@ use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, JobState, Order, RelayAddress, Roster, Term, WorkerInfo},
     frame::Incarnation,
+    version,
 };
 
 pub use self::callers::clipped;
@@ -179,6 +180,11 @@ impl Director {
 
     pub fn set_has_init(&mut self, has_init: bool) {
         self.is_log_to_be_saved |= mem::replace(&mut self.log.has_init, has_init) != has_init;
+    }
+
+    /// The ledger's record was made under this version of the protocol.
+    pub fn note_own_protocol(&mut self) {
+        self.log.protocol = version::NODES.version;
     }
 
     pub fn set_link_for(&mut self, spec: &JobSpec) {

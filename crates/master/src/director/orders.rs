@@ -125,6 +125,7 @@ impl Director {
         let (goal, key) = (self.goal(), self.directive_key());
         let over = goal.filter(|_| self.delivery.as_ref().is_some_and(|delivery| delivery.over_at.is_some()));
         let (state, mut orders) = (&self.state, Vec::new());
+        let confirmed = council.last_confirmed_question();
         for slot in self.workers.values_mut() {
             let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
             orders.extend(news_of_relays(&mut slot.told, &self.relays).map(|order| (link, order)));
@@ -140,9 +141,8 @@ impl Director {
                     Directive { record, goal, checkpoint: goal.and_then(|_| state.coming()?.checkpoint) };
                 orders.push((link, Order::Direct(Box::new(directive))));
             }
-            orders.extend(
-                council.pass_record_check(link).map(|number| (link, Order::RecordIsLatest { number })),
-            );
+            let checked = confirmed.and_then(|confirmed| council.pass_record_check(link, confirmed));
+            orders.extend(checked.map(|number| (link, Order::RecordIsLatest { number })));
             if let Some(goal) =
                 over.filter(|goal| !slot.is_ready(goal.id) && slot.told.stream_over != Some(goal.id))
             {

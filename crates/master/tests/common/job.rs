@@ -14,7 +14,7 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use super::{TestLedger, Worker, body_of, named, start_master, status_of};
+use super::{EVICT_AFTER_S, TestLedger, Worker, body_of, change, named, start_master, status_of};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -221,6 +221,18 @@ impl Job {
 
     pub fn needs_force(&self) -> bool {
         matches!(&self.answer, Some(Order::Refused(line) | Order::Unconfirmed(line)) if line.contains("--force"))
+    }
+
+    /// Waits for `status` to give a `members` command, and returns whether that is confirmed.
+    pub fn follows_the_advice(&mut self, master: usize) -> bool {
+        const COMMAND: &str = "`reshuffle members RUN ";
+        self.run_until(2 * EVICT_AFTER_S, |job| job.advice(master).contains(COMMAND));
+        let advice = self.advice(master);
+        let (_, rest) = advice.split_once(COMMAND).unwrap_or_else(|| panic!("no command in {advice:?}"));
+        let mut words = Vec::from_iter(rest.split('`').next().unwrap().split(' '));
+        let force = words.contains(&"--force");
+        words.retain(|word| !["--force", "remove", "keep"].contains(word));
+        self.confirms(master, change(&[], &words, force))
     }
 
     /// Also while the worker is paused.

@@ -28,9 +28,13 @@ pub struct Worker {
     pub pauses_at_a_proposal: bool,
     /// It reports, but no save of a proposal ends.
     pub has_hung_disk: bool,
+    /// It reports, but no save succeeds, so it neither promises nor accepts.
+    pub has_failing_disk: bool,
     pub asking: Option<Epoch>,
     /// From the last directive.
     pub told: Option<Decisions>,
+    /// The number in the last `RecordIsLatest`.
+    pub confirmed_check: u64,
     /// The last `Refused` or `WrongJob`.
     pub turned_away: Option<Order>,
     pub(super) link: Option<(usize, LinkId)>,
@@ -51,6 +55,7 @@ pub fn obey(holder: &mut JobHolder, order: &Order) -> Result<Option<FromHolder>,
             holder.accept(patch.apply(holder.record()).ok_or(Refused)?)?;
             Some(FromHolder::Saved(patch.number()))
         }
+        Order::Ballot(ToHolder::RollCall) => Some(FromHolder::Present),
         Order::Direct(directive) => {
             if let Some(patch) = &directive.record {
                 holder.learn(patch.apply(holder.record()).ok_or(Refused)?);
@@ -134,11 +139,16 @@ impl Worker {
                         ..Default::default()
                     });
                 }
+                &Order::RecordIsLatest { number } => self.confirmed_check = number,
                 &Order::Ping { number } => answers.push(ToMaster::Pong { number }),
                 Order::Refused(_) | Order::WrongJob(_) => self.turned_away = Some(order.clone()),
                 _ => {}
             }
-            let vote = obey(&mut self.holder, order)?.filter(|_| !(is_proposal && self.has_hung_disk));
+            let vote = obey(&mut self.holder, order)?.filter(|vote| match vote {
+                FromHolder::Saved(_) => !self.has_hung_disk && !self.has_failing_disk,
+                FromHolder::Promised { .. } => !self.has_failing_disk,
+                FromHolder::Record(_) | FromHolder::Present => true,
+            });
             answers.extend(vote.map(ToMaster::Vote));
             self.inbox.pop_front();
         }

@@ -199,7 +199,7 @@ impl BallotWatch {
                 self.silence.hears_majority(latest)
                     || self.silence.may_reach_majority(latest) && self.votes.has_no_rival(run)
                     || self.launch > Some(latest.payload.roster.launch.id)
-                    || self.changes.values().any(|change| change.is_forced || !change.remove.is_empty()),
+                    || self.changes.values().any(|change| change.is_forced),
                 "fencing: {} claims term {term} without a quorum, and so would unseat a master that has one",
                 self.master
             );
@@ -294,7 +294,8 @@ impl BallotWatch {
         let shown =
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
         let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
-        turnout.awaited = self.has_etcd.then(|| awaited.cloned().collect());
+        turnout.awaited = awaited.filter(|name| members.contains(name)).cloned().collect();
+        turnout.has_etcd = self.has_etcd;
         let lacks_quorum =
             || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);
         let mut needed = Basis::Quorum;
@@ -305,7 +306,6 @@ impl BallotWatch {
         let words =
             self.setting.changes.iter().filter(|change| change.is_in(members)).map(|change| match change {
                 Change { is_forced: true, .. } => Basis::Force { had_every_ledger: turnout.has_every_ledger },
-                Change { remove, .. } if !remove.is_empty() => Basis::Removal,
                 _ => Basis::Quorum,
             });
         ensure!(needed <= words.max().unwrap_or(Basis::Quorum), "{}", lacks_quorum());

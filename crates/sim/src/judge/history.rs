@@ -111,7 +111,6 @@ fn may_fork(ballots: &[&Entry], parted_at: BallotNumber, records: &Records) -> b
     reach_the_first_limit(losses.clone())
         || ballots.iter().any(|entry| match entry.basis {
             Basis::Quorum => false,
-            Basis::Removal => overrules_half(entry),
             Basis::Force { had_every_ledger } | Basis::Beginning { had_every_ledger, is_forced: true } => {
                 !had_every_ledger || both_were_wiped || overrules_half(entry)
             }

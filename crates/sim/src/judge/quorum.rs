@@ -7,7 +7,7 @@
 //! |---|---|
 //! | warm | F > n/2, and P ≥ n/2 |
 //! | cold | every ledger has answered; N = n; and F ≥ n/2 or no ledger is blank |
-//! | late | etcd has answered, and is not blank; F > n/2; each silent member has been so for `--evict-after` |
+//! | late | every ledger has answered, and none is blank; F > n/2, and without etcd F - 1 ≥ n/2; each silent member that stays has been so for `--evict-after` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +17,6 @@ use reshuffle_wire::record::Seat;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Basis {
     Quorum,
-    /// A cold quorum, once those that an operator removes are not counted. A minority counts as wiped.
-    Removal,
     Force {
         had_every_ledger: bool,
     },
@@ -36,8 +34,9 @@ pub struct Turnout {
     pub workers: BTreeMap<String, (Seat, bool)>,
     pub has_every_ledger: bool,
     pub has_blank_ledger: bool,
-    /// The members that are silent, but not yet for `--evict-after`. Present only under etcd.
-    pub awaited: Option<BTreeSet<String>>,
+    pub has_etcd: bool,
+    /// The members that stay and are silent, but not yet for `--evict-after`.
+    pub awaited: BTreeSet<String>,
 }
 
 type Voter<'a> = (&'a String, &'a Seat);
@@ -49,8 +48,6 @@ impl Turnout {
         let kept = Vec::from_iter(list.iter().filter(|(name, _)| is_kept(name)));
         if !voters.is_empty() && (self.is_warm(&voters) || self.is_cold(&voters) || self.is_late(&voters)) {
             Some(Basis::Quorum)
-        } else if self.is_cold(&kept) && (kept.len() <= voters.len() / 2 || self.remembers(&voters)) {
-            Some(Basis::Removal)
         } else {
             self.absent(&kept)
                 .next()
@@ -74,9 +71,11 @@ impl Turnout {
     }
 
     fn is_late(&self, voters: &[Voter]) -> bool {
-        !self.has_blank_ledger
-            && self.folders(voters) > voters.len() / 2
-            && self.awaited.as_ref().is_some_and(|it| !self.absent(voters).any(|name| it.contains(name)))
+        let least_folders = 1 + if self.has_etcd { voters.len() / 2 } else { voters.len().div_ceil(2) };
+        self.has_every_ledger
+            && !self.has_blank_ledger
+            && self.folders(voters) >= least_folders
+            && !self.absent(voters).any(|name| self.awaited.contains(name))
     }
 
     fn absent<'a>(&self, voters: &[Voter<'a>]) -> impl Iterator<Item = &'a String> {

@@ -88,6 +88,7 @@ impl Votes {
             FromHolder::Promised { ballot, .. } => self.durable.promised >= *ballot,
             FromHolder::Saved(ballot) => self.has_saved(*ballot),
             FromHolder::Record(patch) => self.has_saved(patch.number()),
+            FromHolder::Present => false,
         };
         ensure!(is_saved, "ballot: {master} answers {vote:?} before its ledger has saved that");
         Ok(())
@@ -119,7 +120,7 @@ impl Votes {
                 self.ballots.entry(ballot).or_default().promised.insert(at, record);
             }
             FromHolder::Saved(ballot) => _ = self.ballots.entry(ballot).or_default().saved.insert(at),
-            FromHolder::Record(_) => {}
+            FromHolder::Record(_) | FromHolder::Present => {}
         }
     }
 

@@ -318,7 +318,7 @@ impl WorkerWatch {
             }
             ToMaster::Worker(report) => self.reported(now, report, slices),
             ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
-            ToMaster::Vote(vote) if !self.disk.has_failed => self.voted(vote),
+            ToMaster::Vote(vote) => self.voted(vote),
             _ => Ok(()),
         }
     }
@@ -326,7 +326,7 @@ impl WorkerWatch {
     /// A worker with no record has no store to keep a promise in. If it restarts, it has another folder.
     fn voted(&self, vote: &FromHolder) -> Verdict {
         let is_saved = match *vote {
-            FromHolder::Record(_) | FromHolder::Promised { record: None, .. } => true,
+            FromHolder::Record(_) | FromHolder::Present | FromHolder::Promised { record: None, .. } => true,
             FromHolder::Promised { ballot, .. } => self.disk.saved_holder().promised() >= ballot,
             FromHolder::Saved(ballot) => {
                 self.disk.saved_holder().record().is_some_and(|it| it.number >= ballot)

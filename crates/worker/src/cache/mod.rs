@@ -540,6 +540,11 @@ impl SampleCache {
         now < self.starved_until
     }
 
+    /// Gives back side information if another of the worker's writes has found the disk full.
+    pub fn make_room_after(&mut self, error: &std::io::Error) {
+        self.reservation.note_failure(error);
+    }
+
     /// Whether a full file system costs the coming slice too, and not just side information.
     pub fn set_yields_room(&mut self, yields_room: bool) {
         self.reservation.yields_room = yields_room;

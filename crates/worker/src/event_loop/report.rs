@@ -44,9 +44,7 @@ impl Worker {
             self.last_report = report;
         }
         // After the report, so that the master knows of any request that was taken back before the vote.
-        if let Some(vote) =
-            self.record.take_vote(now, self.spec.is_some() && !self.storage.has_failed_to_open())
-        {
+        if let Some(vote) = self.record.take_vote(self.spec.is_some()) {
             if let FromHolder::Saved(ballot) = vote {
                 self.trainers.record_check.note_vote(ballot);
             }

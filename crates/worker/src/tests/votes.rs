@@ -23,7 +23,7 @@ impl Stage {
 }
 
 #[test]
-fn a_vote_waits_for_its_save_until_that_ends_or_has_hung_for_30_s() {
+fn a_vote_waits_until_its_save_has_succeeded() {
     for outcome in ["saved", "failed", "hung"] {
         let disk = disk_with_the_corpus();
         let (mut stage, _) = Stage::in_epoch_7(&disk);
@@ -36,9 +36,28 @@ fn a_vote_waits_for_its_save_until_that_ends_or_has_hung_for_30_s() {
             stage.is_stuck = |_| false;
         }
         (0..10).for_each(|_| stage.order(Order::Alive));
-        assert_eq!(stage.votes(), [FromHolder::Promised { ballot: ballot(2), record: Some(ballot(1)) }]);
+        assert_eq!(stage.votes().is_empty(), outcome != "saved");
         assert_eq!(stage.last_report().problem.is_none(), outcome == "saved");
+        disk.fail_writes(false);
+        stage.is_stuck = |_| false;
+        (0..10).for_each(|_| stage.order(Order::Alive));
+        assert_eq!(stage.votes(), [FromHolder::Promised { ballot: ballot(2), record: Some(ballot(1)) }]);
     }
+}
+
+#[test]
+fn a_worker_that_cannot_save_a_proposal_gives_no_vote_and_still_answers_a_roll_call() {
+    let disk = disk_with_the_corpus();
+    let (mut stage, _) = Stage::in_epoch_7(&disk);
+    stage.ask_to_promise(2);
+    disk.fail_writes(true);
+    stage.propose_epoch_8(2);
+    (0..200).for_each(|_| stage.order(Order::Alive));
+    stage.order(Order::Ballot(ToHolder::RollCall));
+    assert_eq!(stage.votes()[1..], [FromHolder::Present]);
+    disk.fail_writes(false);
+    (0..10).for_each(|_| stage.order(Order::Alive));
+    assert_eq!(stage.votes()[2..], [FromHolder::Saved(ballot(2))]);
 }
 
 #[test]
