@@ -241,21 +241,24 @@ def evict(job, rng, worker):
             "eviction",
         )
         if worker in status["members"]:
-            job.change_members("remove", worker)
+            job.change_members("remove", worker, "--force")
         else:
             job.record.write("members", began=began, add=[], remove=[worker], result=status["members"])
     job.change_members("add", worker)
 
 
 def needs_operator(job, status, worker, all_caught_up_at):
-    """Whether the master asks for the worker's removal, and is right to.
+    """Whether the master asks for the worker's removal by force, and is right to.
 
-    With no etcd, workers that were restarted meanwhile cannot catch up unless the rest are a majority.
-    With etcd they can, if a majority have kept their folders.
+    Those that have run throughout must be no majority. And either a ledger has lost its record, or too few
+    workers have kept their folders: no majority with etcd, and without it under half once one is left out.
     """
     voters = status["released_members"] or status["members"]
     others = set(voters) & set(status["members"]) - {worker}
-    struck_at = job.restarted_at if job.etcd is None else job.record_lost_at
-    steady = [name for name in others if struck_at.get(name, 0) <= all_caught_up_at]
-    asks = (status["next"]["blocked"] or "").endswith(f" remove {worker}`")
-    return asks and 2 * len(steady) <= len(voters)
+    lost = {node for node, at in job.record_lost_at.copy().items() if at > all_caught_up_at}
+    steady = [name for name in others - lost if job.restarted_at.get(name, 0) <= all_caught_up_at]
+    folders = len(others - lost)
+    are_enough = 2 * folders > len(voters) if job.etcd else 2 * (folders - 1) >= len(voters)
+    could_evict = are_enough and not lost - set(job.cluster.workers)
+    asks = (status["next"]["blocked"] or "").endswith(f" --force remove {worker}`")
+    return asks and 2 * len(steady) <= len(voters) and not could_evict

@@ -121,11 +121,11 @@ class RecordedJob:
     def kill_trainer(self, worker, rank):
         self._trainers.kill((worker, rank))
 
-    def change_members(self, change, name):
+    def change_members(self, change, name, *flags):
         """Adds or removes a member, repeating the request until a master has answered it."""
         began = time.time()
         result = wait_until(
-            lambda: self._run_command("members", change, name), f"a master does {change} {name}"
+            lambda: self._run_command("members", change, name, *flags), f"a master does {change} {name}"
         )
         changes = {"add": [], "remove": [], change: [name]}
         self.record.write("members", began=began, result=result.strip().split(","), **changes)

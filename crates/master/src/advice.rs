@@ -13,7 +13,7 @@ const SETTLES_WITHIN: Duration = ms(3000);
 /// A master that may soon hand etcd's lease on gives its advice before that. So does one whose missing workers may
 /// stay with another run's master.
 const ADVISE_EARLY_WITHIN: Duration = ms(7000);
-pub const FORCE_RISKS: &str = "which undoes any release or change that only the missing ones remember";
+pub const FORCE_RISKS: &str = "at the risk of undoing a release or change that only they remember";
 
 impl Master {
     pub(crate) fn has_quorum(&self, now: Time) -> bool {
@@ -189,7 +189,7 @@ impl Master {
                  this master's record by `reshuffle members RUN keep --force`"
             ),
             Some(doubt) => format!(
-                "{doubt}; bring back {}; or, once they are stopped, go on without them by {}, {FORCE_RISKS}",
+                "{doubt}; bring back {}; or, once they are stopped, and {FORCE_RISKS}, go on without them by {}",
                 some_of(missing.iter()),
                 removal_command(missing.iter(), " --force")
             ),

@@ -199,7 +199,7 @@ impl Master {
         {
             return Some(Order::Refused(format!(
                 "{doubt}, so the job may have gone on elsewhere; bring back what is missing; or, once the other \
-                 masters or the workers that you remove are stopped, repeat this with --force, {FORCE_RISKS}"
+                 masters or the workers that you remove are stopped, and {FORCE_RISKS}, repeat this with --force"
             )));
         }
         (waited >= CONFIRM_WITHIN).then(|| {

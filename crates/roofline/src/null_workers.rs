@@ -186,6 +186,7 @@ impl NullWorker {
     fn vote(&mut self, ballot: ToHolder) -> Option<FromHolder> {
         let holder = &mut self.holder;
         Some(match ballot {
+            ToHolder::RollCall => FromHolder::Present,
             ToHolder::Fetch => FromHolder::Record(Arc::new(Patch::between(None, holder.record()?))),
             ToHolder::Ask(run, ballot) => {
                 FromHolder::Promised { ballot, record: holder.promise(run, ballot).ok()? }

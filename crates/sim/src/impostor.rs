@@ -46,6 +46,7 @@ impl Impostor {
                 holder.accept(proposal).ok()?;
                 FromHolder::Saved(patch.number())
             }
+            ToHolder::RollCall => FromHolder::Present,
             ToHolder::Commit(_) => return None,
         })
     }
