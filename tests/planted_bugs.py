@@ -249,7 +249,11 @@ BUGS = {
         ("master/src/motions.rs", "Some(_) => self.has_a_valid_init(),", "Some(_) => true,"),
     ],
     "believe a forged record": [
-        ("master/src/council/seals.rs", "self.key.is_none() || self.seal_of", "true || self.seal_of"),
+        (
+            "master/src/council/seals.rs",
+            "self.key.is_none() || self.could_have_made",
+            "true || self.could_have_made",
+        ),
     ],
     "trust a wiped worker's old map": [
         (

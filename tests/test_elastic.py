@@ -282,6 +282,7 @@ def test_a_survivor_with_no_process_group_raises_until_the_membership_changes(up
     cluster.kill("w1")
     with pytest.raises(reshuffle.MembershipMismatch, match="reshuffle members RUN remove"):
         next(iter(loader))
+    cluster.command("members", "remove", "w1", "--force")
     leave_only(cluster, "w0")
     assert sorted(keys_of(loader)) == sorted(corpus)
 

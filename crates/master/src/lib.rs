@@ -110,7 +110,7 @@ impl Master {
         let found = found.unwrap_or_default();
         config.check(&found)?;
         let began_with_an_upgrade = found.holder.record().is_some_and(|record| {
-            found.logbook.protocol != version::NODES.version || !config.sealer.could_have_made(record)
+            found.logbook.protocol != Some(version::NODES.version) || !config.sealer.could_have_made(record)
         });
         let mut master = Self {
             council: Council::new(config.clone(), found.holder, ledger),

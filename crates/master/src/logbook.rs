@@ -39,9 +39,8 @@ impl Saved {
 pub struct Logbook {
     /// An operator has given `reshuffle init`, and no record has the job's name yet.
     pub has_init: bool,
-    /// The version of the nodes' protocol under which the ledger took its record. Zero up to 0.3.0.
-    #[serde(default)]
-    pub protocol: u8,
+    /// The version of the nodes' protocol under which the ledger took its record. Absent up to 0.3.0.
+    pub protocol: Option<u8>,
     pub course: Course,
     /// The addresses that the last worker with several has listed. Only commands go by them.
     pub masters: Vec<String>,

@@ -103,7 +103,7 @@ fn a_master_with_a_new_version_or_new_credentials_evicts_nobody_until_all_have_c
         let mut job = if has_etcd { Job::under_etcd(5) } else { Job::running(5, 1) };
         job.stop_master(0);
         if is_new_version {
-            job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol -= 1;
+            job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol = None;
         } else {
             job.config.sealer = Sealer::new(b"new");
         }

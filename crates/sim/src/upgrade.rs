@@ -84,7 +84,7 @@ fn age_ledger(saved: &mut Saved, judge: &Judge) {
     let (record, term) = (judge.last_committed(&saved.holder), saved.holder.promised().term);
     (saved.holder, saved.logbook.course) =
         record.map(|record| converted(record, term, &saved.logbook.course)).unwrap_or_default();
-    (saved.logbook.has_init, saved.logbook.protocol) = (false, 0);
+    (saved.logbook.has_init, saved.logbook.protocol) = (false, None);
 }
 
 fn aged_disk(contents: &Snapshot, judge: &Judge) -> Snapshot {

@@ -184,7 +184,7 @@ impl Director {
 
     /// The ledger's record was made under this version of the protocol.
     pub fn note_own_protocol(&mut self) {
-        self.log.protocol = version::NODES.version;
+        self.log.protocol = Some(version::NODES.version);
     }
 
     pub fn set_link_for(&mut self, spec: &JobSpec) {

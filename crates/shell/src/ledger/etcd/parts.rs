@@ -20,7 +20,7 @@ const EVENTS: &str = "events/";
 const EPOCHS: &str = "epochs/";
 
 /// The fields that have keys of their own, and where they lie in the whole. An inner one comes before its outer one.
-const FIELDS: [(&str, &str); 10] = [
+const FIELDS: [(&str, &str); 11] = [
     (RELEASED_MEMBERS, "/holder/record/payload/release/members"),
     (RELEASE, "/holder/record/payload/release"),
     ("settings", "/holder/record/payload/spec"),
@@ -30,6 +30,7 @@ const FIELDS: [(&str, &str); 10] = [
     ("link", "/logbook/link"),
     ("corpus", "/logbook/corpus"),
     ("listed-masters", "/logbook/masters"),
+    ("protocol", "/logbook/protocol"),
     ("proposed", "/logbook/proposed"),
 ];
 
