@@ -1,4 +1,4 @@
-"""No check of a corpus is skipped: not for a list that cannot be read, a validation split, or a cached manifest."""
+"""No check of a corpus is skipped: not for an unreadable list, a validation split, or a cached manifest."""
 
 import gzip
 import json

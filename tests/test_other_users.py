@@ -52,7 +52,7 @@ def give_away(*paths):
 
 @contextlib.contextmanager
 def about_to_open(path, trace, *command):
-    """Runs a command under strace, which holds each opening of the path back. Enters at the first, or at its exit."""
+    """Has strace hold back each opening of the path. Enters at the first, or once the command has ended."""
     strace = ("strace", "-f", "-o", trace, "-P", path, "--trace=openat", "--inject=openat:delay_enter=3s")
     words = list(map(str, [*strace, "timeout", PATIENCE_S, "reshuffle", *command]))
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as process:
