@@ -552,3 +552,11 @@ def test_staging_says_when_room_is_short_and_resumes_when_there_is_more(tmp_path
     disks.set_capacity(staging, 10_000_000)
     subprocess.run(["reshuffle", *index], check=True)
     assert len(list(staging.glob("*/*.samples"))) == 3
+
+
+def test_a_pax_value_may_hold_newlines(folder):
+    with tarfile.open(folder / "0.tar", "w", format=tarfile.PAX_FORMAT) as shard:
+        for entry in map(tarfile.TarInfo, ["a.txt", "b.txt"]):
+            entry.size, entry.pax_headers = 1, {"SCHILY.acl.access": "user::rw-\n14 path=c.txt\n"}
+            shard.addfile(entry, io.BytesIO(b"7"))
+    assert indexed(folder)[0] == 2

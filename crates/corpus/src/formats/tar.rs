@@ -6,7 +6,7 @@
 use std::io::BufRead;
 
 use rustc_hash::FxHashSet;
-use tar::{EntryType, Header, PaxExtensions};
+use tar::{EntryType, Header};
 
 use super::{
     Context, Encoding, Found,
@@ -297,17 +297,27 @@ impl Overrides {
         if kind.is_gnu_longname() {
             self.name = body.split(|&byte| byte == 0).next().map(Vec::from);
         } else if kind.is_pax_local_extensions() {
-            for record in PaxExtensions::new(body) {
-                let record = record.ok()?;
-                match record.key_bytes() {
-                    b"path" => self.name = Some(record.value_bytes().into()),
-                    b"size" => self.bytes = Some(record.value().ok()?.parse().ok()?),
+            let mut rest = body;
+            while !rest.is_empty() {
+                let (key, value) = take_pax_record(&mut rest)?;
+                match key {
+                    b"path" => self.name = Some(value.into()),
+                    b"size" => self.bytes = Some(str::from_utf8(value).ok()?.parse().ok()?),
                     key => self.sparse |= key.starts_with(b"GNU.sparse."),
                 }
             }
         }
         Some(())
     }
+}
+
+/// A record is `LENGTH KEY=VALUE\n`. Only its length says where it ends, since a value may hold newlines.
+fn take_pax_record<'a>(records: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let digits = records.iter().position(|&byte| byte == b' ')?;
+    let length: usize = str::from_utf8(&records[..digits]).ok()?.parse().ok()?;
+    let record = records.split_off(..length)?.get(digits + 1..)?.strip_suffix(b"\n")?;
+    let equals = record.iter().position(|&byte| byte == b'=')?;
+    Some((&record[..equals], &record[equals + 1..]))
 }
 
 fn has_good_checksum(header: &Header) -> bool {
