@@ -205,6 +205,21 @@ def test_googles_library_is_kept_from_a_service_that_asks_for_a_long_pause(cloud
     assert refused[1:] == [b""] * early
 
 
+@pytest.mark.parametrize(
+    ("how", "failure"),
+    [
+        ("s3 web identity", (400, b"<ErrorResponse><Error><Code>Throttling</Code></Error></ErrorResponse>")),
+        ("s3 web identity", (500, b"")),
+        ("gs user", (500, b"")),
+    ],
+)
+def test_a_passing_failure_of_the_first_login_is_waited_out(cloud, monkeypatch, how, failure):
+    export(monkeypatch, cloud.log_in(how))
+    failures = [failure] * 4
+    cloud.quota = lambda _request: failures.pop() if failures else None
+    assert (indexed(f"{how[:2]}://{OBJECTS}")[0], failures) == (len(SAMPLES), [])
+
+
 def test_a_profile_gives_the_endpoint_and_the_region(cloud, monkeypatch):
     monkeypatch.delenv("AWS_ENDPOINT_URL")
     keys = f"aws_access_key_id={cloud.key}\naws_secret_access_key=secret"

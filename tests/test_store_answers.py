@@ -1,5 +1,6 @@
 """A store's answer is judged by its body as well as its status, and a denial is not taken for absence."""
 
+import gzip
 import io
 
 import pyarrow as pa
@@ -8,7 +9,7 @@ import pytest
 
 from memory_bucket import bucket
 from test_bad_input import assert_refused, run_reshuffle
-from test_corpus_lists import write
+from test_corpus_lists import LINE, write
 from test_selection import indexed
 from web_store import serving
 
@@ -76,3 +77,89 @@ def test_a_partition_is_refused_though_its_tables_log_may_not_be_listed(monkeypa
         assert indexed("s3://bucket/t/day=1")[0] == 1
         objects[f"t/{log}"] = b"{}"
         assert_refused(["index", "s3://bucket/t/day=1"], "s3://bucket/t/ is", "table")
+
+
+@pytest.fixture
+def store(folder, monkeypatch):
+    """Serves `bucket/a.jsonl` and `bucket/b.jsonl`, as S3, Google and a web server."""
+    write(folder / "bucket", {"a.jsonl": LINE * 10, "b.jsonl": LINE})
+    with serving(folder) as server:
+        for cloud, address in [("AWS", "ENDPOINT_URL"), ("GOOGLE", "BASE_URL")]:
+            monkeypatch.setenv(f"{cloud}_{address}", server.url)
+            monkeypatch.setenv(f"{cloud}_SKIP_SIGNATURE", "true")
+        yield server
+
+
+# More than a request's own retries.
+FAILURES = 14
+
+
+def test_an_outage_that_begins_inside_a_reply_is_waited_out(store):
+    hang_ups = [ConnectionError] * FAILURES
+
+    def hang_up(_request):
+        if hang_ups:
+            raise hang_ups.pop()
+
+    def break_off(status, body, headers):
+        store.interfere, store.tamper = hang_up, lambda *reply: reply
+        return status, body[:5], headers | {"Content-Length": len(body)}
+
+    store.tamper = break_off
+    assert (indexed("s3://bucket/a.jsonl")[0], hang_ups) == (10, [])
+
+
+def test_an_outage_that_begins_at_a_second_source_is_waited_out(store):
+    errors = [(500, b"")] * FAILURES
+    store.interfere = lambda request: errors.pop() if errors and "b.jsonl" in request.path else None
+    assert (indexed(*(f"--source={it}=s3://bucket/{it}.jsonl" for it in "ab"))[0], errors) == (11, [])
+
+
+@pytest.mark.parametrize("quirk", ["a conflict", "no conditions", "no listing"])
+def test_a_manifest_is_written_once_on_an_ordinary_store(store, folder, quirk):
+    conflicts, manifest = [(409, b"")], folder / "bucket/manifest"
+
+    def answer(request):
+        match quirk, request.command:
+            case "a conflict", "PUT" if conflicts:
+                return conflicts.pop()
+            case "no conditions", "PUT" if "If-None-Match" in request.headers:
+                return 501, b""
+            case "no listing", "GET" | "HEAD" if not (folder / request.path[1:]).is_file():
+                return 403, b""
+        return None
+
+    store.interfere = answer
+    assert indexed("s3://bucket/a.jsonl", "--manifest", "s3://bucket/manifest")[0] == 10
+    first = manifest.read_bytes()
+    run_reshuffle("index", "s3://bucket/b.jsonl", "--manifest", "s3://bucket/manifest")
+    assert manifest.read_bytes() == first
+
+
+@pytest.mark.parametrize("status", [403, 405])
+def test_a_web_server_need_not_answer_a_head(store, status):
+    store.interfere = lambda request: (status, b"") if request.command == "HEAD" else None
+    assert indexed(f"{store.url}/bucket/a.jsonl")[0] == 10
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Content-Disposition": 'attachment; filename="résumé"'},
+        {"x-amz-meta-author": "René"},
+        {"Last-Modified": "Mon, 01 Jan 2024 00:00:00 UTC"},
+    ],
+)
+def test_an_odd_header_does_not_matter(monkeypatch, headers):
+    with bucket(monkeypatch, OBJECTS, {"a.txt": headers}):
+        assert indexed("s3://bucket")[0] == 5
+
+
+def test_google_is_asked_for_the_bytes_as_they_are_stored(store, folder):
+    def unpack(request):
+        is_unpacked = request.path.endswith("gz") and request.headers["Accept-Encoding"] != "gzip"
+        return (200, LINE) if is_unpacked else None
+
+    write(folder / "bucket", {"c.jsonl.gz": gzip.compress(LINE)})
+    store.interfere = unpack
+    assert indexed("gs://bucket/c.jsonl.gz")[0] == 1

@@ -51,7 +51,7 @@ impl ManifestPlace {
     ) -> Result<Manifest, E> {
         match self {
             Self::Path(path) => Ok(Manifest::open(path)?),
-            Self::Url(shared) => match with_progress(|_| shared.fetch())? {
+            Self::Url(shared) => match with_progress(|_| shared.fetch_before_writing())? {
                 Some(manifest) => Ok(manifest),
                 None => {
                     shared.refuse_inside(&corpus.location)?;

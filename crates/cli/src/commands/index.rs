@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         ManifestPlace::Path(path) => indexing::index_again(&corpus.location, path, &options)?,
         ManifestPlace::Url(shared) => {
             shared.refuse_inside(&corpus.location)?;
-            let found = shared.fetch()?;
+            let found = shared.fetch_before_writing()?;
             let made = indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
             ensure!(
                 found.map_or_else(|| shared.publish(&made), Ok)?.digest() == made.digest(),

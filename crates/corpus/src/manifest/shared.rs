@@ -42,9 +42,34 @@ impl SharedManifest {
         fetched
     }
 
+    /// As [`fetch`](Self::fetch), for a caller that will then [`publish`](Self::publish) one.
+    ///
+    /// S3 denies a missing object to keys that may not list. So a denial counts as that if it repeats, and neither a
+    /// listing nor a made-up name is answered otherwise. If the manifest is there after all, the write's condition keeps it.
+    pub fn fetch_before_writing(&self) -> Result<Option<Manifest>, CorpusError> {
+        let is_made_up_denied = || {
+            LoneObject::new(&self.beside("none").0).and_then(|it| it.exists()).is_err_and(|it| it.is_denied())
+        };
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            match self.fetch() {
+                Err(error) if error.is_denied() && is_made_up_denied() && !self.is_listed()? => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_listed(&self) -> Result<bool, CorpusError> {
+        Ok(self.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty)))
+    }
+
     /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
     pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        self.upload(manifest.path())?;
+        // Indexing may have taken hours, and not every store honours the write's condition.
+        if !LoneObject::new(&self.0)?.exists().is_ok_and(|exists| exists) {
+            self.upload(manifest.path())?;
+        }
         self.fetch()?
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
@@ -75,7 +100,7 @@ impl SharedManifest {
             };
             let may_be_missing = exists(self).is_ok()
                 && exists(&made_up).is_err_and(|it| it.is_denied())
-                && !file.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty));
+                && !file.is_listed()?;
             if !may_be_missing {
                 return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
             }

@@ -27,8 +27,12 @@ use super::{
     raw_pages::RawPages,
     redact::without_values,
     throttle::Throttled,
+    tolerant::Tolerant,
 };
 use crate::{ObjectUrl, object_url::Store};
+
+/// object_store repeats no request that began longer ago.
+pub const RETRIES_WITHIN: Duration = Duration::from_secs(60);
 
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -82,8 +86,10 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
         max_backoff: Duration::from_secs(2),
         base: 3.0,
     };
-    let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: Duration::from_secs(60) };
+    let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: RETRIES_WITHIN };
     let raw_pages = RawPages::default();
+    let watched = raw_pages.clone();
+    let connector = || Tolerant(watched.clone(), url.store);
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -94,7 +100,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_amazon_login(builder)?;
             builder
-                .with_http_connector(Throttled(CreateOnly::in_s3(raw_pages.clone())))
+                .with_http_connector(Throttled(CreateOnly::in_s3(connector())))
                 .with_bucket_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, login))
@@ -106,7 +112,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_google_login(builder)?;
             builder
-                .with_http_connector(Throttled(raw_pages.clone()))
+                .with_http_connector(Throttled(connector()))
                 .with_bucket_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, login))
@@ -117,7 +123,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let builder =
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             builder
-                .with_http_connector(Throttled(raw_pages.clone()))
+                .with_http_connector(Throttled(connector()))
                 .with_container_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, None))
@@ -126,7 +132,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let options = options.with_allow_http(url.store == Store::Http);
             let build = |retry| {
                 let builder = HttpBuilder::new().with_url(url.base()).with_client_options(options.clone());
-                let connector = Throttled(CreateOnly::on_a_web_server(raw_pages.clone()));
+                let connector = Throttled(CreateOnly::on_a_web_server(connector()));
                 builder.with_retry(retry).with_http_connector(connector).build().map(Arc::new)
             };
             build(RetryConfig { max_retries: 0, ..retry.clone() }).and_then(|hasty| {

@@ -6,7 +6,7 @@ use object_store::{
     client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
-    Method,
+    Method, StatusCode,
     header::{HeaderValue, IF_NONE_MATCH},
 };
 
@@ -37,9 +37,17 @@ impl<T: HttpConnector> HttpConnector for CreateOnly<T> {
 #[async_trait]
 impl HttpService for CreateOnly<HttpClient> {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if self.1(&request) {
-            request.headers_mut().insert(IF_NONE_MATCH, HeaderValue::from_static("*"));
+        if !self.1(&request) {
+            return self.0.execute(request).await;
         }
-        self.0.execute(request).await
+        // An upload in parts looks for the object just before it ends, so it may do without the condition.
+        let unconditional = (request.method() == Method::POST).then(|| request.clone());
+        request.headers_mut().insert(IF_NONE_MATCH, HeaderValue::from_static("*"));
+        match (self.0.execute(request).await?, unconditional) {
+            (reply, Some(request)) if reply.status() == StatusCode::NOT_IMPLEMENTED => {
+                self.0.execute(request).await
+            }
+            (reply, _) => Ok(reply),
+        }
     }
 }

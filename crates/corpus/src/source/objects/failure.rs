@@ -99,6 +99,13 @@ impl Failure {
             || self.is_network && !self.is_cut_short
     }
 
+    /// A machine with no credentials at all is not this.
+    pub fn is_outage_of_the_login(&self) -> bool {
+        matches!(self.login, Some(LoginError::NoAnswer | LoginError::Status(_)))
+            && self.is_outage()
+            && !self.is_throttling()
+    }
+
     fn any_status(&self) -> Option<u16> {
         if let Some(LoginError::Status(status)) = self.login { Some(status.as_u16()) } else { self.status }
     }

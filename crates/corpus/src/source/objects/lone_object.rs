@@ -1,10 +1,10 @@
 //! One object that is no part of a corpus, and is written once: a manifest that machines share.
 
-use std::{fs, io::Write, os::unix::fs::FileExt, path::Path};
+use std::{fs, io::Write, os::unix::fs::FileExt, path::Path, thread, time::Duration};
 
 use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart, list::PaginatedListOptions};
 
-use super::{Objects, client::block_on, failure::Failure};
+use super::{Objects, client::block_on};
 use crate::{
     CorpusError, ObjectUrl,
     source::{Patience, Source},
@@ -14,6 +14,8 @@ const PART_BYTES: usize = 16 << 20;
 const PARTS_AT_ONCE: usize = 2;
 /// A request must be sent before its reply counts as late.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
+const CONFLICT_RETRIES: u32 = 5;
+const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct LoneObject<'a> {
     url: &'a ObjectUrl,
@@ -71,10 +73,14 @@ impl<'a> LoneObject<'a> {
             let unreadable = |cause| object_store::Error::Generic { store: "file", source: Box::new(cause) };
             file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(unreadable)
         };
-        let upload = async || {
+        let upload = async |is_conditional: bool| {
             if size <= MAX_REQUEST_BYTES || self.url.store.is_web() {
                 // The client of a web server adds the condition itself.
-                let mode = if self.url.store.is_web() { PutMode::Overwrite } else { PutMode::Create };
+                let mode = if is_conditional && !self.url.store.is_web() {
+                    PutMode::Create
+                } else {
+                    PutMode::Overwrite
+                };
                 return store
                     .put_opts(&object, PutPayload::from(read(0, size)?), mode.into())
                     .await
@@ -98,9 +104,28 @@ impl<'a> LoneObject<'a> {
                 finished => finished.map(drop),
             }
         };
-        match block_on(self.bucket.retrier.ask(upload)) {
-            Ok(()) | Err(Failure { status: Some(304 | 409 | 412), .. }) => Ok(()),
-            Err(failure) => Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+        let write = |is_conditional| block_on(self.bucket.retrier.ask(|| upload(is_conditional)));
+        let (mut outcome, mut retries) = (write(true), 1..=CONFLICT_RETRIES);
+        loop {
+            let Err(failure) = outcome else { return Ok(()) };
+            outcome = match (failure.status, retries.next()) {
+                (Some(304 | 412), _) => return Ok(()),
+                (Some(409), _) if self.exists().is_ok_and(|exists| exists) => return Ok(()),
+                // From S3 it means that another write was under way, which may have failed.
+                (Some(409), Some(retry)) => {
+                    thread::sleep(CONFLICT_PAUSE * retry);
+                    write(true)
+                }
+                // The store takes no condition.
+                (Some(501), Some(1)) => {
+                    if self.exists()? {
+                        Ok(())
+                    } else {
+                        write(false)
+                    }
+                }
+                _ => return Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+            };
         }
     }
 }

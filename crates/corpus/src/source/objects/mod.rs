@@ -12,6 +12,7 @@ mod requests;
 mod retry;
 mod source;
 mod throttle;
+mod tolerant;
 mod traffic;
 
 pub use lone_object::LoneObject;

@@ -1,6 +1,7 @@
 //! When a request that object_store has given up is made again.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -9,14 +10,22 @@ use std::{
 };
 
 use super::{failure::Failure, login::Login};
-use crate::source::Patience;
+use crate::{ObjectUrl, source::Patience};
 
 pub const CUT_SHORT_ATTEMPTS: u32 = 3;
 pub const CUT_SHORT_PAUSE: Duration = Duration::from_millis(100);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
+/// A login's errors do not pass through object_store's retries, so they get as many here.
+const LOGIN_RETRIES: u32 = 10;
+const LOGIN_RETRIES_WITHIN: Duration = Duration::from_secs(60);
+
+/// The services that have answered this process, through any of its clients.
+static HAVE_ANSWERED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 pub struct Retrier {
+    /// A web server's address, or a cloud's name: the environment gives all of a cloud's buckets one address.
+    service: String,
     /// The store's URL, for the log.
     name: String,
     patience: Patience,
@@ -27,8 +36,13 @@ pub struct Retrier {
 }
 
 impl Retrier {
-    pub fn new(name: String, patience: Patience, login: Option<Arc<dyn Login>>) -> Self {
-        Self { name, patience, login, served: 0.into(), warned_at: None.into() }
+    pub fn new(url: &ObjectUrl, patience: Patience, login: Option<Arc<dyn Login>>) -> Self {
+        let service = if url.store.is_web() { url.base() } else { format!("{:?}", url.store) };
+        Self { service, name: url.to_string(), patience, login, served: 0.into(), warned_at: None.into() }
+    }
+
+    fn note_an_answer(&self) {
+        HAVE_ANSWERED.lock().unwrap().insert(self.service.clone());
     }
 
     pub async fn ask<T, F>(&self, request: impl Fn() -> F) -> Result<T, Failure>
@@ -36,15 +50,21 @@ impl Retrier {
         F: Future<Output = object_store::Result<T>>,
     {
         let (mut attempt, mut login) = (1, self.login.as_ref());
+        let (first_began, mut login_retries) = (Instant::now(), 0..LOGIN_RETRIES);
         loop {
             let (began, served) = (Instant::now(), self.served.load(Relaxed));
             let failure = match request().await {
                 Ok(reply) => {
-                    self.served.fetch_add(1, Relaxed);
+                    if self.served.fetch_add(1, Relaxed) == 0 {
+                        self.note_an_answer();
+                    }
                     return Ok(reply);
                 }
                 Err(error) => Failure::from(error),
             };
+            if failure.status == Some(404) {
+                self.note_an_answer();
+            }
             if failure.is_cut_short && attempt < CUT_SHORT_ATTEMPTS {
                 tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
                 attempt += 1;
@@ -53,6 +73,16 @@ impl Retrier {
                 login.forget_if_older(began).await;
             } else if failure.is_throttling() && self.served.load(Relaxed) > served {
                 // The store is busy, and not down.
+            } else if failure.is_outage_of_the_login()
+                && self.patience == Patience::Waits
+                && first_began.elapsed() < LOGIN_RETRIES_WITHIN
+                && login_retries.next().is_some()
+            {
+                tokio::time::sleep(OUTAGE_PAUSE).await;
+                // Google's library would repeat its error for ten seconds.
+                if let Some(login) = &self.login {
+                    login.forget_if_older(Instant::now() - OUTAGE_PAUSE).await;
+                }
             } else if !self.waits_out(&failure).await {
                 return Err(failure);
             }
@@ -62,7 +92,8 @@ impl Retrier {
     /// Pauses, if the request is to be made again. An outage counts only once the store has answered, since a
     /// mistyped address looks the same.
     pub async fn waits_out(&self, failure: &Failure) -> bool {
-        let passes = failure.is_throttling() || failure.is_outage() && self.served.load(Relaxed) > 0;
+        let passes = failure.is_throttling()
+            || failure.is_outage() && HAVE_ANSWERED.lock().unwrap().contains(&self.service);
         if self.patience == Patience::Reports || !passes {
             return false;
         }

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::SystemTime,
+    time::{Instant, SystemTime},
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -13,7 +13,7 @@ use object_store::{
 };
 
 use super::{
-    client::{self, Client, block_on},
+    client::{self, Client, RETRIES_WITHIN, block_on},
     failure::{Failure, settings_remedy},
     markers::{self, Listed, ParentFinder},
     requests::RequestLimiter,
@@ -70,7 +70,7 @@ impl Objects {
             )
         })?;
         let (root, only) = url.root_and_files();
-        let retrier = Arc::new(Retrier::new(url.to_string(), patience, client.login.clone()));
+        let retrier = Arc::new(Retrier::new(url, patience, client.login.clone()));
         Ok(Self {
             location,
             store,
@@ -322,24 +322,29 @@ impl Objects {
         let _permit = self.requests.permit().await;
         let mut attempt = 1;
         loop {
+            let began = Instant::now();
             let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
             // Not every store honours If-Match.
             if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
                 return Err(self.changed(&file.path, Change::Modified));
             }
-            // object_store goes on with a reply that breaks off, but only if it has an ETag.
-            let may_ask_again = reply.meta.e_tag.is_none() && attempt < CUT_SHORT_ATTEMPTS;
+            // object_store goes on with a reply that breaks off, but only if it has an ETag, and only for so long.
+            let has_etag = reply.meta.e_tag.is_some();
+            let may_ask_again =
+                || (!has_etag || began.elapsed() >= RETRIES_WITHIN) && attempt < CUT_SHORT_ATTEMPTS;
             match fill(into, reply).await.map_err(Failure::from) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
                     let (name, cause) = (self.name(&file.path), "the reply had the wrong length".into());
                     return Err(CorpusError::Unavailable { name, cause });
                 }
-                Err(_) if may_ask_again => tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await,
-                Err(failure) if failure.status.is_some() && self.retrier.waits_out(&failure).await => {}
+                Err(failure) if self.retrier.waits_out(&failure).await => {}
+                Err(_) if may_ask_again() => {
+                    tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
+                    attempt += 1;
+                }
                 Err(failure) => return Err(failed(failure)),
             }
-            attempt += 1;
         }
     }
 

@@ -13,6 +13,7 @@ use aws_smithy_runtime_api::client::{
 };
 use aws_smithy_types::body::SdkBody;
 use bytes::Bytes;
+use reqwest::StatusCode;
 
 use super::{ANSWER_WITHIN, LoginError};
 
@@ -42,11 +43,24 @@ impl AmazonHttp {
             .try_into_http1x()?
             .map(|body| Bytes::copy_from_slice(body.bytes().unwrap_or_default()).into());
         let (head, body) = self.client.execute(request).await?.into_parts();
-        let mut reply = HttpResponse::new(head.status.into(), SdkBody::from(body.bytes().await?));
+        let body = body.bytes().await?;
+        let status = meant_status(head.status, &String::from_utf8_lossy(&body));
+        let mut reply = HttpResponse::new(head.status.into(), SdkBody::from(body));
         *reply.headers_mut() = head.headers.try_into()?;
-        *self.last_failure.lock().unwrap() =
-            (!head.status.is_success()).then_some(LoginError::Status(head.status));
+        *self.last_failure.lock().unwrap() = (!status.is_success()).then_some(LoginError::Status(status));
         Ok(reply)
+    }
+}
+
+/// STS answers 400 also when it throttles, or cannot reach the identity's provider. Only the error's code tells.
+fn meant_status(status: StatusCode, body: &str) -> StatusCode {
+    let has_code = |codes: &[&str]| codes.iter().any(|code| body.contains(&format!("<Code>{code}")));
+    match status {
+        StatusCode::BAD_REQUEST if has_code(&["Throttling", "RequestLimitExceeded"]) => {
+            StatusCode::TOO_MANY_REQUESTS
+        }
+        StatusCode::BAD_REQUEST if has_code(&["IDPCommunicationError"]) => StatusCode::BAD_GATEWAY,
+        _ => status,
     }
 }
 
