@@ -2,12 +2,14 @@
 
 import gzip
 import json
+import os
 import random
 import shutil
 import signal
 import subprocess
 import threading
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
@@ -21,11 +23,11 @@ WINDOWS, WINDOW_BYTES = 30, 24_000
 TOKENS = ("--format", "tokens", "--window", WINDOW_BYTES // 2, "--token-bytes", 2)
 
 
-def write_rows(folder):
+def write_rows(folder, row_bytes=200):
     folder.mkdir(exist_ok=True)
     rng, samples = random.Random(0), {}
     for shard in range(SHARDS):
-        rows = [json.dumps({"text": rng.randbytes(200).hex()}).encode() for _ in range(40)]
+        rows = [json.dumps({"text": rng.randbytes(row_bytes).hex()}).encode() for _ in range(40)]
         (folder / f"{shard}.jsonl.gz").write_bytes(gzip.compress(b"\n".join(rows)))
         samples |= {f"{shard}.jsonl.gz#{number}": row for number, row in enumerate(rows)}
     return samples
@@ -47,6 +49,21 @@ def store(folder):
         server.reads = Counter()
         server.interfere = lambda request: server.reads.update([request.path] * ("Range" in request.headers))
         yield server
+
+
+@pytest.fixture
+def small_disk():
+    """Mounts a file system of so many bytes."""
+    mounted = []
+
+    def mount(path, size):
+        path.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={int(size)},mode=755", "none", path], check=True)
+        mounted.append(path)
+
+    yield mount
+    for path in mounted:
+        subprocess.run(["umount", "--lazy", path], check=True)
 
 
 def url_of(store, ending):
@@ -108,6 +125,47 @@ def test_a_paused_senders_share_is_taken_over(site, folder, store):
     sender.send_signal(signal.SIGCONT)
     train(machines, 9, samples)
     finish(machines)
+
+
+def test_the_share_of_a_sender_whose_disk_hangs_is_taken_over(site, folder, store):
+    samples = write_rows(folder)
+    machines = launch(site, url_of(store, "jsonl.gz"))
+    train(machines, 0, samples)
+    # To open a pipe that has no writer takes for ever.
+    for copy in copies(site.folder, "c"):
+        os.mkfifo(pipe := copy.with_name("pipe"))
+        pipe.rename(copy)
+    descriptors = Path(f"/proc/{machines[2].nodes()['sender'].pid}/fd")
+    wait_until(
+        lambda: not any(".samples" in os.path.realpath(it) for it in descriptors.iterdir()),
+        "the sender has closed the real copies",
+    )
+    for epoch in (3, 6):
+        train(machines, epoch, samples)
+    assert sum(len(copies(site.folder, host)) for host in "ab") == SHARDS
+
+
+def test_the_share_of_a_sender_that_loses_the_store_is_indexed_by_the_others(site, folder, store):
+    write_rows(folder / "bucket")
+    with serving(folder) as door:
+        door.interfere = lambda request: (500, b"") if "Range" in request.headers else None
+        place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "AWS_SKIP_SIGNATURE": "true"}
+        place["RESHUFFLE_CORPUS"] = f"s3://bucket/{{0..{SHARDS - 1}}}.jsonl.gz"
+        for rank, (host, url) in enumerate([("a", store.url), ("b", door.url)]):
+            own = {"NODE_RANK": rank, "XDG_CACHE_HOME": site.folder / f"cache-{host}"}
+            site.start(host, "--senders", 2, AWS_ENDPOINT_URL=url, **own, **place)
+        wait_until(lambda: len(copies(site.folder, "a")) == SHARDS, "the first has staged every file")
+
+
+@pytest.mark.root
+def test_an_earlier_share_makes_room_when_ranks_change(site, folder, store, small_disk):
+    samples = write_rows(folder, row_bytes=20_000)
+    for host in "abc":
+        small_disk(site.folder / f"cache-{host}/reshuffle/staged", 1.6 * len(samples) * 21_000 / 3)
+    for epoch, hosts in enumerate(["abc", "acb"]):
+        machines = launch(site, url_of(store, "jsonl.gz"), hosts=hosts)
+        train(machines, epoch, samples)
+        finish(machines)
 
 
 def test_a_lost_machines_share_is_taken_over(site, folder, store):
@@ -246,3 +304,31 @@ def test_a_sender_that_is_killed_while_it_indexes_costs_only_time(site, folder, 
     assert store.reads.total() <= SHARDS + SHARDS // 3
     assert [len(copies(site.folder, name)) for name in "bm"] == [0, 0]
     assert {digest_in(site.folder / f"cache-{name}") for name in "acm"} == {digest_of(site.folder, corpus)}
+
+
+def mirrored_bytes(cache):
+    return sum(path.stat().st_size for path in cache.rglob("*.mirror"))
+
+
+@pytest.mark.root
+def test_the_mirrors_of_all_sources_together_keep_to_a_fifth_of_the_disk(folder, store, tmp_path, small_disk):
+    for name in "ab":
+        (folder / name).mkdir()
+        write_tokens(folder / name)
+    small_disk(tmp_path / "disk", 60e6)
+    sources = [f"--source={name}={store.url}/{name}/{{0..{SHARDS - 1}}}.bin" for name in "ab"]
+    subprocess.run(
+        ["reshuffle", "index", *map(str, [*sources, *TOKENS, "--staging", tmp_path / "disk"])], check=True
+    )
+    assert 0 < mirrored_bytes(tmp_path / "disk") <= 12e6
+
+
+@pytest.mark.root
+def test_so_do_those_of_senders_that_share_a_cache(site, folder, store, small_disk):
+    samples = write_tokens(folder)
+    small_disk(site.folder / "home", 25e6)
+    machines = launch(site, url_of(store, "bin"), *TOKENS, cache=lambda _: "home")
+    train(machines, 0, samples)
+    finish(machines)
+    # Each sender measures the disk while the others write.
+    assert mirrored_bytes(site.folder / "home") <= 5e6 + 2 * WINDOWS * WINDOW_BYTES

@@ -211,14 +211,16 @@ impl FileSample<'_> {
         outcome.inspect_err(|_| self.corpus.open_files.forget(&self.file.path)).is_ok()
     }
 
-    /// A mirror is made only while the disk has so much free.
-    pub fn make_copy(&self, room_for_mirrors: u64, meter: &ProgressMeter) -> Result<(), CorpusError> {
+    /// A mirror is made only while mirrors have room.
+    pub fn make_copy(&self, meter: &ProgressMeter) -> Result<(), CorpusError> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
         let locked = staging.lock_shared(source.location())?;
         if let Some(staged) = self.staged() {
             restore(&**source, files, vec![staged], &locked, meter)?;
         } else {
-            locked.check_room(room_for_mirrors)?;
+            if !staging.has_room_for_mirrors(self.file.stamp.bytes) {
+                return Err(locked.no_room("copies of the store have used up their part of the disk".into()));
+            }
             download_mirror(Input::new(&**source, &self.as_indexed(), meter), &locked)?;
         }
         open_files.forget(&self.file.path);

@@ -13,7 +13,7 @@ use crate::{
     reader::{FileCorpus, SyntheticCorpus},
     sharing::{Deal, Sharing},
     source::{self, Patience, Storage},
-    staging::{StagingFolder, restore},
+    staging::{LEAST_FILE_BYTES, StagingFolder, restore},
 };
 
 /// Completes the staging folder, so that a sender can start. It reads nothing that is staged already, so an
@@ -38,7 +38,11 @@ pub fn stage(
     else {
         return Ok(());
     };
-    let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(progress));
+    let progress = |so_far| {
+        sharing.inspect(|sharing| sharing.note_staging_progress());
+        progress(so_far);
+    };
+    let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(&progress));
     folder.close();
     let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files)));
     let is_own =
@@ -50,6 +54,12 @@ pub fn stage(
     }
     let stage = || {
         let locked = folder.lock(location, &meter)?;
+        // After ranks have changed, this folder holds another's share. A newer copy is that of a sender which uses it too.
+        if let Some(started_at) = sharing.and_then(Sharing::started_at)
+            && locked.check_room(missing().iter().map(|it| it.copy.bytes + LEAST_FILE_BYTES).sum()).is_err()
+        {
+            locked.remove_if_older(files.staged.iter().filter(|it| !is_own(it)), started_at);
+        }
         restore(&*source, files, missing(), &locked, &meter)?;
         // Only now is this known to be the corpus as it is, and the other copies to be of an earlier state.
         locked.keep_only(&files.staged);

@@ -43,6 +43,8 @@ pub struct Encoder {
     sender: Incarnation,
     blocks_made: Arc<AtomicU32>,
     reads_made: Arc<AtomicU64>,
+    /// Each thread that is inside a call to the corpus holds a weak reference to this.
+    in_a_call: Arc<()>,
     buffers: Pool,
     pieces: PieceBuffer,
     outlet: Option<Arc<dyn Outlet>>,
@@ -96,7 +98,7 @@ impl OpenBlock<'_> {
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        let (blocks_made, reads_made) = Default::default();
+        let (blocks_made, reads_made, in_a_call) = Default::default();
         let pieces =
             PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
         Self {
@@ -104,6 +106,7 @@ impl Encoder {
             sender,
             blocks_made,
             reads_made,
+            in_a_call,
             buffers: Pool::keeping(BUFFER_POOL_BYTES),
             pieces,
             outlet: None,
@@ -121,9 +124,11 @@ impl Encoder {
         self.outlet.is_some() && self.corpus.is_on_disk() && !self.reads_ahead()
     }
 
-    /// By all clones together. Absent for a remote corpus, whose reads time out by themselves.
+    /// By all clones together. Absent while only a remote corpus's requests are awaited, which time out by themselves.
+    /// A call to such a corpus can still hang, on this machine's copies or its manifest.
     pub fn reads_made(&self) -> Option<u64> {
-        (!self.reads_ahead()).then(|| self.reads_made.load(Ordering::Relaxed))
+        (!self.reads_ahead() || Arc::weak_count(&self.in_a_call) > 0)
+            .then(|| self.reads_made.load(Ordering::Relaxed))
     }
 
     pub(super) fn corpus(&self) -> &dyn Corpus {
@@ -138,6 +143,7 @@ impl Encoder {
     /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
     pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
         let Some(corpus) = self.corpus.remote() else { return Some(batch) };
+        let _in_a_call = Arc::downgrade(&self.in_a_call);
         let (mut samples, mut bytes) = (Vec::new(), 0);
         for item in &batch.items {
             // An error here is met again, and reported, in its item's turn.
@@ -159,11 +165,13 @@ impl Encoder {
             then(batch);
         };
         corpus.read_ahead(&samples, Box::new(done));
+        self.reads_made.fetch_add(1, Ordering::Relaxed);
         None
     }
 
     /// Encodes a few megabytes at most. After an error the batch can be tried again from where it stopped.
     pub fn advance(&mut self, batch: &mut Batch) {
+        let _in_a_call = Arc::downgrade(&self.in_a_call);
         let (corpus, outlet) = (self.corpus.clone(), self.outlet.clone());
         let (mut pass, mut burst) = (batch.one_pass.take(), std::mem::take(&mut self.burst));
         let bursts = pass.as_mut().map(|pass| {

@@ -1,16 +1,18 @@
 //! Asks each file's holder for its part of the manifest.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
     sync::{Arc, OnceLock},
+    thread,
 };
 
 use super::{
+    activity::STUCK_AFTER,
     deal::Deal,
     link::{Hello, Link, Request},
     parts::Parts,
-    peers::Peer,
+    peers::{PROBE_EVERY, Peer},
     task::{Method, Progress, Task},
     view::Sharing,
 };
@@ -24,6 +26,8 @@ use crate::{
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
 const SMALL_FILES_A_REQUEST: usize = 64;
+/// A holder that was lost so often is not asked again, even if it is back.
+const MOST_LOSSES: u32 = 3;
 
 /// Gathers the parts of some files from their holders.
 pub struct Gathering<'a> {
@@ -48,14 +52,19 @@ enum Outcome {
 impl Gathering<'_> {
     /// Also returns the files that the caller must read itself.
     pub fn run(&self, mut files: Vec<File>) -> Result<(Vec<IndexedFile>, Vec<File>), CorpusError> {
-        let (peers, mut lost) = (self.sharing.peers(&Hello::new(None)), BTreeSet::new());
+        let peers = self.sharing.peers(&Hello::new(None));
+        let mut losses = vec![0; peers.len()];
         // Two machines may have other contents under no version.
         let mut declined = Vec::from_iter(files.extract_if(.., |file| file.stamp.version.is_empty()));
         let mut indexed = Vec::new();
         while !files.is_empty() {
             let mut shares = BTreeMap::<_, Vec<_>>::new();
+            let is_live = Vec::from_iter(
+                peers.iter().zip(&losses).map(|(it, &losses)| !it.is_lost() && losses < MOST_LOSSES),
+            );
+            let mut is_newly_lost = vec![false; peers.len()];
             for file in files.drain(..) {
-                match self.deal.holder(&file.path, peers.len(), |sender| !lost.contains(&sender)) {
+                match self.deal.holder(&file.path, peers.len(), |sender| is_live[sender]) {
                     Some(holder) => shares.entry(holder).or_default().push(file),
                     None => declined.push(file),
                 }
@@ -70,10 +79,15 @@ impl Gathering<'_> {
                     Outcome::Indexed(part) => indexed.push(*part),
                     Outcome::Declined(file) => declined.push(file),
                     Outcome::HolderLost(holder, file) => {
-                        lost.insert(holder);
+                        is_newly_lost[holder] = true;
                         files.push(file);
                     }
                 }
+            }
+            losses.iter_mut().zip(is_newly_lost).for_each(|(count, is_lost)| *count += u32::from(is_lost));
+            if !files.is_empty() {
+                // After an outage of the whole store the others are back by then, and keep their shares.
+                thread::sleep(3 * PROBE_EVERY);
             }
         }
         Ok((indexed, declined))
@@ -168,6 +182,10 @@ impl Gathering<'_> {
         loop {
             match link.receive()? {
                 Progress::Working => {}
+                Progress::Stuck => {
+                    let line = format!("it has read nothing of the corpus for {} s", STUCK_AFTER.as_secs());
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, line));
+                }
                 Progress::Logged { bytes } => {
                     let sealed = link.receive_bounded(bytes)?;
                     if !self.checkpoint.accepts(&sealed) {

@@ -92,7 +92,9 @@ impl Link {
         link.send(hello)?;
         match link.receive()? {
             true => Ok(link),
-            false => Err(io::Error::other("it has not got this corpus, or is of another version")),
+            false => {
+                Err(io::Error::other("it has not got this corpus, cannot read it, or is of another version"))
+            }
         }
     }
 

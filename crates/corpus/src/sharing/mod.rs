@@ -9,10 +9,11 @@
 //! |---|---|
 //! | `view`, `deal` | who the senders are, and which sender holds which file |
 //! | `link`, `peers` | the messages, and calling the other senders until they count as lost |
-//! | `server` | answering them |
+//! | `server`, `activity` | answering them, unless this sender's own work is stuck |
 //! | `task`, `parts`, `gathering` | indexing: asking for a file's part, making it, and gathering all |
 //! | `shelf`, `reader` | samples: the copies that this sender holds, and reading from all |
 
+mod activity;
 mod deal;
 mod gathering;
 mod link;

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::{
+    activity::Activity,
     link::Link,
     task::{Method, Progress, Task},
 };
@@ -47,6 +48,7 @@ pub struct PartMaker {
     benches: Mutex<FxHashMap<u128, Arc<Bench>>>,
     /// How many files are being staged. Each may hold a row group in memory.
     staging_now: (Mutex<usize>, Condvar),
+    pub activity: Activity,
 }
 
 /// The parts of one corpus.
@@ -77,6 +79,7 @@ impl PartMaker {
             staging_root: staging_root.into(),
             benches: Mutex::default(),
             staging_now: Default::default(),
+            activity: Activity::default(),
         }
     }
 
@@ -92,6 +95,9 @@ impl PartMaker {
             scope.spawn(move || _ = finish.send(self.make_all(method, room, tasks).ok()));
             loop {
                 match finished.recv_timeout(HEARTBEAT_EVERY) {
+                    Err(RecvTimeoutError::Timeout) if self.activity.is_stuck() => {
+                        return link.send(&Progress::Stuck).and(Err(io::ErrorKind::TimedOut.into()));
+                    }
                     Err(RecvTimeoutError::Timeout) => link.send(&Progress::Working)?,
                     made => return io::Result::Ok(made.ok().flatten()),
                 }
@@ -122,7 +128,8 @@ impl PartMaker {
         let bench = self.bench_for(method)?;
         let threads = bench.source.remote().map_or(1, |_| SMALL_OBJECTS_AT_ONCE);
         let make = |(number, task)| self.make(&bench, method, room, &task).map(|part| (number, part));
-        let mut parts = on_threads(threads, tasks.into_iter().enumerate().collect(), make)?;
+        let mut parts =
+            self.activity.during(|| on_threads(threads, tasks.into_iter().enumerate().collect(), make))?;
         parts.sort_by_key(|(number, _)| *number);
         Ok((bench, parts.into_iter().map(|(_, part)| part).collect()))
     }
@@ -181,14 +188,16 @@ impl PartMaker {
             encoding: method.encoding,
             is_indexed: false,
         };
-        let meter = ProgressMeter::new(&|_| ());
+        let note_progress = |_| self.activity.note_progress();
+        let meter = ProgressMeter::new(&note_progress);
         let (input, lock) =
             (Input::new(source, file, &meter), || bench.staging.lock_shared(source.location()));
         let read = |input: Input, folder| {
             bench.log.record(|on_sample| IndexedFile::read(input, context, folder, on_sample))
         };
-        let has_room = room
-            .is_some_and(|bytes| *bench.has_room_for_mirrors.get_or_init(|| bench.staging.has_room(bytes)));
+        let has_room = room.is_some_and(|bytes| {
+            *bench.has_room_for_mirrors.get_or_init(|| bench.staging.has_room_for_mirrors(bytes))
+        });
         let made = if FileKind::of(&file.path, method.selection.format).is_staged() {
             let folder = lock()?;
             self.in_its_turn(|| read(input, Some(&folder)))

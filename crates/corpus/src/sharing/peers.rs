@@ -18,7 +18,7 @@ use super::{
 /// Long enough for a sender to be started again, so that a crash costs no second copy of its share.
 const LOST_AFTER: Duration = SILENT_AFTER;
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(50);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
+pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Peer {
     address: String,

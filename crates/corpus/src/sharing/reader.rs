@@ -19,8 +19,9 @@ use super::{
 };
 use crate::reader::{FileCorpus, FileSample, local_concurrency};
 
-/// A read that has waited so long for a copy fails for now, so that the job can say what it waits for.
-const REPORT_AFTER: Duration = Duration::from_secs(30);
+/// A read that has waited so long for a copy fails for now, so that the job can say what it waits for. That is
+/// before the sender would take it for a hang.
+const REPORT_AFTER: Duration = Duration::from_secs(25);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A sender that had none of the mirrors that it was asked for is spared so long.
 const NO_MIRRORS_FOR: Duration = Duration::from_secs(5);
@@ -29,8 +30,8 @@ impl Sharing {
     /// Offers this sender's copies to the others, and reads from theirs what it lacks.
     pub(crate) fn read_through(&self, corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
         let Some((own, holder)) = &self.own else { return corpus };
-        let (digest, share_bytes) = (corpus.digest(), corpus.bytes() / self.senders.len() as u64);
-        let shelf = holder.offer(digest, |is_staging| Shelf::start(corpus.clone(), share_bytes, is_staging));
+        let digest = corpus.digest();
+        let shelf = holder.offer(digest, |staging| Shelf::start(corpus.clone(), staging));
         if corpus.needs_no_other_copies() {
             return Arc::new(SharedCorpus { shelf, others: None });
         }

@@ -4,12 +4,9 @@ use std::{
     io,
     net::{TcpListener, TcpStream},
     path::Path,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use rustc_hash::FxHashMap;
@@ -17,6 +14,7 @@ use rustix::net::{Shutdown, shutdown};
 
 use super::{
     Guard,
+    activity::Activity,
     link::{Hello, Link, Request},
     parts::PartMaker,
     shelf::Shelf,
@@ -39,7 +37,9 @@ pub struct Holder {
     pub parts: PartMaker,
     /// By their manifests' digests.
     shelves: Mutex<FxHashMap<[u8; 32], Arc<Shelf>>>,
-    is_staging: Arc<AtomicBool>,
+    /// Of this sender's whole share.
+    pub staging: Arc<Activity>,
+    pub started_at: SystemTime,
 }
 
 impl ShareServer {
@@ -51,7 +51,12 @@ impl ShareServer {
         staging_root: &Path,
     ) -> Self {
         let parts = PartMaker::new(corpus, staging_root);
-        let holder = Arc::new(Holder { parts, shelves: Mutex::default(), is_staging: Arc::default() });
+        let holder = Arc::new(Holder {
+            parts,
+            shelves: Mutex::default(),
+            staging: Arc::default(),
+            started_at: SystemTime::now(),
+        });
         let listener = Arc::new(listener);
         let accepting = thread::spawn({
             let (holder, listener) = (holder.clone(), listener.clone());
@@ -94,23 +99,19 @@ fn accept(listener: &TcpListener, holder: &Arc<Holder>, guard: &Arc<dyn Guard>) 
 }
 
 impl Holder {
-    pub fn offer(&self, digest: [u8; 32], make: impl FnOnce(Arc<AtomicBool>) -> Arc<Shelf>) -> Arc<Shelf> {
-        let shelf = make(self.is_staging.clone());
+    pub fn offer(&self, digest: [u8; 32], make: impl FnOnce(Arc<Activity>) -> Arc<Shelf>) -> Arc<Shelf> {
+        let shelf = make(self.staging.clone());
         self.shelves.lock().unwrap().insert(digest, shelf.clone());
         shelf
-    }
-
-    pub fn while_staging<T>(&self, stage: impl FnOnce() -> T) -> T {
-        self.is_staging.store(true, Relaxed);
-        let outcome = stage();
-        self.is_staging.store(false, Relaxed);
-        outcome
     }
 
     fn serve(&self, socket: TcpStream, guard: &dyn Guard) -> io::Result<()> {
         let (mut link, hello) = Link::accept(socket, guard)?;
         let shelf = hello.digest.and_then(|digest| self.shelves.lock().unwrap().get(&digest).cloned());
-        let is_taken = hello == Hello::new(hello.digest) && shelf.is_some() == hello.digest.is_some();
+        // A greeting needs no disk, and would make the others take this sender for sound again.
+        let is_stuck = shelf.as_ref().map_or_else(|| self.parts.activity.is_stuck(), |shelf| shelf.hangs());
+        let is_taken =
+            hello == Hello::new(hello.digest) && shelf.is_some() == hello.digest.is_some() && !is_stuck;
         link.send(&is_taken)?;
         loop {
             match (link.receive()?, &shelf) {

@@ -2,10 +2,7 @@
 
 use std::{
     io,
-    sync::{
-        Arc, Condvar, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Condvar, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -14,29 +11,30 @@ use reshuffle_plan::SampleId;
 use reshuffle_samples::{Corpus, ReadError};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::link::{Link, Piece, Supply};
+use super::{
+    activity::{Activity, STUCK_AFTER},
+    link::{Link, Piece, SILENT_AFTER, Supply},
+};
 use crate::{
     CorpusError,
     progress::ProgressMeter,
     reader::{FileCorpus, FileSample},
-    staging::{FILES_AT_ONCE, LEAST_FREE_CORPORA},
+    staging::FILES_AT_ONCE,
 };
 
 /// Far more than a sender reads at once.
 const MOST_BYTES_AN_ANSWER: u64 = 256 << 20;
 /// Readers wait so long for a mirror. The store then serves them until it is whole.
 const MIRROR_WITHIN: Duration = Duration::from_secs(5);
-/// With no byte read for so long, others stage for themselves: this machine's mount may hang.
-const STUCK_AFTER: Duration = Duration::from_secs(60);
 const STAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MIRROR_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Shelf {
     pub corpus: Arc<FileCorpus>,
-    /// Of the corpus, if all senders have the same.
-    share_bytes: u64,
     /// The whole share is being staged by other means.
-    is_staging: Arc<AtomicBool>,
+    staging: Arc<Activity>,
+    /// Reading copies for other senders.
+    answering: Activity,
     work: Mutex<Work>,
     has_work: Condvar,
     /// The dropped samples of each file, which no new copy may keep.
@@ -58,14 +56,14 @@ enum Making {
 }
 
 impl Shelf {
-    pub fn start(corpus: Arc<FileCorpus>, share_bytes: u64, is_staging: Arc<AtomicBool>) -> Arc<Self> {
+    pub fn start(corpus: Arc<FileCorpus>, staging: Arc<Activity>) -> Arc<Self> {
         let now = Instant::now();
         let work =
             Work { queue: Vec::new(), files: FxHashMap::default(), began_at: now, progress_at: now }.into();
         let shelf = Arc::new(Self {
             corpus,
-            share_bytes,
-            is_staging,
+            staging,
+            answering: Activity::default(),
             work,
             has_work: Condvar::new(),
             erased: Mutex::default(),
@@ -81,6 +79,16 @@ impl Shelf {
         if total > MOST_BYTES_AN_ANSWER {
             return Err(io::ErrorKind::InvalidData.into());
         }
+        let (supplies, bytes) = self.answering.during(|| self.read_pieces(pieces, total as usize));
+        link.send_with(&supplies, &bytes)
+    }
+
+    /// Whether an answer has waited for the disk for longer than any caller does.
+    pub fn hangs(&self) -> bool {
+        self.answering.still_for() >= Some(SILENT_AFTER)
+    }
+
+    fn read_pieces(&self, pieces: &[Piece], total_bytes: usize) -> (Vec<Supply>, Vec<u8>) {
         let found =
             Vec::from_iter(pieces.iter().map(|piece| self.corpus.find(piece.sample).ok().map(|it| it.1)));
         for (piece, sample) in pieces.iter().zip(&found) {
@@ -88,7 +96,7 @@ impl Shelf {
                 .iter()
                 .for_each(|it| it.prefetch_copy(piece.offset..piece.offset.saturating_add(piece.bytes)));
         }
-        let (mut bytes, mut end) = (vec![0; total as usize], 0);
+        let (mut bytes, mut end) = (vec![0; total_bytes], 0);
         let supply = |(piece, sample): (&Piece, Option<FileSample>)| match sample {
             Some(sample) if sample.read_copy(piece.offset, &mut bytes[end..][..piece.bytes as usize]) => {
                 end += piece.bytes as usize;
@@ -98,13 +106,14 @@ impl Shelf {
             _ => Supply::Absent,
         };
         let supplies = Vec::from_iter(pieces.iter().zip(found).map(supply));
-        link.send_with(&supplies, &bytes[..end])
+        bytes.truncate(end);
+        (supplies, bytes)
     }
 
     /// Has the copy made from which this piece could not be read. Fails if that has just been tried in vain.
     pub fn want(&self, sample: &FileSample, piece: Piece) -> Result<Supply, ReadError> {
         let is_staged = sample.is_staged();
-        if is_staged && self.is_staging.load(Relaxed) {
+        if is_staged && self.staging.is_getting_on() {
             return Ok(Supply::Later);
         }
         // A mirror of one sample would save nothing in this epoch.
@@ -152,7 +161,7 @@ impl Shelf {
 
     fn is_stuck(&self) -> bool {
         let work = self.work.lock().unwrap();
-        work.progress_at.elapsed() >= STUCK_AFTER && !work.is_idle()
+        work.progress_at.elapsed() >= STUCK_AFTER && !work.is_idle() || self.staging.is_stuck()
     }
 
     fn make_copies(&self) {
@@ -183,10 +192,7 @@ impl Shelf {
             return Ok(());
         }
         let note_progress = |_| self.work.lock().unwrap().progress_at = Instant::now();
-        sample.make_copy(
-            LEAST_FREE_CORPORA.saturating_mul(self.share_bytes),
-            &ProgressMeter::new(&note_progress),
-        )?;
+        sample.make_copy(&ProgressMeter::new(&note_progress))?;
         let erased = self.erased.lock().unwrap().get(sample.path()).cloned().unwrap_or_default();
         erased.into_iter().try_for_each(|sample| self.corpus.erase_copy(sample))?;
         if !sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {

@@ -1,6 +1,6 @@
 //! Who shares a corpus, as one process sees it.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::SystemTime};
 
 use super::{
     deal::Deal,
@@ -35,12 +35,21 @@ impl Sharing {
             .is_some_and(|(own, _)| deal.holder(path, self.senders.len(), |_| true) == Some(*own))
     }
 
-    /// Meanwhile, callers that want a copy which is missing are told to come back.
+    /// Meanwhile, callers that want a copy which is missing are told to come back, for as long as progress is noted.
     pub(crate) fn while_staging<T>(&self, stage: impl FnOnce() -> T) -> T {
         match &self.own {
-            Some((_, holder)) => holder.while_staging(stage),
+            Some((_, holder)) => holder.staging.during(stage),
             None => stage(),
         }
+    }
+
+    pub(crate) fn note_staging_progress(&self) {
+        self.own.iter().for_each(|(_, holder)| holder.staging.note_progress());
+    }
+
+    /// When this sender began to answer the others.
+    pub(crate) fn started_at(&self) -> Option<SystemTime> {
+        self.own.as_ref().map(|(_, holder)| holder.started_at)
     }
 }
 

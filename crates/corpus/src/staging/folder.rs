@@ -5,8 +5,13 @@ use std::{
     io::{self, ErrorKind},
     mem,
     ops::Range,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::SystemTime,
 };
 
 use reshuffle_folder::{
@@ -14,6 +19,7 @@ use reshuffle_folder::{
 };
 use rustc_hash::FxHashSet;
 
+use super::LEAST_FREE_CORPORA;
 use crate::{
     CorpusError, Location,
     manifest::{StagedCopy, StagedFile},
@@ -26,7 +32,11 @@ const COPY_EXTENSION: &str = "samples";
 const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
 
-pub struct StagingFolder(PathBuf);
+pub struct StagingFolder {
+    path: PathBuf,
+    /// What mirrors must leave free, as of the last look at the disk.
+    spared_bytes: AtomicU64,
+}
 
 /// Only one process or thread has this at a time, unless all have it [shared](StagingFolder::lock_shared).
 pub struct LockedFolder<'a> {
@@ -37,22 +47,38 @@ pub struct LockedFolder<'a> {
 impl StagingFolder {
     /// Touches nothing, since most corpora need no staging.
     pub fn new(path: &Path) -> Self {
-        Self(path.into())
+        Self { path: path.into(), spared_bytes: 0.into() }
     }
 
     pub fn path_of(&self, copy: &StagedCopy) -> PathBuf {
-        self.0.join(format!("{:032x}.{COPY_EXTENSION}", u128::from_be_bytes(copy.hash)))
+        self.path.join(format!("{:032x}.{COPY_EXTENSION}", u128::from_be_bytes(copy.hash)))
     }
 
     pub fn mirror_of(&self, file: &File) -> PathBuf {
-        self.0.join(format!("{:032x}.{MIRROR_EXTENSION}", file.fingerprint()))
+        self.path.join(format!("{:032x}.{MIRROR_EXTENSION}", file.fingerprint()))
     }
 
-    /// Whether so much of its disk is free. The folder need not exist.
-    pub fn has_room(&self, bytes: u64) -> bool {
-        let path = std::path::absolute(&self.0).unwrap_or_default();
+    /// Whether mirrors of so many more bytes fit into their part of the disk, together with those of all other corpora
+    /// under the same `--staging`. The folder need not exist.
+    pub fn has_room_for_mirrors(&self, bytes: u64) -> bool {
+        let path = std::path::absolute(&self.path).unwrap_or_default();
         let nearest = path.ancestors().find(|folder| folder.is_dir());
-        nearest.and_then(|folder| free_bytes(&fs::File::open(folder).ok()?)).is_some_and(|free| free >= bytes)
+        let Some(free) = nearest.and_then(|folder| free_bytes(&fs::File::open(folder).ok()?)) else {
+            return false;
+        };
+        let files = entries(path.parent().unwrap_or(&path)).flat_map(|folder| entries(&folder));
+        let mirrors = files.filter(|it| {
+            it.extension().is_some_and(|it| it == MIRROR_EXTENSION || it == UNFINISHED_EXTENSION)
+        });
+        let mirrored: u64 = mirrors.flat_map(fs::metadata).map(|it| it.blocks() * 512).sum();
+        let spared = (free.saturating_add(mirrored) / LEAST_FREE_CORPORA) * (LEAST_FREE_CORPORA - 1);
+        self.spared_bytes.store(spared, Relaxed);
+        free.saturating_sub(bytes) >= spared
+    }
+
+    /// Whether mirrors still keep to their part of the disk, now that this one takes room. Other machines may write there too.
+    pub fn may_keep(&self, mirror: &fs::File) -> bool {
+        free_bytes(mirror) >= Some(self.spared_bytes.load(Relaxed))
     }
 
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
@@ -80,15 +106,15 @@ impl StagingFolder {
     /// Keeps other users from the samples, which earlier versions left open to them.
     pub fn close(&self) {
         // It may be missing, or lie on a disk that is only read.
-        if refuse_planted(&self.0).is_ok() && !belongs_to_another_user(&self.0) {
-            _ = withhold(&self.0, 0o077);
+        if refuse_planted(&self.path).is_ok() && !belongs_to_another_user(&self.path) {
+            _ = withhold(&self.path, 0o077);
         }
     }
 
     /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
     pub fn lock(&self, corpus: &Location, meter: &ProgressMeter) -> Result<LockedFolder<'_>, CorpusError> {
         self.create(corpus)?;
-        let lock = meter.lock(&self.0.join("lock")).map_err(CorpusError::writing(&self.0))?;
+        let lock = meter.lock(&self.path.join("lock")).map_err(CorpusError::writing(&self.path))?;
         let locked = LockedFolder { folder: self, lock };
         locked.remove_files(UNFINISHED_EXTENSION, |_| true);
         Ok(locked)
@@ -97,17 +123,18 @@ impl StagingFolder {
     /// For making one copy, beside others who do so.
     pub fn lock_shared(&self, corpus: &Location) -> Result<LockedFolder<'_>, CorpusError> {
         self.create(corpus)?;
-        let lock = no_follow().read(true).write(true).create(true).truncate(false).open(self.0.join("lock"));
+        let lock =
+            no_follow().read(true).write(true).create(true).truncate(false).open(self.path.join("lock"));
         let lock = lock.and_then(|lock| lock.lock_shared().map(|()| lock));
-        Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.0))? })
+        Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.path))? })
     }
 
     fn create(&self, corpus: &Location) -> Result<(), CorpusError> {
-        corpus.refuse_path_inside("the staging folder", &self.0)?;
+        corpus.refuse_path_inside("the staging folder", &self.path)?;
         // Other users may keep their own folders beside this one.
-        create_parents(&self.0)
-            .and_then(|()| create_folder(&self.0, 0o700))
-            .map_err(CorpusError::writing(&self.0))?;
+        create_parents(&self.path)
+            .and_then(|()| create_folder(&self.path, 0o700))
+            .map_err(CorpusError::writing(&self.path))?;
         self.close();
         Ok(())
     }
@@ -116,13 +143,21 @@ impl StagingFolder {
 impl LockedFolder<'_> {
     /// A new place at which to write a copy, until it is whole.
     pub fn unfinished_path(&self) -> PathBuf {
-        self.folder.0.join(format!("{:016x}.{UNFINISHED_EXTENSION}", unique_number()))
+        self.folder.path.join(format!("{:016x}.{UNFINISHED_EXTENSION}", unique_number()))
     }
 
     /// Frees the room of copies that were made of an earlier state of the corpus.
     pub fn keep_only(&self, staged: &[StagedFile]) {
         let wanted: FxHashSet<_> = staged.iter().map(|staged| self.folder.path_of(&staged.copy)).collect();
         self.remove_files(COPY_EXTENSION, |path| !wanted.contains(path));
+    }
+
+    pub fn remove_if_older<'f>(&self, staged: impl Iterator<Item = &'f StagedFile>, than: SystemTime) {
+        for path in staged.map(|staged| self.folder.path_of(&staged.copy)) {
+            if fs::metadata(&path).and_then(|it| it.modified()).is_ok_and(|at| at < than) {
+                _ = fs::remove_file(path);
+            }
+        }
     }
 
     pub fn keep_only_mirrors_of<'f>(&self, files: impl Iterator<Item = &'f File>) {
@@ -145,22 +180,26 @@ impl LockedFolder<'_> {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => self.no_room(
                 format!("{name} did not fit ({cause}), and text takes about 1.4 times its compressed size"),
             ),
-            _ => CorpusError::writing(&self.folder.0)(cause),
+            _ => CorpusError::writing(&self.folder.path)(cause),
         }
     }
 
-    fn no_room(&self, shortage: String) -> CorpusError {
-        CorpusError::NoRoomToStage { folder: self.folder.0.clone(), shortage }
+    pub fn no_room(&self, shortage: String) -> CorpusError {
+        CorpusError::NoRoomToStage { folder: self.folder.path.clone(), shortage }
     }
 
     /// A file that cannot be removed costs only its room.
     fn remove_files(&self, extension: &str, is_unwanted: impl Fn(&Path) -> bool) {
-        for path in fs::read_dir(&self.folder.0).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        for path in entries(&self.folder.path) {
             if path.extension().is_some_and(|found| found == extension) && is_unwanted(&path) {
                 _ = fs::remove_file(path);
             }
         }
     }
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
 /// Of the file system that holds `file`.

@@ -10,6 +10,10 @@ use std::{
 };
 
 use reshuffle_folder::create_anew;
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 
 use super::LockedFolder;
 use crate::{
@@ -22,17 +26,17 @@ use crate::{
 /// Workers may share the disk, and with the usual spare all of them take three times the corpus.
 pub const LEAST_FREE_CORPORA: u64 = 5;
 /// A file takes at least a block, and ext4 has one inode for so many bytes.
-const LEAST_FILE_BYTES: u64 = 16 << 10;
+pub const LEAST_FILE_BYTES: u64 = 16 << 10;
 /// A smaller corpus is read again in no time.
 pub const LEAST_MIRRORED_BYTES: u64 = 8 << 20;
 
-/// How much of the disk must be free for mirrors of these objects. `None` if they are not worth any.
+/// The room that mirrors of these objects take. `None` if they are not worth any.
 pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
     let in_place = || files.iter().filter(|file| !FileKind::of(&file.path, format).is_staged());
     let is_worth_it =
         in_place().map(|file| file.stamp.bytes).fold(0, u64::saturating_add) >= LEAST_MIRRORED_BYTES;
     let bytes = in_place().map(|file| file.stamp.bytes.max(LEAST_FILE_BYTES)).fold(0, u64::saturating_add);
-    is_worth_it.then_some(bytes.saturating_mul(LEAST_FREE_CORPORA))
+    is_worth_it.then_some(bytes)
 }
 
 /// Reads the whole object, in large ranges.
@@ -51,11 +55,19 @@ pub fn mirroring<T>(
 ) -> Result<T, CorpusError> {
     let (unfinished, is_whole) = (folder.unfinished_path(), AtomicBool::new(true));
     let Ok(mirror) = create_anew(&unfinished, 0o600) else { return read(input) };
+    // The room is taken first, so that all who mirror at once see one another. Not every file system can do that.
+    let reserved = fallocate(&mirror, FallocateFlags::KEEP_SIZE, 0, input.size());
+    if matches!(reserved, Err(Errno::NOSPC | Errno::DQUOT)) || !folder.folder.may_keep(&mirror) {
+        drop(mirror);
+        _ = fs::remove_file(&unfinished);
+        return read(input);
+    }
     let keep =
         |offset, bytes: &[u8]| _ = is_whole.fetch_and(mirror.write_all_at(bytes, offset).is_ok(), Relaxed);
     let outcome = read(Input { on_read: Some(&keep), ..input });
     let is_kept = outcome.is_ok()
         && is_whole.into_inner()
+        && (reserved.is_ok() || folder.folder.may_keep(&mirror))
         && fs::rename(&unfinished, folder.folder.mirror_of(input.file)).is_ok();
     if !is_kept {
         _ = fs::remove_file(&unfinished);

@@ -9,6 +9,8 @@ mod restore;
 mod writer;
 
 pub use folder::{LockedFolder, StagingFolder};
-pub use mirror::{LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
+pub use mirror::{
+    LEAST_FILE_BYTES, LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors,
+};
 pub use restore::restore;
 pub use writer::{FILES_AT_ONCE, stage_file};
