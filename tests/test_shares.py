@@ -135,7 +135,7 @@ def test_the_share_of_a_sender_whose_disk_hangs_is_taken_over(site, folder, stor
     for copy in copies(site.folder, "c"):
         os.mkfifo(pipe := copy.with_name("pipe"))
         pipe.rename(copy)
-    descriptors = Path(f"/proc/{machines[2].nodes()['sender'].pid}/fd")
+    descriptors = Path(f"/proc/{machines[2].nodes()['sender']}/fd")
     wait_until(
         lambda: not any(".samples" in os.path.realpath(it) for it in descriptors.iterdir()),
         "the sender has closed the real copies",
