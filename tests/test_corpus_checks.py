@@ -164,3 +164,37 @@ def test_a_cached_manifest_from_before_a_check_does_not_vouch_for_a_new_job(monk
         objects.clear()
         objects |= TWO_SETS
         assert_refused(plan_of("s3://bucket", "--validation", "val"), "twice")
+
+
+def test_a_set_that_has_lost_its_first_shards_is_refused(folder):
+    write(folder, {f"shard-{number:04}.tar": TAR for number in range(2, 8)})
+    assert_refused(["index", folder], "shard-0001.tar is missing", GAP)
+
+
+@pytest.mark.parametrize("ending", [".tar.idx", "_stats.json"])
+def test_an_index_shows_that_the_last_shard_is_missing(folder, ending):
+    write(folder, {"0.tar": TAR, f"0{ending}": b"", f"1{ending}": b""})
+    assert_refused(["index", folder], f"1{ending}", "missing", "--exclude")
+    assert indexed(folder, "--exclude", f"1{ending}")[0] == 1
+
+
+def test_a_shard_is_held_to_the_count_that_img2dataset_has_written(folder):
+    write(folder, {"0.tar": TAR, "0_stats.json": {"count": 3, "successes": 1}})
+    assert indexed(folder)[0] == 1
+    write(folder, {"0_stats.json": {"count": 3, "successes": 2}})
+    assert_refused(["index", folder], "0.tar", "1 of the 2")
+
+
+def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):
+    write(folder, {"a.ds": bytes(8), "test/b.ds": bytes(8), "test/b.ds.index": bytes(8)})
+    assert indexed(folder, "--format=tokens", "--window=4", "--token-bytes=2", "--train-on=test")[0] == 2
+
+
+def test_index_mends_a_large_manifest_though_no_file_has_changed(folder, tmp_path):
+    write(folder, {"a.jsonl": LINE * 70_000})
+    indexed(folder, "--manifest", manifest := tmp_path / "manifest")
+    with manifest.open("r+b") as file:
+        file.seek(100_000)
+        file.write(damage := b"damage" * 100)
+    assert indexed(folder, "--manifest", manifest)[0] == 70_000
+    assert damage not in manifest.read_bytes()

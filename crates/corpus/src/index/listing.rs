@@ -105,7 +105,13 @@ impl<'a> Sieve<'a> {
     fn is_token_index(&self, path: &[u8]) -> bool {
         self.selection.format == Format::Tokens
             && (matches!(Sidecar::of(path), Some((Sidecar::TokenIndex, _))) || path.ends_with(b".ds.index"))
-            && !self.train_on.matches(path)
+            && !self.trains_on_the_ending_of(path)
+    }
+
+    /// A `--train-on` for a folder or a stem means the token files there, and not their indexes.
+    fn trains_on_the_ending_of(&self, path: &[u8]) -> bool {
+        let as_tokens = [&path[..path.len() - extension(path).len()], b"bin"].concat();
+        self.train_on.matches(path) && !self.train_on.matches(&as_tokens)
     }
 
     /// Whether a file that is marked as no data looks like the data, and no reader of its format would pass over it.
@@ -256,7 +262,9 @@ impl Listing {
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let outer_lists = OuterLists::find(source, selection)?;
         let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
-        let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
+        let describes_others =
+            |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();
+        let found = Vec::from_iter(files.iter().filter(describes_others).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {

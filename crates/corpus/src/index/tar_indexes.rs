@@ -8,8 +8,10 @@ use crate::{
     source::File,
 };
 
+/// img2dataset counts each shard's samples in such a file.
+const STATS_ENDING: &str = "_stats.json";
 /// What Energon, DALI, img2dataset and checksum tools add to a tar shard's name or stem.
-const ENDINGS: [&str; 5] = [".idx", ".index", "_stats.json", ".md5", ".sha256"];
+const ENDINGS: [&str; 5] = [".idx", ".index", STATS_ENDING, ".md5", ".sha256"];
 /// What open_clip and Spark leave in a folder of shards.
 const FOLDER_NOTES: [&str; 2] = ["__len__", "_SUCCESS"];
 
@@ -30,6 +32,22 @@ pub fn extract(files: &mut Vec<File>, train_on: &Filter) -> Vec<File> {
     files
         .extract_if(.., |file| describes_shards(&file.path) && !train_on.matches_itself(&file.path))
         .collect()
+}
+
+/// The plain shard whose samples this file may count.
+pub fn counted_by(path: &[u8]) -> Option<Vec<u8>> {
+    Some([path.strip_suffix(STATS_ENDING.as_bytes())?, b".tar"].concat())
+}
+
+/// Among the files that [`extract`] has left, one that describes a shard which is numbered like the others, and absent.
+pub fn find_orphan(files: &[File], is_waived: impl Fn(&[u8]) -> bool) -> Option<&File> {
+    let without_digits = |stem: &[u8]| Vec::from_iter(stem.iter().copied().filter(|it| !it.is_ascii_digit()));
+    let shards = files.iter().filter(|file| FileKind::by_name(&file.path).is_shard());
+    let patterns: FxHashSet<_> = shards.map(|shard| without_digits(stem(&shard.path))).collect();
+    files.iter().find(|file| {
+        let mut owners = ENDINGS.iter().filter_map(|ending| file.path.strip_suffix(ending.as_bytes()));
+        owners.any(|owner| patterns.contains(&without_digits(stem(owner)))) && !is_waived(&file.path)
+    })
 }
 
 fn stem(path: &[u8]) -> &[u8] {

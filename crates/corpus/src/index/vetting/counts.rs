@@ -3,11 +3,17 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserialize;
+
+use super::{Vetting, if_readable};
 use crate::{
+    CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::FileKind,
     formats::{Excluded, Exclusions, UsualEnds},
     hashing::IndexedFile,
+    index::tar_indexes,
+    parallel::on_threads,
     source::Source,
 };
 
@@ -30,6 +36,29 @@ pub fn find_cut(
 }
 
 impl Counts {
+    /// Adds those that img2dataset has written beside each shard.
+    pub(super) fn with_stats(mut self, corpus: &Vetting) -> Result<Self, CorpusError> {
+        #[derive(Deserialize)]
+        struct Stats {
+            successes: u64,
+        }
+        let is_judged = |shard: &Vec<u8>| {
+            corpus.file(shard).is_some() && corpus.kind(shard).is_shard() && !corpus.is_waived(shard)
+        };
+        let stats = corpus
+            .records
+            .iter()
+            .filter_map(|it| Some((it, tar_indexes::counted_by(&it.path).filter(is_judged)?)));
+        let counts = on_threads(corpus.source.useful_concurrency(), stats.collect(), |(file, shard)| {
+            let json = if_readable(corpus.input(file).read(0..file.stamp.bytes))?;
+            let stats = json.and_then(|json| serde_json::from_slice::<Stats>(&json).ok());
+            Ok::<_, CorpusError>(stats.map(|it| (shard, (it.successes, corpus.source.name(&file.path)))))
+        })?;
+        // A list may have been made after the shards were filtered.
+        counts.into_iter().flatten().for_each(|(shard, count)| _ = self.0.entry(shard).or_insert(count));
+        Ok(self)
+    }
+
     /// A shard with more samples than its list counts has lost none. Other readers may count the entries that are no data.
     pub fn find_short(
         &self,

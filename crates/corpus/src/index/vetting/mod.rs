@@ -85,7 +85,7 @@ impl Vetting<'_> {
             notices: configs.notice().into_iter().chain(of_tokens).collect(),
             exclusions: listed_files::exclusions(self, &lists),
             token_bytes,
-            counts: listed_files::counts(self, &lists),
+            counts: listed_files::counts(self, &lists).with_stats(self)?,
             configs,
         })
     }

@@ -258,7 +258,11 @@ fn possible_ranges(first: Shard, present: &BTreeSet<u32>) -> Vec<RangeInclusive<
     let is_a_task =
         (first.prefix.starts_with(b"part-") && first.digits >= 5) || folder_of(first.path).contains(&b'=');
     let may_skip = is_a_task || first.is_a_date() || first.has_a_unit();
-    Vec::from_iter((is_a_counter && !may_skip).then_some(first.number..=last))
+    // Writers count from 0 or 1. A set that begins far beyond that is a chosen part of a larger one.
+    let has_lost_its_start =
+        first.is_called_a_shard() && first.is_padded() && first.number as usize <= present.len() / 2;
+    let start = if has_lost_its_start { first.number.min(1) } else { first.number };
+    Vec::from_iter((is_a_counter && !may_skip).then_some(start..=last))
 }
 
 /// Each group is sorted by number.

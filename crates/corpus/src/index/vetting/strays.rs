@@ -15,6 +15,7 @@ use crate::{
     index::{
         held_out::{is_training, names_a_split},
         records::under,
+        tar_indexes,
     },
     parallel::on_threads,
     source::File,
@@ -37,6 +38,7 @@ pub fn find(corpus: &Vetting, card_names_tables: bool) -> Verdict {
         return Ok(None);
     }
     find_chunks(corpus)
+        .or_else(|| find_index_of_no_shard(corpus))
         .or_else(|| find_whole_split(corpus))
         .map_or_else(|| find_by_contents(corpus, card_names_tables), |it| Ok(Some(it)))
 }
@@ -60,6 +62,13 @@ fn find_chunks(corpus: &Vetting) -> Option<Doubt> {
             format!("is a chunk of many samples in {format}'s format, which reshuffle does not read");
         Some(Doubt::new(DoubtKind::UnreadFormat, corpus.source.name(&chunk.path), problem))
     })
+}
+
+/// Nothing else shows that the last shard of a set is missing.
+fn find_index_of_no_shard(corpus: &Vetting) -> Option<Doubt> {
+    let index = tar_indexes::find_orphan(corpus.files, |path| corpus.is_waived(path))?;
+    let problem = "describes a tar shard that is missing or left out, and would be a sample itself";
+    Some(Doubt::new(DoubtKind::NotData, corpus.source.name(&index.path), problem))
 }
 
 /// A few containers, one of which is named as `train.h5` and `x_train.npy` are.
