@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from cluster import status_at, wait_until
+from cluster import status_at
 from launches import assert_refused_by_all, finish, train
 from recipes import command
 from test_named_launch import epochs_in, go_on

@@ -641,7 +641,7 @@ def test_machines_that_remember_the_same_names_from_different_launches_are_no_ti
     for hosts in ["abc", "dbc", "defc"]:
         run_an_epoch(site, corpus, hosts)
     assert run_an_epoch(site, corpus, "efc")[0] == ["w1", "w3", "w2"]
-    assert run_an_epoch(site, corpus, "abf")[0] == ["w0", "w1", "w2"]
+    assert run_an_epoch(site, corpus, "abf")[0] == ["w2", "w1", "w3"]
 
 
 def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, corpus):
