@@ -198,3 +198,23 @@ def test_index_mends_a_large_manifest_though_no_file_has_changed(folder, tmp_pat
         file.write(damage := b"damage" * 100)
     assert indexed(folder, "--manifest", manifest)[0] == 70_000
     assert damage not in manifest.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right corpus may have the very same files")
+@pytest.mark.parametrize(
+    "paths",
+    ["shard-0000.jsonl shard-0001.jsonl", "0001.csv 0002.csv", "train/0.jsonl B/0.jsonl"],
+    ids=["no last shard", "tables of examples", "an oddly named split"],
+)
+def test_a_fault_that_no_file_shows_is_refused(folder, paths):
+    write(folder, dict.fromkeys(paths.split(), b"1,2\n" * 40 if "csv" in paths else LINE))
+    assert_refused(["index", folder])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the folders above the real path are asked"
+)
+def test_a_list_above_a_link_to_the_corpus_holds_its_files_out(folder):
+    write(folder, {"real/1.wav": b"1", "real/2.wav": b"2", "speech/testing_list.txt": b"yes/2.wav"})
+    (folder / "speech/yes").symlink_to(folder / "real")
+    assert_refused(["index", folder / "speech/yes"], "2.wav", "held out")

@@ -163,3 +163,9 @@ def test_google_is_asked_for_the_bytes_as_they_are_stored(store, folder):
     write(folder / "bucket", {"c.jsonl.gz": gzip.compress(LINE)})
     store.interfere = unpack
     assert indexed("gs://bucket/c.jsonl.gz")[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first reading defines the corpus")
+def test_wrong_bytes_under_the_right_headers_are_not_indexed(store):
+    store.tamper = lambda status, body, headers: (status, body.replace(b"1", b"2"), headers)
+    assert_refused(["index", f"{store.url}/bucket/a.jsonl"])
