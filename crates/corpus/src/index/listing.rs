@@ -11,19 +11,37 @@ use std::{
 use rayon::prelude::*;
 
 use super::{
+    options::IndexOptions,
     records::{self, Listed},
     tar_indexes,
     vetting::OuterLists,
 };
 use crate::{
-    CorpusError, Format, IndexStage, Selection,
+    CorpusError, Format, IndexStage, Manifest, Selection,
     file_kind::{FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
     filter::Filter,
     key::printable,
-    manifest::{Files, Findings},
+    manifest::{Files, Findings, Origin},
     progress::ProgressMeter,
     source::{File, Source},
 };
+
+/// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
+/// before it begins on a cached manifest. No file need be hashed again for that.
+const CHECKS: u32 = 0x7665_7401;
+const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
+
+fn with_checks(fingerprint: u128) -> u128 {
+    u128::from(CHECKS) << CHECKS_SHIFT | fingerprint & ((1 << CHECKS_SHIFT) - 1)
+}
+
+/// Whether all of this version's checks were made when the manifest was.
+pub fn has_todays_checks(manifest: &Manifest) -> bool {
+    match manifest.origin() {
+        Origin::Files(files) => files.fingerprint == with_checks(files.fingerprint),
+        _ => manifest.parts().iter().all(|part| has_todays_checks(&part.manifest)),
+    }
+}
 
 pub struct Listing {
     /// Sorted by path.
@@ -88,7 +106,13 @@ impl<'a> Sieve<'a> {
     fn is_token_index(&self, path: &[u8]) -> bool {
         self.selection.format == Format::Tokens
             && (matches!(Sidecar::of(path), Some((Sidecar::TokenIndex, _))) || path.ends_with(b".ds.index"))
-            && !self.train_on.matches(path)
+            && !self.trains_on_the_ending_of(path)
+    }
+
+    /// A `--train-on` for a folder or a stem means the token files there, and not their indexes.
+    fn trains_on_the_ending_of(&self, path: &[u8]) -> bool {
+        let as_tokens = [&path[..path.len() - extension(path).len()], b"bin"].concat();
+        self.train_on.matches(path) && !self.train_on.matches(&as_tokens)
     }
 
     /// Whether a file that is marked as no data looks like the data, and no reader of its format would pass over it.
@@ -207,17 +231,29 @@ pub fn is_unchanged(
     })?;
     let outer_lists = OuterLists::find(source, &indexed.selection)?;
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
-    Ok(!is_in_question.into_inner() && sum == indexed.fingerprint)
+    Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
+}
+
+/// Every file that `--exclude` lets through, whatever it holds.
+pub fn all_files(
+    source: &dyn Source,
+    selection: &Selection,
+    meter: &ProgressMeter,
+) -> Result<Vec<File>, CorpusError> {
+    Sieve::new(selection)?.list_sorted(source, meter)
 }
 
 impl Listing {
     pub fn of(
         source: &dyn Source,
-        selection: &Selection,
+        options: &IndexOptions,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let sieve = Sieve::new(selection)?;
-        let files = sieve.list_sorted(source, meter)?;
+        let sieve = Sieve::new(&options.selection)?;
+        let mut files = sieve.list_sorted(source, meter)?;
+        if !options.unlisted.is_empty() {
+            files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));
+        }
         Self::among(files, sieve, source, meter)
     }
 
@@ -238,8 +274,10 @@ impl Listing {
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let outer_lists = OuterLists::find(source, selection)?;
-        let fingerprint = fingerprint.wrapping_add(outer_lists.fingerprint());
-        let found = Vec::from_iter(files.iter().filter(|file| is_record(file)).cloned());
+        let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
+        let describes_others =
+            |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();
+        let found = Vec::from_iter(files.iter().filter(describes_others).cloned());
         let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {

@@ -3,6 +3,8 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use reshuffle_folder::{create_anew, refuse_planted};
@@ -12,6 +14,9 @@ use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path, file_kind::marks,
     progress::ProgressMeter, source::LoneObject,
 };
+
+const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
+const BETWEEN_DENIALS: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct SharedManifest(pub ObjectUrl);
@@ -37,9 +42,34 @@ impl SharedManifest {
         fetched
     }
 
+    /// As [`fetch`](Self::fetch), for a caller that will then [`publish`](Self::publish) one.
+    ///
+    /// S3 denies a missing object to keys that may not list. So a denial counts as that if it repeats, and neither a
+    /// listing nor a made-up name is answered otherwise. If the manifest is there after all, the write's condition keeps it.
+    pub fn fetch_before_writing(&self) -> Result<Option<Manifest>, CorpusError> {
+        let is_made_up_denied = || {
+            LoneObject::new(&self.beside("none").0).and_then(|it| it.exists()).is_err_and(|it| it.is_denied())
+        };
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            match self.fetch() {
+                Err(error) if error.is_denied() && is_made_up_denied() && !self.is_listed()? => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_listed(&self) -> Result<bool, CorpusError> {
+        Ok(self.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty)))
+    }
+
     /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
     pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        self.upload(manifest.path())?;
+        // Indexing may have taken hours, and not every store honours the write's condition.
+        if !LoneObject::new(&self.0)?.exists().is_ok_and(|exists| exists) {
+            self.upload(manifest.path())?;
+        }
         self.fetch()?
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
@@ -53,6 +83,34 @@ impl SharedManifest {
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         let mut bytes = Vec::new();
         Ok(LoneObject::new(&self.0)?.download(&mut bytes, &self.path_of_copy())?.then_some(bytes))
+    }
+
+    /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
+    ///
+    /// S3 denies a missing object to keys that may not list. So a denial means that only if no listing shows the
+    /// object, a made-up name is denied too, and the denial repeats while this manifest is served.
+    pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
+        let (file, made_up) = (self.beside(extension), self.beside(&format!("{extension}.none")));
+        let exists = |object: &Self| LoneObject::new(&object.0)?.exists();
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            let denial = match file.read() {
+                Err(error) if error.is_denied() => error,
+                outcome => return outcome,
+            };
+            let may_be_missing = exists(self).is_ok()
+                && exists(&made_up).is_err_and(|it| it.is_denied())
+                && !file.is_listed()?;
+            if !may_be_missing {
+                return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
+            }
+        }
+        Ok(None)
+    }
+
+    /// What follows this URL in each object's that begins with it. `None` if they may not be listed.
+    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
+        LoneObject::new(&self.0)?.endings()
     }
 
     /// Does nothing if another has come first.

@@ -63,6 +63,10 @@ impl From<object_store::Error> for Failure {
         let cause = match (status_line, code) {
             (Some(status), Some(code)) => format!("{status} ({code})"),
             (Some(status), None) => status.into(),
+            // The parser quotes what it cannot read.
+            (None, _) if chain.iter().any(|error| error.is::<quick_xml::DeError>()) => {
+                "its answer cannot be parsed".into()
+            }
             // A URL's query may hold a signature.
             (None, _) => root.split('?').next().unwrap_or_default().into(),
         };
@@ -93,6 +97,13 @@ impl Failure {
         matches!(self.any_status(), Some(408 | 500 | 502..))
             || matches!(self.login, Some(LoginError::NoAnswer | LoginError::NotFound))
             || self.is_network && !self.is_cut_short
+    }
+
+    /// A machine with no credentials at all is not this.
+    pub fn is_outage_of_the_login(&self) -> bool {
+        matches!(self.login, Some(LoginError::NoAnswer | LoginError::Status(_)))
+            && self.is_outage()
+            && !self.is_throttling()
     }
 
     fn any_status(&self) -> Option<u16> {

@@ -1,10 +1,10 @@
 //! One object that is no part of a corpus, and is written once: a manifest that machines share.
 
-use std::{fs, io::Write, os::unix::fs::FileExt, path::Path};
+use std::{fs, io::Write, os::unix::fs::FileExt, path::Path, thread, time::Duration};
 
-use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart};
+use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart, list::PaginatedListOptions};
 
-use super::{Objects, client::block_on, failure::Failure};
+use super::{Objects, client::block_on};
 use crate::{
     CorpusError, ObjectUrl,
     source::{Patience, Source},
@@ -14,6 +14,8 @@ const PART_BYTES: usize = 16 << 20;
 const PARTS_AT_ONCE: usize = 2;
 /// A request must be sent before its reply counts as late.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
+const CONFLICT_RETRIES: u32 = 5;
+const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct LoneObject<'a> {
     url: &'a ObjectUrl,
@@ -23,6 +25,31 @@ pub struct LoneObject<'a> {
 impl<'a> LoneObject<'a> {
     pub fn new(url: &'a ObjectUrl) -> Result<Self, CorpusError> {
         Ok(Self { url, bucket: Objects::new(&url.of_bucket(), Patience::Waits)? })
+    }
+
+    pub fn exists(&self) -> Result<bool, CorpusError> {
+        Ok(block_on(self.bucket.head(self.url.path().as_bytes()))?.is_some())
+    }
+
+    /// What follows its name in each name that begins with it. `None` if the store or the keys allow no such listing.
+    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
+        let Some(pages) = &self.bucket.client.pages else { return Ok(None) };
+        let start = self.bucket.object(self.url.path().as_bytes())?;
+        let (mut endings, mut options) = (Vec::new(), PaginatedListOptions::default());
+        loop {
+            let page =
+                self.bucket.retrier.ask(|| pages.list_paginated(Some(start.as_ref()), options.clone()));
+            let page = match block_on(page).map_err(|it| it.about(self.url.to_string(), self.url.store)) {
+                Err(error) if !error.is_transient() => return Ok(None),
+                page => page?,
+            };
+            let names = page.result.objects.iter().map(|it| it.location.as_ref());
+            endings.extend(names.filter_map(|name| name.strip_prefix(start.as_ref())).map(String::from));
+            options.page_token = page.page_token.filter(|token| !token.is_empty());
+            if options.page_token.is_none() {
+                return Ok((!self.bucket.client.raw_pages.take_last().is_truncated).then_some(endings));
+            }
+        }
     }
 
     /// Copies it into `file`, which lies at `path`. Returns whether it exists.
@@ -46,10 +73,14 @@ impl<'a> LoneObject<'a> {
             let unreadable = |cause| object_store::Error::Generic { store: "file", source: Box::new(cause) };
             file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(unreadable)
         };
-        let upload = async || {
+        let upload = async |is_conditional: bool| {
             if size <= MAX_REQUEST_BYTES || self.url.store.is_web() {
                 // The client of a web server adds the condition itself.
-                let mode = if self.url.store.is_web() { PutMode::Overwrite } else { PutMode::Create };
+                let mode = if is_conditional && !self.url.store.is_web() {
+                    PutMode::Create
+                } else {
+                    PutMode::Overwrite
+                };
                 return store
                     .put_opts(&object, PutPayload::from(read(0, size)?), mode.into())
                     .await
@@ -73,9 +104,28 @@ impl<'a> LoneObject<'a> {
                 finished => finished.map(drop),
             }
         };
-        match block_on(self.bucket.retrier.ask(upload)) {
-            Ok(()) | Err(Failure { status: Some(304 | 409 | 412), .. }) => Ok(()),
-            Err(failure) => Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+        let write = |is_conditional| block_on(self.bucket.retrier.ask(|| upload(is_conditional)));
+        let (mut outcome, mut retries) = (write(true), 1..=CONFLICT_RETRIES);
+        loop {
+            let Err(failure) = outcome else { return Ok(()) };
+            outcome = match (failure.status, retries.next()) {
+                (Some(304 | 412), _) => return Ok(()),
+                (Some(409), _) if self.exists().is_ok_and(|exists| exists) => return Ok(()),
+                // From S3 it means that another write was under way, which may have failed.
+                (Some(409), Some(retry)) => {
+                    thread::sleep(CONFLICT_PAUSE * retry);
+                    write(true)
+                }
+                // The store takes no condition.
+                (Some(501), Some(1)) => {
+                    if self.exists()? {
+                        Ok(())
+                    } else {
+                        write(false)
+                    }
+                }
+                _ => return Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+            };
         }
     }
 }

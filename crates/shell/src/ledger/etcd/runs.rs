@@ -31,7 +31,7 @@ pub(super) struct RunKeys {
     pub prefix: String,
     parts: Parts,
     /// etcd's revision when one of them was last written.
-    revision: u64,
+    pub revision: u64,
 }
 
 impl RunKeys {
@@ -99,7 +99,7 @@ impl Etcd {
     }
 
     /// Where 0.1.0 and 0.2.0 kept the record.
-    fn old_prefix(&self) -> String {
+    pub(super) fn old_prefix(&self) -> String {
         format!("{}{RECORD}", self.root)
     }
 }
