@@ -31,8 +31,8 @@ def drop(cluster, key):
 
 
 def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, tmp_path):
-    cluster, pair = up(3, "--evict-after", "3s"), ["w0", "w1"]
-    folders = {Path(cluster.nodes[name]["dir"]): tmp_path / f"{name}.old" for name in ("m0", *pair)}
+    cluster, pair = up(3), ["w0", "w1"]
+    folders = {Path(cluster.nodes[name]["dir"]): tmp_path / f"{name}.old" for name in ("m0", *cluster.workers)}
     cluster.epoch(0)
     for name in cluster.nodes:
         cluster.kill(name)
@@ -41,10 +41,10 @@ def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, t
     for name in cluster.nodes:
         cluster.restart(name)
     wait_until(lambda: status_of(cluster, "m0").get("leads"), "the job goes on")
-    cluster.kill("w2")
+    cluster.command("members", "remove", "w2")
     first = cluster.epoch(1, pair)["w0"].members
 
-    for name in set(cluster.nodes) - {"w2"}:
+    for name in cluster.nodes:
         cluster.kill(name)
     for folder, backup in folders.items():
         shutil.rmtree(folder)
