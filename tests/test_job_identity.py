@@ -8,9 +8,9 @@ import time
 
 import pytest
 
-from cluster import status_at
+from cluster import Cluster, status_at
 from launches import assert_refused_by_all, finish, train
-from recipes import command
+from recipes import command, read
 from test_named_launch import epochs_in, go_on
 
 NAMED = ("--job", "mine", "--readers", 6)
@@ -22,16 +22,20 @@ def succeed(*arguments):
     assert done.returncode == 0, done.stderr
 
 
+def anywhere():
+    """The flag that confirms a change of a job with no `--manifest`."""
+    return ["--on-disks-only"] * ("--on-disks-only" in command("corpus", "job", "drop", "--help").stdout)
+
+
 def run_and_drop(site, corpus, hosts, *flags, add=False):
     """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
     train(machines := site.launch(hosts, *flags), 0, corpus)
     change = ["corpus", f"127.0.0.1:{site.port}"]
-    anywhere = ["--on-disks-only"] * ("--on-disks-only" in command("corpus", "--help").stdout)
     if add:
         write_later(site.folder / "corpus/added", b"added")
-        succeed(*change, *anywhere, "add", f"more={site.folder}/corpus")
+        succeed(*change, "add", *anywhere(), f"more={site.folder}/corpus")
     (site.folder / "keys").write_text(gone := min(corpus))
-    succeed(*change, *anywhere, "drop", "--keys", site.folder / "keys")
+    succeed(*change, "drop", *anywhere(), "--keys", site.folder / "keys")
     left = {key: corpus[key] for key in corpus if key != gone} | ({"more/added": b"added"} if add else {})
     train(machines, 1, left)
     finish(machines)
@@ -306,3 +310,47 @@ def test_a_former_head_names_no_offset(site, corpus):
         ["5"],
         [],
     ]
+
+
+def test_two_machines_wild_ids_do_not_keep_later_launches_from_taking_effect(site, corpus, tmp_path):
+    go_on(site, corpus, "abc", 0)
+    for note in (tmp_path / host / "run-0/launch.json" for host in "bc"):
+        note.write_text(json.dumps(json.loads(note.read_text()) | {"id": 2**60 - 1}))
+    go_on(site, corpus, "abc", 1)
+    go_on(site, corpus, "a", 2)
+
+
+def test_slice_does_not_answer_from_a_former_heads_record_of_a_job_with_readers(site, corpus, tmp_path):
+    go_on(site, corpus, "ab", 0, *NAMED)
+    run_and_drop(site, corpus, "ba", *NAMED)
+    question = ["--epoch", 2, "--worker", "w0", "--members", "w0"]
+    assert "later launch" in command("slice", tmp_path / "a", *question).stderr
+    assert len(command("slice", tmp_path / "b", *question).stdout.splitlines()) == len(corpus) - 1
+
+
+def test_slice_gives_the_epoch_in_training_as_it_was_released(up):
+    job = up(3)
+    keys = list(job.epoch(0)["w0"].keys)
+    job.command("members", "remove", "w2")
+    assert len(command("slice", job.run, "--epoch", 0, "--worker", "w0").stdout.splitlines()) == len(keys)
+
+
+def test_a_backup_of_up_that_is_restored_twice_goes_on_from_etcds_latest_record(corpus, tmp_path, etcd):
+    def start():
+        return Cluster(tmp_path / "corpus", tmp_path / "run", 1, *NAMED, "--etcd", etcd.url)
+
+    def restore():
+        shutil.rmtree(tmp_path / "run")
+        subprocess.run(["cp", "-a", tmp_path / "backup", tmp_path / "run"], check=True)
+
+    with start() as job:
+        read(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "run", tmp_path / "backup"], check=True)
+    restore()
+    (tmp_path / "keys").write_text(min(corpus))
+    with start() as job:
+        read(job, 1)
+        succeed("corpus", job.run, "drop", *anywhere(), "--keys", tmp_path / "keys")
+    restore()
+    with start() as job:
+        assert len(read(job, 2)) == len(corpus) - 1

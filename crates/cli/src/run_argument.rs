@@ -129,7 +129,12 @@ impl RunArgument {
     ) -> Result<Manifest> {
         let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
         let own_manifests = self.own_manifests()?;
-        let path = own_manifests.into_iter().find(is_the_jobs);
+        // Each version has its own name for a manifest in the cache.
+        let beside =
+            Path::new(&status.corpus.manifest).parent().into_iter().flat_map(std::fs::read_dir).flatten();
+        let beside =
+            beside.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("manifest".as_ref()));
+        let path = own_manifests.into_iter().chain(beside).find(is_the_jobs);
         let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
         ensure!(
             given.is_some() || !path.as_os_str().is_empty(),

@@ -231,13 +231,17 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// A signal does not hurry it: when all machines are stopped, ours may come just after the head has left.
+    /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
+    /// to save as if the signal had come first.
     fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
         keeper.signal(Signal::TERM);
-        let deadline = Instant::now() + STOP_WITHIN;
+        let (began, mut patience) = (Instant::now(), STOP_WITHIN);
         while keeper.exit_code(self.nodes.pids())?.is_none() {
             self.attendee.next();
-            if Instant::now() >= deadline {
+            if self.signals.pending().any(|signal| signal.is_to_stop()) {
+                patience = patience.max(self.launch.args.launch_timeout);
+            }
+            if began.elapsed() >= patience {
                 keeper.kill();
             }
         }

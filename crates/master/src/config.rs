@@ -75,7 +75,9 @@ pub struct Expected {
     /// The inner `None` insists that the job has no readers.
     pub grid: Option<Option<GridKey>>,
     /// No record contradicts this. It makes a second job of one whose workers have all been started anew.
-    pub order: Option<OrderKey>,
+    pub order_seed: Option<u64>,
+    /// Likewise.
+    pub epoch_offset: Option<u64>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
 }
@@ -101,9 +103,18 @@ impl Expected {
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),
             grid: Some(JobKey::of(spec).grid),
-            order: spec.grid.as_ref().map(|grid| grid.order_key()),
+            order_seed: spec.grid.as_ref().map(|grid| grid.order_seed),
+            epoch_offset: spec.grid.as_ref().map(|grid| grid.epoch_offset),
             corpus: Some(spec.corpus),
         }
+    }
+
+    /// The order that the flags ask for, if these settings have another. A flag that was left out asks for nothing.
+    pub(crate) fn other_order_than(&self, spec: &JobSpec) -> Option<OrderKey> {
+        let recorded = spec.grid.as_ref()?.order_key();
+        let order_seed = self.order_seed.unwrap_or(recorded.order_seed);
+        let epoch_offset = self.epoch_offset.unwrap_or(recorded.epoch_offset);
+        Some(OrderKey { order_seed, epoch_offset }).filter(|wanted| *wanted != recorded)
     }
 
     pub(crate) fn contradiction(&self, found: &JobKey) -> Option<String> {

@@ -34,11 +34,13 @@ impl Master {
         if led_in != Some(record.number.term) && record.number.term > Term(1) {
             self.director.note(now, format!("a master took over in term {}", record.number.term));
         }
-        let orders = record.payload.spec.grid.as_ref().zip(self.config.expected.order);
-        if led_in.is_none() && orders.is_some_and(|(grid, own)| grid.order_key() != own) {
-            let line = "this master's --order-seed and --epoch-offset are ignored, as the job runs with others; to \
-                        begin a second job, stop every worker first";
-            self.director.note(now, line.into());
+        if led_in.is_none() && self.config.expected.other_order_than(&record.payload.spec).is_some() {
+            let (spec, offset) = (&record.payload.spec, record.payload.spec.epoch_offset());
+            return out.fail(format!(
+                "the job is running with --order-seed {} --epoch-offset {offset}; give those or, to begin a second \
+                 job, stop every worker first",
+                spec.grid.as_ref().map_or(spec.seed, |grid| grid.order_seed)
+            ));
         }
         let by = match purpose {
             Purpose::Launch => "a launch",

@@ -71,7 +71,7 @@ pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
 pub fn started_anew(mut decided: Decisions, expected: &Expected) -> Decisions {
     let serial = decided.serial();
     let mut spec = expected.completing(&decided.spec, serial);
-    if let Some((grid, order)) = spec.grid.as_mut().zip(expected.order) {
+    if let Some((grid, order)) = spec.grid.as_mut().zip(expected.other_order_than(&decided.spec)) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
     if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {

@@ -27,7 +27,7 @@ pub struct Args {
     /// The worker whose slice it is
     #[arg(long, value_name = "NAME")]
     worker: String,
-    /// The membership, separated by commas [default: the job's]
+    /// The membership, separated by commas [default: the job's present one, or that of the epoch in training]
     #[arg(long, value_name = "NAMES", value_parser = flags::named_workers)]
     members: Option<Membership>,
     /// Print the worker's part of the rest of the epoch after this checkpoint, as `status --json` shows one
@@ -53,6 +53,11 @@ pub fn run(args: Args) -> Result<()> {
     let status = if is_settled { status } else { args.run.latest_after(status) };
     let spec = status.spec.as_ref().unwrap_or(spec);
     ensure!(
+        spec.grid.is_none() || !args.run.has_outlived(&status)?,
+        "this machine has since been in a later launch, which may have added or dropped samples; give that one's \
+         master, by its address or its folder"
+    );
+    ensure!(
         args.members.is_some() || status.run.is_some(),
         "this master has never led, so the job may have other members than it was started with; give the leader, or --members"
     );
@@ -66,7 +71,13 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
-    let members = args.members.unwrap_or(status.members.clone());
+    // The epoch that is being read keeps the members that it was released to.
+    let is_released = args.epoch.is_some()
+        && args.epoch == status.epoch
+        && args.checkpoint.is_none()
+        && args.from_step.is_none();
+    let released = status.released_members.clone().filter(|_| is_released);
+    let members = args.members.or(released).unwrap_or(status.members.clone());
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;

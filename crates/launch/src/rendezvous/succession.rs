@@ -12,7 +12,7 @@ use reshuffle_wire::control::LaunchId;
 use super::protocol::{Arrival, Job, LastLaunch};
 
 const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
-/// How far behind the head's clock is taken to be, on one machine's word. Any machine accepts an id with this lead.
+/// How far behind the head's clock is taken to be, on other machines' word. Any machine accepts an id with this lead.
 const HEADS_CLOCK_LAGS_BY_MS: u64 = 180 * CLOCKS_AGREE_WITHIN_MS;
 /// A command that fails at once can be launched hundreds of times in a night.
 const REMEMBERED_LAUNCHES: usize = 1024;
@@ -35,12 +35,10 @@ pub fn without_strangers<'a>(machines: &[&'a Arrival]) -> Vec<Cow<'a, Arrival>> 
 /// those that none of them was in. The head comes first among the machines.
 pub fn launch_id(machines: &[&Arrival], job: JobId, clock_ms: u64) -> LaunchId {
     let id_of = |machine: &&Arrival| Some(machine.last_launch_of(job)?.id.0);
-    let mut known: Vec<_> = machines.iter().filter_map(id_of).collect();
-    known.sort_unstable_by(|one, other| other.cmp(one));
-    // On the word of one other machine alone, ids could be driven to where no later launch can follow.
-    let vouched = [Some(clock_ms), id_of(&machines[0]), known.get(1).copied()].into_iter().flatten().max();
-    let limit = (vouched.unwrap_or(clock_ms) + CLOCKS_AGREE_WITHIN_MS).max(clock_ms + HEADS_CLOCK_LAGS_BY_MS);
-    let believed = known.into_iter().find(|&id| id <= limit);
+    // On the word of other machines alone, ids could be driven to where no later launch can follow.
+    let own = id_of(&machines[0]).unwrap_or_default();
+    let limit = (own + CLOCKS_AGREE_WITHIN_MS).max(clock_ms + HEADS_CLOCK_LAGS_BY_MS);
+    let believed = machines.iter().filter_map(id_of).filter(|&id| id <= limit).max();
     LaunchId(clock_ms.max(believed.unwrap_or(0) + 1))
 }
 

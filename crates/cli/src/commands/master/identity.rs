@@ -26,18 +26,21 @@ use crate::commands::node::CorpusFlags;
 pub struct GivenFlags {
     seed: bool,
     spare: bool,
-    order: bool,
+    order_seed: bool,
+    epoch_offset: bool,
 }
 
 impl GivenFlags {
     /// A named job takes what was left out from its record. In an unnamed one, the defaults count as given.
     pub fn expected(self, job: &JobFlags, is_named: bool) -> Expected {
+        let order = job.grid.order(job.seed);
         Expected {
             seed: (self.seed || !is_named).then_some(job.seed),
             spare: (self.spare || !is_named).then_some(job.spare),
             scheme: job.scheme,
             grid: if is_named { job.grid.key_as_given().map(Some) } else { Some(job.grid.key()) },
-            order: (self.order || !is_named).then(|| job.grid.order(job.seed)),
+            order_seed: (self.order_seed || !is_named).then_some(order.order_seed),
+            epoch_offset: (self.epoch_offset || !is_named).then_some(order.epoch_offset),
             corpus: None,
             changed: Vec::new(),
         }
@@ -48,8 +51,11 @@ impl clap::FromArgMatches for GivenFlags {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let is_given = |flag| matches.value_source(flag) != Some(ValueSource::DefaultValue);
         let has = |flag| matches.contains_id(flag);
-        let order = has("order_seed") || has("epoch_offset") || has("readers") && is_given("seed");
-        Ok(Self { seed: is_given("seed"), spare: is_given("spare"), order })
+        // `run` and `up` give `--copy-of`. On their lines a missing flag means its default, which is how a job returns
+        // to its first order.
+        let [order_seed, epoch_offset] =
+            ["order_seed", "epoch_offset"].map(|flag| has(flag) || has("copy_of"));
+        Ok(Self { seed: is_given("seed"), spare: is_given("spare"), order_seed, epoch_offset })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {

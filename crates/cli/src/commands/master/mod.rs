@@ -83,13 +83,13 @@ pub struct Args {
     /// The name in etcd that the job had before --job. `reshuffle run` gives this
     #[arg(long, value_name = "NAME", requires = "etcd", hide = true)]
     former_etcd_job: Option<String>,
+    // Before `corpus` and `job`, since parsing those takes them out of the matches.
+    #[command(flatten)]
+    given: GivenFlags,
     #[command(flatten)]
     corpus: node::CorpusFlags,
     #[command(flatten)]
     metrics: MetricsFlag,
-    #[command(flatten)]
-    given: GivenFlags,
-    // After `given`, since parsing these takes them out of the matches.
     #[command(flatten)]
     job: JobFlags,
     #[command(flatten)]
