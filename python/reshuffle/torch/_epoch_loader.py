@@ -16,12 +16,14 @@ from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
 from reshuffle._course import Course, Pass, Reading, is_repeat
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Position, Saved, Span
-from reshuffle.torch import _state
+from reshuffle.torch import _apart, _state
 from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
 from reshuffle.torch._checks.lightning import check_resume
+from reshuffle.torch._checks.stack import fetching_trainer
 from reshuffle.torch._failures import Batches, Failure
 from reshuffle.torch._group import Flags
+from reshuffle.torch._lightning_length import pass_on_length
 from reshuffle.torch._spans import SpanReader
 
 # Each job, worker and local rank of which a loader in this process has read an epoch through.
@@ -61,7 +63,7 @@ class EpochLoader:
         self.dataset, self.batch_size = self._reader.dataset, loader.batch_size
         self._reading: Reading | None = None
         job = self.dataset._await_job()
-        self._job, self._rank = job.id, self.dataset._rank_name()
+        self._job, self._has_readers, self._rank = job.id, bool(job.readers), self.dataset._rank_name()
         self._is_alone = self.dataset._ranks.total(len(job.members)) == 1
         self._course = Course(self._job)
         self._lengths = LengthCheck(self._reader.epoch_batches)
@@ -135,7 +137,8 @@ class EpochLoader:
                 "call loader.gather() on every rank before saving",
                 stacklevel=2,
             )
-        return saved.as_dict()
+        ranks = self.dataset._ranks.per_worker if saved.ranks and self.dataset._batches else None
+        return replace(saved, ranks_per_worker=ranks, stamp=self.dataset._changes.stamp()).as_dict()
 
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines.
@@ -151,8 +154,8 @@ class EpochLoader:
             if untrained is None:
                 raise self._unknown(saved.untold)
             saved = saved.told(operator.index(untrained))
-        elif untrained == 0 and len(saved.by_rank()) == 1:
-            saved = saved.with_ranks({self._rank: saved.position})
+        elif saved.ranks:
+            saved = _apart.settled(saved, self.dataset, self._rank, were_level=untrained == 0)
         position = saved.position_of(self._rank)
         if position.turn and position.layout != self._reader.layout:
             raise StateMismatch(
@@ -160,16 +163,14 @@ class EpochLoader:
                 "so it needs the same machines and batch size; resume from a step that is a multiple of a "
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
             )
+        self.dataset._expect(saved.stamp)
         self.dataset._take_asked_epoch()
         self.dataset._loader_resumes = saved
         self._load(saved)
 
     @property
     def next_epoch(self) -> int:
-        """The epoch that the next pass reads.
-
-        To read it after `load_state_dict` says that the loop starts there, unless `set_epoch` follows.
-        """
+        """The epoch that the next pass reads. Start the loop there, and give each epoch to `set_epoch`."""
         self._follow_dataset()
         return self._course.next_epoch()
 
@@ -180,8 +181,7 @@ class EpochLoader:
     def set_epoch(self, epoch: int) -> None:
         """Makes the next pass read this epoch. The dataset's `set_epoch` does the same.
 
-        Call it to jump, after a pass that stopped early, and before each pass if gradients carry over from
-        one epoch to the next. After `load_state_dict`, the saved epoch goes on from the saved batch.
+        Call it before each pass. After `load_state_dict`, the saved epoch goes on from the saved batch.
         """
         self._has_been_named = True
         self._set_epoch(epoch)
@@ -289,6 +289,10 @@ class EpochLoader:
         """After how many batches a whole epoch ends, if that is early."""
         return None
 
+    def _next_batches(self) -> int:
+        """Of the epoch that owed batches lead."""
+        return self._reader.next_batches
+
     def _attempts(self, span: Span) -> Generator[Any, None, None]:
         """Yields each batch of a span, or its `Failure`."""
         batches = self._reader.read(span)
@@ -323,6 +327,8 @@ class EpochLoader:
             self._lengths.check_end(*self._end_of(last), has_gone_on=True)
         length = self._pass_length(current)
         goes_by_length = self._is_checked and reading is not self._hinted
+        if self._has_readers and not course.is_led and (trainer := fetching_trainer()) and trainer.training:
+            pass_on_length(trainer)
         if self._is_checked:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
         if goes_by_length and (current.is_named or not reading.is_marked):
@@ -383,7 +389,7 @@ class EpochLoader:
         return range(max([current.start.epoch, *past]), current.epoch + 1)
 
     def _pass_length(self, current: Pass) -> int:
-        epochs, whole = self._epochs_of(current), self._most_batches() or self._reader.epoch_batches
+        epochs, whole = self._epochs_of(current), self._most_batches() or self._next_batches()
         passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
         return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 
@@ -441,6 +447,11 @@ class EpochLoader:
 
     def _load(self, saved: Saved) -> None:
         own = saved.position_of(self._rank)
+        begun = next(
+            (it for it in saved.by_rank().values() if it.is_mid_epoch and it.epoch == own.epoch), None
+        )
+        if begun and not (own.is_mid_epoch or own.is_over):
+            own = begun.at_sample(0)  # it needs the others' layout of the epoch
         # The workers give an epoch only to all ranks, so one that is through with it has an empty pass.
         start = saved.position.with_nothing_left() if saved.position.next_epoch < own.next_epoch else own
         if start is not own and not start.is_mid_epoch:
