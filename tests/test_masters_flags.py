@@ -41,5 +41,5 @@ def test_a_master_with_no_corpus_keeps_changes_beside_its_manifest(nodes, corpus
     nodes.master("--job", "a", "--manifest", "pinned")
     nodes.epoch(1)
     (tmp_path / "keys").write_text(min(corpus))
-    succeed("corpus", nodes.address, "drop", "--keys", tmp_path / "keys")
+    succeed("corpus", nodes.address, "drop", "--keys", tmp_path / "keys", "--manifest", tmp_path / "pinned")
     assert (tmp_path / "pinned.change-1").exists()

@@ -80,6 +80,8 @@ pub struct Expected {
     pub epoch_offset: Option<u64>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
+    /// The digests that the same files had under earlier versions' rules. A job that has begun keeps its own.
+    pub earlier_corpora: Vec<[u8; 32]>,
 }
 
 impl Expected {
@@ -106,6 +108,7 @@ impl Expected {
             order_seed: spec.grid.as_ref().map(|grid| grid.order_seed),
             epoch_offset: spec.grid.as_ref().map(|grid| grid.epoch_offset),
             corpus: Some(spec.corpus),
+            earlier_corpora: Vec::new(),
         }
     }
 
@@ -118,7 +121,7 @@ impl Expected {
     }
 
     pub(crate) fn contradiction(&self, found: &JobKey) -> Option<String> {
-        if self.corpus.is_some_and(|it| it != found.corpus) {
+        if self.corpus.is_some_and(|it| it != found.corpus) && !self.earlier_corpora.contains(&found.corpus) {
             let how = "its corpus is another, or has changed, or has other --format or --exclude";
             return Some(how.into());
         }

@@ -84,6 +84,11 @@ impl CorpusFlags {
         self.manifest.is_some()
     }
 
+    /// Whether `run` or `up` has started this node.
+    pub fn is_supervised(&self) -> bool {
+        self.copy_of.is_some()
+    }
+
     /// The `--manifest` that the user gave.
     pub fn pinned(&self) -> Result<Option<ManifestPlace>> {
         Ok(self

@@ -42,6 +42,7 @@ impl GivenFlags {
             order_seed: (self.order_seed || !is_named).then_some(order.order_seed),
             epoch_offset: (self.epoch_offset || !is_named).then_some(order.epoch_offset),
             corpus: None,
+            earlier_corpora: Vec::new(),
             changed: Vec::new(),
         }
     }
@@ -71,6 +72,18 @@ impl clap::Args for GivenFlags {
     fn augment_args_for_update(command: Command) -> Command {
         command
     }
+}
+
+/// The paths that a master was `given`, with those that it lacks from the record. Under `run` and `up`, a line with no
+/// `--manifest` has none.
+pub fn completed(given: &CorpusPaths, recorded: &CorpusPaths, is_supervised: bool) -> CorpusPaths {
+    let mut paths = if given.location.is_empty() { recorded } else { given }.clone();
+    paths.pinned.clone_from(if given.pinned.is_empty() && !is_supervised {
+        &recorded.pinned
+    } else {
+        &given.pinned
+    });
+    paths
 }
 
 /// The corpus on a master's command line.
@@ -146,6 +159,13 @@ impl GivenCorpus {
     /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
     fn is_pinned(&self) -> bool {
         self.is_manifest_named && indexing::is_chosen(&self.manifest_path)
+    }
+
+    /// Of the manifests that earlier versions have left in the cache, those that still fit the corpus.
+    pub fn digests_under_earlier_versions(&self) -> Vec<[u8; 32]> {
+        let paths = if self.is_manifest_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
+        let fits = |it: &Manifest| pinning::hold_to(&self.corpus, it, Strays::Refuse).is_ok();
+        paths.iter().flat_map(|path| Manifest::open(path)).filter(fits).map(|it| it.digest()).collect()
     }
 
     /// The manifest by which an unnamed job is known: that of the corpus, or else the one that it last had.

@@ -42,7 +42,7 @@ use reshuffle_wire::{
 use self::{
     change_keeper::ChangeKeeper,
     founding::Indexer,
-    identity::{GivenCorpus, GivenFlags},
+    identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
 };
 use super::node;
@@ -133,7 +133,10 @@ pub fn run(args: Args) -> Result<()> {
     let has_launched = record.is_some_and(|it| Some(it.payload.roster.launch.id) == args.launch);
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
-    let paths = saved.as_ref().filter(|_| corpus.is_none()).map_or(&config.corpus, |it| &it.logbook.corpus);
+    config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
+    let is_supervised = args.corpus.is_supervised();
+    let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
+    let paths = &completed(&config.corpus, &recorded, is_supervised);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
         let read =
@@ -148,6 +151,7 @@ pub fn run(args: Args) -> Result<()> {
         config,
         corpus,
         knows_its_job: false,
+        is_supervised,
     };
     if let Some(saved) = saved.as_ref().filter(|_| record.is_some()) {
         node.check(saved)?;
@@ -185,6 +189,7 @@ struct MasterNode {
     corpus: Option<GivenCorpus>,
     /// Its corpus has been held against a record.
     knows_its_job: bool,
+    is_supervised: bool,
     indexer: Indexer,
     advice: Advice,
 }
@@ -199,6 +204,7 @@ impl MasterNode {
         let goes_by_the_corpus =
             self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
         if goes_by_the_corpus && self.config.expected.corpus.is_none() {
+            self.config.expected.earlier_corpora = corpus.digests_under_earlier_versions();
             match corpus.index_or_recall() {
                 Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
                 Err(error) if !may_be_the_corpus_of_a_job(&error) => {
@@ -222,7 +228,7 @@ impl MasterNode {
         let config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
-            corpus: if self.corpus.is_some() { &self.config.corpus } else { &found.logbook.corpus }.clone(),
+            corpus: completed(&self.config.corpus, &found.logbook.corpus, self.is_supervised),
             ..self.config.clone()
         };
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
