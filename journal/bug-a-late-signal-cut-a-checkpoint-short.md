@@ -6,4 +6,4 @@ Found by a tester of launches. The command was killed after 40 s, and not after 
 
 **Fix.** A signal to stop moves its deadline.
 
-**Test.** The tester's script, which fails before the fix and passes after it. There is no separate test.
+**Test.** `test_a_signal_just_after_the_heads_leaves_the_command_its_time_to_save`.

@@ -6,4 +6,4 @@ Found by a tester who followed leads. The file had 0 bytes, and could not be mad
 
 **Fix.** It is copied, synced and renamed. Another job's manifest replaces it only once the launch has begun.
 
-**Test.** The tester's script, which fails before the fix and passes after it. There is no separate test.
+**Test.** `test_run_syncs_the_manifest_that_it_keeps`.

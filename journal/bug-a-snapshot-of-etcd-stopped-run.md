@@ -6,4 +6,4 @@ Found by a tester of upgrades. The launch waited for its own name to be free.
 
 **Fix.** The folders list the launches that were given up, and such a record goes once its launch is silent. A job that was given up under 0.3.0 is on no list, and still takes the `etcdctl del` that the error names.
 
-**Test.** The tester's script, which fails before the fix and passes after it. There is no separate test.
+**Test.** `test_a_snapshot_of_etcd_that_has_a_job_which_was_given_up_stops_no_launch`.

@@ -6,4 +6,4 @@ Found by a tester of upgrades. The master turned its own workers away, and `slic
 
 **Fix.** Both try them. The master accepts one only if it still fits the corpus.
 
-**Test.** The tester's script, which fails before the fix and passes after it. There is no separate test.
+**Test.** `test_slice_finds_the_jobs_manifest_under_another_versions_name`. The master's half has only the tester's script, which needs 0.2.0.

@@ -6,4 +6,4 @@ Found by a tester of corpora. The first run failed, and the second kept no copy 
 
 **Fix.** Both happen under the lock.
 
-**Test.** The tester's script, which fails before the fix and passes after it. There is no separate test.
+**Test.** `test_index_sets_aside_the_manifest_that_is_there_when_its_turn_comes`.

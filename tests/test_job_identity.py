@@ -354,3 +354,31 @@ def test_a_backup_of_up_that_is_restored_twice_goes_on_from_etcds_latest_record(
     restore()
     with start() as job:
         assert len(read(job, 2)) == len(corpus) - 1
+
+
+def test_a_snapshot_of_etcd_that_has_a_job_which_was_given_up_stops_no_launch(site, corpus, etcd):
+    flags = ["--job", "mine", "--etcd", etcd.url]
+    go_on(site, corpus, "a", 0, *flags)
+    record = [key for key in etcd.list_keys() if "/record/" in key]
+    snapshot = {key: etcd.ctl("get", key, "--print-value-only").removesuffix("\n") for key in record}
+    go_on(site, corpus, "a", 0, *flags, "--seed", 1, "--new-job")
+    etcd.ctl("del", "--prefix", "/reshuffle/")
+    for key, value in snapshot.items():
+        etcd.ctl("put", key, value)
+    go_on(site, corpus, "a", 1, *flags, "--seed", 1)
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_signal_just_after_the_heads_leaves_the_command_its_time_to_save(site, tmp_path):
+    def start(host, rank, on_signal):
+        script = f"trap '{on_signal}; exit' TERM; echo ready; while :; do sleep 0.1; done"
+        return site.start(host, command=["sh", "-c", script], NNODES=2, NODE_RANK=rank)
+
+    head, other = start("a", 0, ":"), start("b", 1, "echo saving; sleep 42; touch saved")
+    for machine in (head, other):
+        machine.await_line("ready")
+    head.process.terminate()
+    other.await_line("saving")
+    other.process.terminate()
+    other.process.wait(120)
+    assert (tmp_path / "saved").exists()

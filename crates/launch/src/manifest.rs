@@ -155,7 +155,7 @@ impl Launch {
         };
         let outcome = match self.resume_stored(corpus, stored, others)?.or_else(cached) {
             Some(Resumed::Yes(manifest)) => Ok(manifest),
-            Some(Resumed::Failed(error)) if !self.args.new_job || !error.can_be_undone() => Err(error),
+            Some(Resumed::Failed(error)) if !self.args.new_job => Err(error),
             _ if self.args.new_job => return Ok(index_anew()?),
             Some(Resumed::OtherSamples(kept)) => bail!(
                 "this job began with {}, and this line selects other samples; give the former, or another --job, or \
@@ -250,9 +250,19 @@ impl Launch {
         Ok(found.filter(|it| !(self.args.new_job && it.is_of_an_earlier_version()) || has_changed))
     }
 
-    fn resume_on(&self, corpus: &CorpusSpec, kept: Manifest, stored: &Stored, strays: Strays) -> Resumed {
-        let outcome = kept_changes::allow_for(&kept, &self.args.job, &stored.changed);
-        match outcome.and_then(|()| pinning::hold_to(corpus, &kept, strays)) {
+    fn resume_on(&self, corpus: &CorpusSpec, mut kept: Manifest, stored: &Stored, strays: Strays) -> Resumed {
+        let check = |kept: &Manifest| {
+            kept_changes::allow_for(kept, &self.args.job, &stored.changed)?;
+            pinning::hold_to(corpus, kept, strays)
+        };
+        let mut outcome = check(&kept);
+        if let Err(CorpusError::BadManifest { .. }) = outcome
+            && let Ok(Some(sound)) =
+                indexing::try_to_remake(&corpus.selecting_as(&kept), kept.path(), kept.digest())
+        {
+            (outcome, kept) = (check(&sound), sound);
+        }
+        match outcome {
             Ok(()) => Resumed::Yes(kept),
             Err(CorpusError::OtherSelection { .. } | CorpusError::OtherCorpus { .. }) => {
                 Resumed::OtherSamples(kept)
