@@ -34,7 +34,7 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// A change may last or not, for this reason.
 #[derive(Debug)]
-pub struct Unconfirmed(String);
+pub struct Unconfirmed(pub String);
 
 impl fmt::Display for Unconfirmed {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {

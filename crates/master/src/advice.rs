@@ -99,6 +99,9 @@ impl Master {
         if let Some(line) = self.council.doubt() {
             return Some(line.clone());
         }
+        if let Some(awaited) = self.awaited_change_files() {
+            return Some(format!("the job waits for {awaited}"));
+        }
         if self.council.is_launch_pending() {
             return None;
         }

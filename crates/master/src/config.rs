@@ -81,19 +81,6 @@ pub struct Expected {
 }
 
 impl Expected {
-    /// These settings with the job's confirmed changes, which then follow the release of this serial.
-    pub(crate) fn completing(&self, spec: &JobSpec, serial: u64) -> JobSpec {
-        self.changes_of(spec).map_or_else(|| spec.clone(), |kept| spec.with_changes_of(kept, serial))
-    }
-
-    pub(crate) fn has_more_changes_than(&self, spec: &JobSpec) -> bool {
-        self.changes_of(spec).is_some_and(|kept| kept.changed_samples() > spec.changed_samples())
-    }
-
-    fn changes_of(&self, spec: &JobSpec) -> Option<&JobSpec> {
-        self.changed.iter().find(|kept| kept.is_same_job(spec))
-    }
-
     pub fn exactly(spec: &JobSpec) -> Self {
         Self {
             changed: Vec::new(),

@@ -110,7 +110,7 @@ impl Master {
                 Some((address, false)) if !self.council.has_heard_the_other_masters(now) => {
                     format!("the master at {} to answer", clipped(address.clone()))
                 }
-                _ => "a master to lead".into(),
+                _ => self.awaited_change_files().unwrap_or_else(|| "a master to lead".into()),
             },
         })
     }

@@ -11,12 +11,14 @@
 //! | `config`, `logbook` | what a master is given, and what it saves |
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
+//! | `change_keeping` | when the change files are read and written |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
 //! | `courier` | sending one order to many nodes |
 //! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
 mod advice;
+mod change_keeping;
 mod config;
 mod council;
 mod courier;
@@ -38,22 +40,24 @@ use reshuffle_wire::{
     ballot::Standing,
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
-    record::{Decisions, JobRecord},
+    record::JobRecord,
 };
 
-pub use self::{
-    config::{Expected, LinkFor, MasterConfig, difference},
-    council::{Ledger, Sealer},
-    logbook::{Logbook, Saved},
-    standby::Standby,
-};
 use self::{
+    change_keeping::ChangeKeeping,
     council::{Council, News},
     director::{Director, Movement},
     launch::LaunchNotes,
     motions::Purpose,
     requests::Request,
     turned_away::TurnedAway,
+};
+pub use self::{
+    change_keeping::Errand,
+    config::{Expected, LinkFor, MasterConfig, difference},
+    council::{Ledger, Sealer},
+    logbook::{Logbook, Saved},
+    standby::Standby,
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a
@@ -77,8 +81,7 @@ pub struct Master {
     turned_away: TurnedAway,
     /// What the corpus and the flags come to, once the corpus is indexed.
     settings_to_found: Option<JobSpec>,
-    /// As of the last [`Self::note_changes_kept`].
-    changes_kept: Result<u64, String>,
+    keeping: ChangeKeeping,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
     /// Some worker has it first in its `--master`.
@@ -114,7 +117,7 @@ impl Master {
             launch: LaunchNotes::default(),
             turned_away: TurnedAway::default(),
             settings_to_found: None,
-            changes_kept: Ok(0),
+            keeping: ChangeKeeping::default(),
             proposed: None,
             is_listed_first: false,
             was_leading: false,
@@ -126,6 +129,9 @@ impl Master {
             woke_at: Time::ZERO,
             heard_most_members_at: now,
         };
+        for spec in mem::take(&mut master.config.expected.changed) {
+            master.council.take_kept_changes(master.config.job.clone(), spec).map_err(Exit::Fatal)?;
+        }
         master.exchange_news(now, &mut Outbox::default());
         master.standing = master.work_out_standing(now);
         Ok(master)
@@ -143,17 +149,8 @@ impl Master {
         if self.council.current().is_none() {
             self.director.set_link_for(&spec);
         }
-        (self.settings_to_found, self.has_news) = (Some(self.config.expected.completing(&spec, 0)), true);
-    }
-
-    /// What it has committed last, if it leads and has no proposal open.
-    pub fn settled_decisions(&self) -> Option<&Decisions> {
-        self.council.latest().filter(|_| self.is_settled()).map(|record| &record.payload)
-    }
-
-    /// Says how many changed samples are kept beside a pinned job's manifest, or why the last are not.
-    pub fn note_changes_kept(&mut self, changed_samples: Result<u64, String>) {
-        (self.changes_kept, self.has_news) = (changed_samples, true);
+        (self.settings_to_found, self.has_news) = (Some(spec), true);
+        self.council.review_changes_again();
     }
 
     /// Whether it would found the job now, or give an unnamed one its name, if it had the settings.
@@ -203,6 +200,7 @@ impl Master {
                 Movement::WorkerCame { link, name, incarnation, heard_at, info } => {
                     self.council.add_worker(now, link, name, incarnation, *info);
                     self.council.note_heard(heard_at, link);
+                    self.keeping.look_again();
                 }
                 Movement::WorkerLeft(link) => self.council.closed(link),
                 Movement::NodeCame { term_seen } => self.council.hear_term(term_seen),
@@ -212,6 +210,9 @@ impl Master {
         self.director.set_term(term);
         self.director.count_control_bytes(self.council.take_control_bytes());
         let is_leading = self.council.is_leading();
+        if is_leading && !self.was_leading {
+            self.keeping.look_again();
+        }
         if let (true, false, Some(own)) =
             (mem::replace(&mut self.was_leading, is_leading), is_leading, self.council.led_in())
         {
@@ -238,6 +239,7 @@ impl Master {
         if !self.council.is_leading() && self.may_found() && self.hears_all_it_was_given(now) {
             self.council.forget_unheld_record();
         }
+        self.council.review_changes(self.settings_to_found.as_ref());
         self.exchange_news(now, out);
         if !self.has_stood_still(now) {
             self.director.count_silence(now, elapsed, self.council.has_quorum(true));

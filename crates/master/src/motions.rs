@@ -61,7 +61,8 @@ impl Master {
         if self.council.is_proposing() {
             return;
         }
-        let (purpose, motion) = self.next_motion(now).unzip();
+        let (purpose, motion) =
+            self.next_motion(now).filter(|(_, it)| self.knows_the_changes(now, it.quorum)).unzip();
         if self.council.put(now, motion, out) {
             self.proposed = purpose;
             match purpose {
@@ -130,12 +131,14 @@ impl Master {
         }
         let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
-        let base = match self.council.decisions_to_build_on() {
-            Some(decided) if self.council.is_starting_anew() => {
-                roster::started_anew(Decisions { name, ..decided }, &self.config.expected)
-            }
+        let decided = match self.council.decisions_to_build_on() {
             Some(decided) => Decisions { name, ..decided },
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
+        };
+        let (version, complete) = (decided.roster.version, self.council.complete_settings());
+        let base = match self.council.is_starting_anew() && !is_founding {
+            true => roster::started_anew(decided, complete, self.config.expected.order),
+            false => roster::catching_up(decided, complete),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
             let is_late = self.director.are_the_absent_overdue(now);
@@ -184,8 +187,7 @@ impl Master {
             )
         };
         let upkeep = || {
-            self.council
-                .needs_a_ballot(now, self.woke_at)
+            (base.roster.version != version || self.council.needs_a_ballot(now, self.woke_at))
                 .then(|| motion(Purpose::Upkeep, base.clone(), None))?
         };
         requested.or_else(eviction).or_else(upkeep).or_else(|| {

@@ -97,6 +97,9 @@ impl Master {
         if let Some(line) = self.objection_to_wish(now, &wish) {
             return self.director.answer_and_close(now, link, Order::Refused(line), out);
         }
+        if matches!(wish, Wish::Corpus(_)) {
+            self.keeping.write_again();
+        }
         if wish.is_forced() {
             self.council.believe_unsealed_records();
         }
@@ -121,14 +124,6 @@ impl Master {
                     .into()
             }),
         }
-    }
-
-    /// A job with neither etcd nor `--manifest` has no place for them, which the command says.
-    fn would_new_machines_know_the_changes(&self) -> bool {
-        let changed = self.spec().map_or(0, JobSpec::changed_samples);
-        self.council.has_etcd()
-            || self.config.corpus.pinned.is_empty()
-            || self.changes_kept.as_ref().is_ok_and(|&kept| kept >= changed)
     }
 
     pub(crate) fn has_named_record(&self) -> bool {
@@ -158,10 +153,10 @@ impl Master {
             }
             _ => request.is_committed,
         };
-        if is_done && matches!(wish, Wish::Corpus(_)) && !self.would_new_machines_know_the_changes() {
-            let (cause, patience) = match &self.changes_kept {
-                Ok(_) => ("its store is slow", CONFIRM_WITHIN),
-                Err(cause) => (cause.as_str(), AWAIT_THE_HOLDERS_FOR),
+        if is_done && matches!(wish, Wish::Corpus(_)) && !self.are_changes_kept() {
+            let (cause, patience) = match self.keeping.failure() {
+                None => ("its store is slow", CONFIRM_WITHIN),
+                Some(cause) => (cause, AWAIT_THE_HOLDERS_FOR),
             };
             return (waited >= patience).then(|| {
                 Order::Unconfirmed(format!(
@@ -199,6 +194,8 @@ impl Master {
         (waited >= CONFIRM_WITHIN).then(|| {
             Order::Unconfirmed(if self.proposed == Some(Purpose::Request(link)) {
                 "too few workers have saved it".into()
+            } else if let Some(awaited) = self.awaited_change_files() {
+                format!("the job waits for {awaited}")
             } else if self.has_quorum(now) {
                 "too few of the members that it leaves are heard; start them, or remove them too".into()
             } else {

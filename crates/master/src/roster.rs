@@ -1,14 +1,12 @@
 //! Changes to the roster. They touch only epochs that are not yet released.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter};
 
-use reshuffle_plan::{JobSpec, Membership};
+use reshuffle_plan::{JobSpec, Membership, grid::OrderKey};
 use reshuffle_wire::{
     control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
     record::Decisions,
 };
-
-use crate::Expected;
 
 const REMEMBERED_REMOVALS: usize = 1024;
 /// Each worker saves these names, and has them twice as it does, within its 256 KiB for bookkeeping.
@@ -68,16 +66,32 @@ pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
 
 /// For a job whose workers have all been started anew, perhaps to read in another order. Its new trainers must not be
 /// handed a release that was made in the old order. And its disks may be from before some changes of its corpus.
-pub fn started_anew(mut decided: Decisions, expected: &Expected) -> Decisions {
+pub fn started_anew(
+    mut decided: Decisions,
+    complete: Option<&JobSpec>,
+    order: Option<OrderKey>,
+) -> Decisions {
     let serial = decided.serial();
-    let mut spec = expected.completing(&decided.spec, serial);
-    if let Some((grid, order)) = spec.grid.as_mut().zip(expected.order) {
+    let completed = complete.map(|all| decided.spec.yielding_to(all, serial).adding_no_earlier_than(all));
+    let mut spec = completed.unwrap_or_else(|| decided.spec.clone());
+    if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
     if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {
         let roster = &mut decided.roster;
         roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
     }
+    with_spec(decided, spec)
+}
+
+/// With the changes of the corpus that a running job turns out to lack. Its trainers keep the slices that they have, so
+/// an addition begins after those.
+pub fn catching_up(decided: Decisions, complete: Option<&JobSpec>) -> Decisions {
+    let release = decided.release.as_ref().filter(|it| !decided.roster.launch.overrules(it));
+    let Some((all, release)) = complete.zip(release) else { return started_anew(decided, complete, None) };
+    let unchanged = iter::repeat_n(None, decided.spec.additions_shared_with(all));
+    let first_epochs = unchanged.chain(iter::repeat(Some(release.epoch.saturating_add(1))));
+    let spec = decided.spec.yielding_to(all, release.serial).putting_off_additions(first_epochs);
     with_spec(decided, spec)
 }
 

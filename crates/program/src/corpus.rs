@@ -201,7 +201,7 @@ impl CorpusSpec {
             location: self.location.to_string(),
             manifest: manifest.display().to_string(),
             selection: self.selection.to_string(),
-            pinned: String::new(),
+            ..CorpusPaths::default()
         }
     }
 

@@ -58,7 +58,7 @@ impl JobManifests {
 
     fn find(&self, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
         let is_wanted = |manifest: &Manifest| manifest.digest() == addition.digest;
-        let kept = || self.place_of(addition.digest)?.open_existing().ok().filter(is_wanted);
+        let kept = || self.places_of(addition.digest).flat_map(|it| it.open_existing()).find(is_wanted);
         let cached = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted);
         if let Some(found) = cached.or_else(kept) {
             return Ok(found);
@@ -68,16 +68,44 @@ impl JobManifests {
         Ok(made)
     }
 
-    /// Keeps the manifest of an added source beside `--manifest`, if the job has one.
-    pub fn keep_beside_the_first(&self, added: &Manifest) -> Result<()> {
-        let Some(place) = self.place_of(added.digest()).filter(|it| it.open_existing().is_err()) else {
-            return Ok(());
-        };
-        place.create(&mut File::open(added.path())?).with_context(|| format!("cannot write {place}"))
+    /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.
+    pub fn keep_beside(&self, first: &ManifestPlace, more: Option<&Manifest>) -> Result<()> {
+        let first = first.through_links().pop().expect("a manifest has a place");
+        for added in self.added.iter().map(|it| &it.manifest).chain(more) {
+            let place = first.beside(&suffix(added.digest()));
+            if place.open_existing().is_err() {
+                ensure!(
+                    self.is_at(&first),
+                    "this machine does not have the job's manifest at {first}; use one that does"
+                );
+                place
+                    .create(&mut File::open(added.path())?)
+                    .with_context(|| format!("cannot write {place}"))?;
+                place.open_existing()?;
+            }
+        }
+        Ok(())
     }
 
-    fn place_of(&self, digest: [u8; 32]) -> Option<ManifestPlace> {
-        Some(self.pinned.as_ref()?.beside(&suffix(digest)))
+    /// A path may mean another file on this machine than on the master's.
+    pub fn is_at(&self, place: &ManifestPlace) -> bool {
+        matches!(place, ManifestPlace::Url(_))
+            || place.open_existing().is_ok_and(|it| it.digest() == self.first.digest())
+    }
+
+    /// Where this machine has the first manifest. Under `run` and `up` that is in the job's folder.
+    pub fn own_place(&self) -> ManifestPlace {
+        ManifestPlace::Path(self.first.path().into())
+    }
+
+    pub fn pinned(&self) -> Option<&ManifestPlace> {
+        self.pinned.as_ref()
+    }
+
+    fn places_of(&self, digest: [u8; 32]) -> impl Iterator<Item = ManifestPlace> {
+        let firsts =
+            [self.own_place()].into_iter().chain(self.pinned.iter().flat_map(ManifestPlace::through_links));
+        firsts.map(move |first| first.beside(&suffix(digest)))
     }
 
     /// Indexes the files that these sources of the job lack: all, or the oldest that hold so many `samples`.

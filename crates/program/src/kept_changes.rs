@@ -6,7 +6,7 @@
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_plan::{JobSpec, SchemeKind};
-use reshuffle_wire::record::JobName;
+use reshuffle_wire::{record::JobName, status::CorpusPaths};
 
 use crate::{
     change_files::{ChangeFiles, Entry},
@@ -169,6 +169,11 @@ fn filed_as(job: Option<&JobName>) -> Option<&JobName> {
 pub fn is_made_up(name: &str) -> bool {
     let stem = name.split_once('.').map_or(name, |(stem, _)| stem);
     stem.strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+}
+
+/// Whether this job runs in a copy of `up`'s folder, with no `--job`. The change files are then its original's.
+pub fn is_an_unnamed_copy(job: Option<&JobName>, paths: &CorpusPaths) -> bool {
+    filed_as(job).is_none() && is_made_up(&paths.etcd_name) && paths.etcd_name.contains('.')
 }
 
 fn continues(job: &JobFlags, manifest: &Manifest, earlier: &JobSpec) -> bool {

@@ -102,12 +102,21 @@ pub struct RecordLabel {
     pub run: RunId,
     pub number: BallotNumber,
     pub is_committed: bool,
+    /// As [`JobSpec::changes_mark`].
+    pub changes: u64,
 }
 
 impl RecordLabel {
     pub fn of(record: &JobRecord) -> Self {
         let &Record { run, number, is_committed, ref payload, .. } = record;
-        Self { name: payload.name.clone(), job: JobKey::of(&payload.spec), run, number, is_committed }
+        Self {
+            name: payload.name.clone(),
+            job: JobKey::of(&payload.spec),
+            run,
+            number,
+            is_committed,
+            changes: payload.spec.changes_mark(),
+        }
     }
 
     /// Of two copies of one run, the one with the greater rank says more.

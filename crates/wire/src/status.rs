@@ -126,6 +126,9 @@ pub struct CorpusPaths {
     /// The `--manifest` that the user gave, beside which changes of the corpus are kept. Empty if there is none.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub pinned: String,
+    /// The name under which etcd keeps the job, and so those changes too. Empty if there is none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub etcd_name: String,
 }
 
 impl CorpusPaths {

@@ -220,8 +220,8 @@ impl Follower {
         let corpus = Arc::new(Joined::new(first.digest(), members));
         self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
         self.open = wanted;
-        if let Err(error) = added.iter().try_for_each(|it| self.manifests.keep_beside_the_first(&it.manifest))
-        {
+        let places = [self.manifests.own_place()].into_iter().chain(self.manifests.pinned().cloned());
+        for error in places.filter_map(|place| self.manifests.keep_beside(&place, None).err()) {
             tracing::warn!(
                 "new machines will index an added source again, so keep all of its files: {error:#}"
             );

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, NamedSource, Sources};
 use reshuffle_node::names::some_of;
@@ -21,9 +21,16 @@ use reshuffle_program::{
     pinning::ManifestPlace,
     readers::weight_of_source,
 };
-use reshuffle_wire::{control::ToMaster, status::Presence};
+use reshuffle_wire::{
+    control::ToMaster,
+    status::{Presence, Status},
+};
 
-use crate::{keys, run_argument::RunArgument};
+use super::corpus_keeping::{need_for_a_place, own_place, rule_out_a_twin};
+use crate::{
+    keys,
+    run_argument::{RunArgument, Unconfirmed},
+};
 
 #[derive(clap::Args)]
 #[command(mut_arg("source", |flag| flag.hide(true)))]
@@ -45,6 +52,9 @@ pub struct Args {
     /// The manifest that the job began with [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
+    /// Accept a change that only the job's own disks keep, so that machines which are all new would lack it
+    #[arg(long)]
+    on_disks_only: bool,
     /// Print only {"from_epoch": T}, the first epoch that has the change
     #[arg(long)]
     json: bool,
@@ -63,8 +73,7 @@ struct Job {
     spec: JobSpec,
     grid: GridSpec,
     manifests: JobManifests,
-    /// Where its master has the corpus.
-    location: String,
+    status: Status,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -72,10 +81,10 @@ pub fn run(args: Args) -> Result<()> {
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
     let pinned = ManifestPlace::pinned_in(&status.corpus);
-    let outlasts_its_machines = pinned.is_some() || status.has_etcd;
     let manifests =
         JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, pinned, &spec)?;
-    let job = Job { spec, grid, manifests, location: status.corpus.location };
+    let job = Job { spec, grid, manifests, status };
+    let status = &job.status;
     args.check_weights(&job)?;
     let (from_epoch, what) = match args.change {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
@@ -97,13 +106,6 @@ pub fn run(args: Args) -> Result<()> {
             "out of reach: {}. Such a worker erases the samples when it is back, and gives a new trainer no slice before",
             some_of(absent.iter().map(|it| &it.name))
         ));
-    }
-    if !outlasts_its_machines {
-        logging::warning(
-            "only the job's own disks have this change, so machines that are all new would train without it, and a \
-             checkpoint from before now cannot tell; save a new one, and launch the job with --manifest or --etcd before \
-             it moves",
-        );
     }
     if !args.json {
         eprintln!("{what}");
@@ -180,13 +182,17 @@ impl Args {
         } else {
             format!("added {} samples as {name}", sizes.samples())
         };
-        let grid = self.put(CorpusChange::Add {
-            name: name.into(),
-            weight,
-            sizes,
-            addition,
-            sources_before: sources.len(),
-        })?;
+        let change =
+            CorpusChange::Add { name: name.into(), weight, sizes, addition, sources_before: sources.len() };
+        let after = job.spec.changed(&change, None)?;
+        self.accept_the_keeping(job, &after).map_err(|line| anyhow!("nothing was added, since {line}"))?;
+        rule_out_a_twin(&job.status, &after)?;
+        if let Some(place) = own_place(&job.status) {
+            job.manifests.keep_beside(&place, Some(&manifest)).context("nothing was added")?;
+        }
+        // For a sender that shares the job's folder, and not this user's cache.
+        _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));
+        let grid = self.put(change)?;
         let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
         Ok((
             added
@@ -213,7 +219,26 @@ impl Args {
         let grid = self.put(CorpusChange::Drop(samples.clone()))?;
         let last = grid.removals.iter().rfind(|it| it.samples.iter().any(|&id| samples.has(id)));
         let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
+        let unconfirmed = |line| Unconfirmed(format!("the job has dropped the samples, but {line}"));
+        self.accept_the_keeping(job, &job.spec).map_err(unconfirmed)?;
+        // An added source cannot be indexed again once a dropped file is deleted.
+        if let Some(place) = own_place(&job.status).filter(|it| job.manifests.is_at(it)) {
+            job.manifests.keep_beside(&place, None).map_err(|error| unconfirmed(format!("{error:#}")))?;
+        }
         Ok((from_epoch, format!("dropped {} samples", samples.len())))
+    }
+
+    /// Fails if only the job's own disks would have these settings, unless the operator accepts that.
+    fn accept_the_keeping(&self, job: &Job, spec: &JobSpec) -> Result<(), String> {
+        let Some(need) = need_for_a_place(&job.status, spec) else { return Ok(()) };
+        let risk = "only the job's own disks keep its changes, so machines that are all new would train without this one";
+        if !self.on_disks_only {
+            return Err(format!("{risk}; {need}, or accept that with --on-disks-only"));
+        }
+        logging::warning(&format!(
+            "{risk}, and a checkpoint from before now cannot tell; save a new one, and before the job moves, {need}"
+        ));
+        Ok(())
     }
 
     /// Returns once the ballot has passed.
@@ -231,7 +256,7 @@ impl Job {
             return Some(self.manifests.added().get(added)?.corpus.location.clone());
         }
         let nth = |sources: &Sources| Some(sources.iter().nth(source)?.location.clone());
-        match self.location.parse().ok()? {
+        match self.status.corpus.location.parse().ok()? {
             Location::Mixture(sources) => nth(&sources),
             whole => Some(whole),
         }

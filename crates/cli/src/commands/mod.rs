@@ -4,6 +4,7 @@ pub mod bench;
 mod changing_corpus;
 pub mod check_network;
 pub mod corpus;
+mod corpus_keeping;
 pub mod credentials;
 pub mod demo;
 pub mod index;

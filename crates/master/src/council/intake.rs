@@ -223,6 +223,9 @@ impl Council {
             let (name, label) = (remote.name().cloned(), remote.summary.record.clone());
             let (fetching_since, may_be_sealed) =
                 (remote.fetching_since, self.goes_by_hearsay() && !remote.was_fetched);
+            let has_news =
+                |it: &RecordLabel| !self.remotes[&link].was_fetched && self.may_have_unknown_changes(it);
+            let has_news = label.as_ref().is_some_and(has_news);
             if let Some(line) =
                 name.zip(label.as_ref()).and_then(|(name, it)| self.objection_to_record(now, &name, it))
             {
@@ -232,9 +235,9 @@ impl Council {
                 if now >= since + GONE_AFTER {
                     self.dismiss(link, None, out);
                 }
-            } else if let Some(label) = label
-                .filter(|it| self.is_ahead(it) || may_be_sealed && Some(it) != self.records.latest_label())
-            {
+            } else if let Some(label) = label.filter(|it| {
+                has_news || self.is_ahead(it) || may_be_sealed && Some(it) != self.records.latest_label()
+            }) {
                 best = best.max(Some((label.rank(), link)));
             } else {
                 self.take_promise(link, out);
@@ -293,6 +296,16 @@ impl Council {
         };
         remote.summary.record = Some(label.clone());
         let is_sealed = self.config.sealer.accepts(&record);
+        if is_sealed || worker.is_none() {
+            let holder = worker.as_ref().map_or("another master".into(), |name| format!("worker {name}"));
+            if let Some(line) = self.objection_to_changes(&holder, &label, &record) {
+                if worker.is_none() {
+                    tracing::warn!("{line}");
+                }
+                return self.dismiss(link, Some(line), out);
+            }
+            self.take_changes_of(&record);
+        }
         if !(self.is_ahead(&label) || is_sealed && self.goes_by_hearsay()) {
             return;
         }
@@ -350,6 +363,9 @@ impl Council {
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
         let record = if self.config.sealer.accepts(&record) { self.runs_seen.latest(record) } else { record };
         let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
+        if let Some(outranked) = self.current().filter(|_| !self.goes_by_hearsay()).cloned() {
+            self.take_changes_of(&outranked);
+        }
         let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
         let is_from_a_master = !is_from_a_worker || follows && self.intake.is_from_a_master;
         self.intake = Intake {

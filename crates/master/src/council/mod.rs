@@ -5,9 +5,11 @@
 //! | `remote`, `peers`, `ledger` | the holders: workers, other masters' ledgers, and this master's own |
 //! | `records`, `seals` | the records that it knows, and whether a master made them |
 //! | `intake` | which holders belong to the job, and what they know that this master does not |
+//! | `changes` | the changes of the corpus that the latest record lacks |
 //! | `outlook` | whether those that are there would be a quorum, and what may be served without one |
 //! | `voting` | the ballot under way, and this master's answers to those of others |
 
+mod changes;
 mod intake;
 mod ledger;
 mod outlook;
@@ -33,6 +35,7 @@ use reshuffle_wire::{
 };
 
 use self::{
+    changes::KnownChanges,
     intake::{Intake, RunsSeen},
     ledger::OwnLedger,
     peers::Peers,
@@ -64,6 +67,7 @@ pub struct Council {
     peers: Peers,
     records: Records,
     intake: Intake,
+    changes: KnownChanges,
     runs_seen: RunsSeen,
     /// A worker has shown a record of it that has this master's `--job`, last at that time.
     run_with_the_name: Option<(RunId, Time)>,
@@ -91,6 +95,7 @@ impl Council {
             peers: Peers::default(),
             records: Records::default(),
             intake: Intake::default(),
+            changes: KnownChanges::default(),
             runs_seen: RunsSeen::default(),
             run_with_the_name: None,
             attendance: Attendance::default(),
@@ -124,6 +129,11 @@ impl Council {
 
     pub fn decisions_to_build_on(&self) -> Option<Decisions> {
         self.records.decisions_to_build_on()
+    }
+
+    /// As [`reshuffle_plan::JobSpec::changes_mark`], of the latest record.
+    pub fn changes_mark(&self) -> u64 {
+        self.records.latest_label().map_or(0, |label| label.changes)
     }
 
     pub fn job_name(&self) -> Option<&JobName> {

@@ -187,11 +187,9 @@ impl Council {
 
     fn is_about_to_change_the_settings(&self) -> bool {
         let recorded = self.current().and_then(|record| Some(record.payload.spec.grid.as_ref()?.order_key()));
-        let lacks_changes =
-            || self.current().is_some_and(|it| self.config.expected.has_more_changes_than(&it.payload.spec));
         self.led_in().is_none()
             && (recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
-                || lacks_changes())
+                || self.complete_settings().is_some())
     }
 
     /// Tells the current record to a process whose name another has. If it was replaced, it then knows that it has no vote,

@@ -137,6 +137,20 @@ impl JobSpec {
         added.sum::<u64>() + grid.dropped_count()
     }
 
+    /// Copies of a job's settings that have the same mark have the same changes. It is 0 if there are none.
+    pub fn changes_mark(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        let parts = self.additions().iter().map(|it| &it.digest[..]);
+        for part in parts.chain(self.removals().iter().map(|it| it.samples.code())) {
+            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        }
+        if hasher.count() == 0 {
+            0
+        } else {
+            u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+        }
+    }
+
     /// Whether neither copy of a job's settings has all additions of the other. The same ids then mean other samples.
     pub fn has_other_additions_than(&self, other: &Self) -> bool {
         self.additions_shared_with(other) < self.additions().len().min(other.additions().len())
@@ -171,6 +185,19 @@ impl JobSpec {
             }
         }
         spec
+    }
+
+    /// As [`Self::with_changes_of`], but where the two have other additions, this one's are left out.
+    pub fn yielding_to(&self, other: &Self, serial: u64) -> Self {
+        let (mut spec, shared) = (self.clone(), self.additions_shared_with(other));
+        if let Some(grid) = spec.grid.as_mut().filter(|_| self.has_other_additions_than(other)) {
+            grid.sources.truncate(grid.sources.len().saturating_sub(grid.additions.len() - shared));
+            grid.additions.truncate(shared);
+            let left = grid.sources.iter().map(|source| source.samples).sum();
+            grid.removals.iter_mut().for_each(|it| it.samples = it.samples.retaining(|id| id.0 < left));
+            grid.removals.retain(|it| !it.samples.is_empty());
+        }
+        spec.with_changes_of(other, serial)
     }
 
     /// With no addition that begins earlier than it does in another copy.

@@ -23,6 +23,10 @@ impl SampleSet {
         self.code.len()
     }
 
+    pub(super) fn code(&self) -> &[u8] {
+        &self.code
+    }
+
     pub fn has(&self, sample: SampleId) -> bool {
         self.ids.binary_search(&sample).is_ok()
     }

@@ -17,7 +17,7 @@ use reshuffle_wire::{
 use super::{change_keeper::ChangeKeeper, founding::Indexer};
 
 const ADVISE_EVERY: Duration = Duration::from_millis(200);
-const LOOK_AT_THE_INDEXER_EVERY: Duration = Duration::from_millis(10);
+const LOOK_AT_THREADS_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Running<'a> {
     master: Master,
@@ -92,12 +92,12 @@ impl Machine for Running<'_> {
         let mut poll_at = Time::MAX;
         if self.lacks_settings() {
             self.supply_settings(out);
-            poll_at = now + LOOK_AT_THE_INDEXER_EVERY;
-        }
-        if let Some(keeper) = &mut self.keeper {
-            keeper.follow(&mut self.master);
+            poll_at = now + LOOK_AT_THREADS_EVERY;
         }
         poll_at = poll_at.min(self.master.poll(now, out));
+        if self.keeper.as_mut().is_some_and(|keeper| keeper.follow(now, &mut self.master, out)) {
+            poll_at = poll_at.min(now + LOOK_AT_THREADS_EVERY);
+        }
         if let Some(lease) = self.lease {
             lease.renew_soon(self.master.should_yield(now));
         }

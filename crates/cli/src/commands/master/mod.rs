@@ -165,6 +165,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{name}/");
+    node.config.corpus.etcd_name = name;
     let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
     node.lead_when_elected(network, Candidate::new(etcd, args.name, args.launch, paths, copy.clone()), &copy)
 }
@@ -209,15 +210,16 @@ impl MasterNode {
         storage: impl Storage,
         lease: Option<&LeaderLease>,
     ) -> Exit {
-        let config = MasterConfig {
+        let mut config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
             corpus: if self.corpus.is_some() { &self.config.corpus } else { &found.logbook.corpus }.clone(),
             ..self.config.clone()
         };
+        config.corpus.etcd_name.clone_from(&self.config.corpus.etcd_name);
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
-        let keeper = ManifestPlace::pinned_in(&config.corpus).map(ChangeKeeper::start);
+        let keeper = ChangeKeeper::start(config.corpus.clone());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,

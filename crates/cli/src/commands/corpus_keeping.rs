@@ -1,0 +1,50 @@
+//! Whether machines that are all new would find a change of the corpus. It is confirmed only if they would.
+
+use anyhow::{Result, ensure};
+use reshuffle_plan::{JobSpec, grid::Addition};
+use reshuffle_program::{
+    kept_changes::{self, KeptChanges},
+    pinning::ManifestPlace,
+};
+use reshuffle_shell::ledger::etcd::Etcd;
+use reshuffle_wire::status::Status;
+
+/// The `--manifest` beside which this job writes its changes.
+pub fn own_place(status: &Status) -> Option<ManifestPlace> {
+    let is_the_originals = kept_changes::is_an_unnamed_copy(status.job.as_ref(), &status.corpus);
+    ManifestPlace::pinned_in(&status.corpus).filter(|_| !is_the_originals)
+}
+
+/// What the job needs before its changes outlast its disks, if anything. `spec` has the change that is being made.
+pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str> {
+    let first_sources = spec.grid.as_ref().map_or(0, |grid| grid.sources.len() - grid.additions.len());
+    let grows_the_corpus = |it: &Addition| it.extends.iter().any(|&source| source < first_sources);
+    let key = &status.corpus.etcd_name;
+    if own_place(status).is_some() {
+        None
+    } else if !status.corpus.pinned.is_empty() {
+        Some("make the change in the folder that this job is a copy of")
+    } else if !status.has_etcd {
+        Some("launch the job with --manifest, and give that to every master")
+    } else if kept_changes::is_made_up(key) {
+        Some("launch the job with --manifest, since only the folder of `up` knows its name in etcd")
+    } else if *key == Etcd::default_name(spec.id()) && spec.additions().iter().any(grows_the_corpus) {
+        Some(
+            "launch the job with --job or --manifest, since etcd knows it only by its corpus, which has grown",
+        )
+    } else {
+        None
+    }
+}
+
+/// Fails if another job has made an addition under this one's name, since the files could not take a second.
+pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
+    let Some(place) = own_place(status) else { return Ok(()) };
+    let kept = KeptChanges::beside(&place).look_up(status.job.as_ref(), spec)?;
+    ensure!(
+        !kept.is_some_and(|it| it.has_other_additions_than(spec)),
+        "the change files of {place} have an addition that this job lacked just now; repeat this, and if another \
+         job has the same name and settings, give this one its own copy of the manifest"
+    );
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! When the change files beside a pinned job's `--manifest` are read and written. The master's shell does that.
+
+use std::{mem, time::Duration};
+
+use reshuffle_agreement::Quorum;
+use reshuffle_node::{Outbox, Time, machine::ms};
+use reshuffle_plan::JobSpec;
+use reshuffle_wire::record::JobName;
+
+use crate::Master;
+
+const PAUSE_BETWEEN_LOOKS: Duration = ms(1000);
+/// A ballot that must know the files goes by a look that has ended no longer ago.
+const LOOK_HOLDS_FOR: Duration = ms(3000);
+
+/// To look a job up in the change files.
+#[derive(Clone)]
+pub struct Errand {
+    pub name: Option<JobName>,
+    pub spec: JobSpec,
+    /// The files must first be given the changes that they lack.
+    pub writes: bool,
+    /// The job takes in what they have beyond that.
+    looks: bool,
+}
+
+#[derive(Default)]
+pub struct ChangeKeeping {
+    /// The [`JobSpec::changes_mark`] of the changes that the files are known to have.
+    kept: u64,
+    wants_a_look: bool,
+    /// A ballot waits for that.
+    is_awaited: bool,
+    last_look: Option<(Time, Errand)>,
+    failure: Option<(Time, String)>,
+}
+
+impl ChangeKeeping {
+    pub fn look_again(&mut self) {
+        self.wants_a_look = true;
+    }
+
+    /// Files may have been deleted since they were written.
+    pub fn write_again(&mut self) {
+        self.kept = 0;
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_ref().map(|(_, cause)| cause.as_str())
+    }
+}
+
+impl Master {
+    /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
+    pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
+        let spec = self.spec().filter(|_| self.has_change_files())?;
+        let (keeping, is_recent) = (&self.keeping, |at: Time| now < at + PAUSE_BETWEEN_LOOKS);
+        let writes = self.is_settled() && !self.are_changes_kept();
+        let has_just_looked =
+            keeping.last_look.as_ref().is_some_and(|it| is_recent(it.0) && self.is_of_the_job(&it.1));
+        let looks = keeping.wants_a_look && !has_just_looked;
+        if !writes && !looks || keeping.failure.as_ref().is_some_and(|it| is_recent(it.0)) {
+            return None;
+        }
+        let (name, spec) = (self.recorded_name().cloned(), spec.clone());
+        Some(Errand { name, spec, writes, looks: mem::take(&mut self.keeping.wants_a_look) })
+    }
+
+    /// Takes the job as the files have it, or why they cannot be used.
+    pub fn finish_errand(
+        &mut self,
+        now: Time,
+        errand: Errand,
+        outcome: Result<Option<JobSpec>, String>,
+        out: &mut Outbox,
+    ) {
+        self.has_news = true;
+        self.keeping.failure = outcome.as_ref().err().map(|cause| (now, cause.clone()));
+        let Ok(found) = outcome else {
+            self.keeping.wants_a_look |= errand.looks;
+            return;
+        };
+        if errand.writes {
+            self.keeping.kept = errand.spec.changes_mark();
+        }
+        if errand.looks {
+            if let Some(Err(line)) =
+                found.map(|spec| self.council.take_kept_changes(errand.name.clone(), spec))
+                && self.council.led_in().is_none()
+            {
+                return out.fail(line);
+            }
+            (self.keeping.last_look, self.keeping.is_awaited) = (Some((now, errand)), false);
+        }
+    }
+
+    /// Whether the files, if the job has any, have the changes of the latest record.
+    pub(crate) fn are_changes_kept(&self) -> bool {
+        !self.has_change_files() || self.council.changes_mark() == self.keeping.kept
+    }
+
+    /// Whether a ballot with this quorum may be put, or must wait for a look at the files. A leader, workers that
+    /// have run throughout, and the disks of the present launch have missed no change, and need not wait for a store.
+    pub(crate) fn knows_the_changes(&mut self, now: Time, quorum: Quorum) -> bool {
+        let is_fresh =
+            |(at, errand): &(Time, Errand)| now < *at + LOOK_HOLDS_FOR && self.is_of_the_job(errand);
+        let knows = !self.has_change_files()
+            || self.council.is_leading()
+            || quorum == Quorum::Warm
+            || quorum != Quorum::ByWord && self.config.launch.is_some()
+            || self.keeping.last_look.as_ref().is_some_and(is_fresh);
+        self.keeping.is_awaited = !knows;
+        self.keeping.wants_a_look |= !knows;
+        knows
+    }
+
+    /// Completes "waits for ...", if the job cannot go on until the files can be read.
+    pub(crate) fn awaited_change_files(&self) -> Option<String> {
+        let cause = self.keeping.failure().unwrap_or("their store has yet to answer");
+        self.keeping
+            .is_awaited
+            .then(|| format!("the change files beside {}: {cause}", self.config.corpus.pinned))
+    }
+
+    fn has_change_files(&self) -> bool {
+        !self.config.corpus.pinned.is_empty() && self.spec().is_some_and(|it| it.grid.is_some())
+    }
+
+    fn is_of_the_job(&self, errand: &Errand) -> bool {
+        errand.name.as_ref() == self.recorded_name()
+            && self.spec().is_some_and(|it| it.is_same_job(&errand.spec))
+    }
+
+    /// An unnamed job that is about to be named still has its changes under no name.
+    fn recorded_name(&self) -> Option<&JobName> {
+        self.council.current().map_or(self.council.job_name(), |record| record.payload.name.as_ref())
+    }
+}

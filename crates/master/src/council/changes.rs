@@ -1,0 +1,154 @@
+//! The changes of the corpus that any copy of the job has. The latest record may lack some, since a launch or a forced
+//! ballot can outrank a record that it never heard of. So the next ballot adds what the others and the change files have.
+
+use std::collections::BTreeSet;
+
+use reshuffle_plan::JobSpec;
+use reshuffle_wire::{
+    control::RunId,
+    record::{JobName, JobRecord, RecordLabel},
+};
+
+use super::Council;
+
+#[derive(Default)]
+pub struct KnownChanges {
+    /// As they are kept beside `--manifest`, by the name under which they were looked up.
+    kept: Vec<(Option<JobName>, JobSpec)>,
+    records: Vec<(RecordLabel, JobSpec)>,
+    /// The runs and [`RecordLabel::changes`] of all records that have been taken in.
+    taken_in: BTreeSet<(RunId, u64)>,
+    /// The job's settings with all of those changes, if they lack any.
+    complete: Option<JobSpec>,
+    /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
+    basis: Option<(RunId, Option<JobName>, u64)>,
+}
+
+impl Council {
+    /// Takes in what the change files have. Fails if the current record has added other samples.
+    pub fn take_kept_changes(&mut self, name: Option<JobName>, spec: JobSpec) -> Result<(), String> {
+        if self.current().is_some_and(|it| it.payload.spec.is_same_job(&spec) && stands_against(it, &spec)) {
+            return Err("the job record has added other samples than the change files beside --manifest; to go on \
+                        from the record, give a copy of the manifest, and to go on from the files, an empty --dir"
+                .into());
+        }
+        self.changes.kept.retain(|it| it.0 != name || !it.1.is_same_job(&spec));
+        self.changes.kept.push((name, spec));
+        self.review_changes_again();
+        Ok(())
+    }
+
+    /// Takes in the changes of a record that a master has made.
+    pub(super) fn take_changes_of(&mut self, record: &JobRecord) {
+        let (label, spec) = (RecordLabel::of(record), &record.payload.spec);
+        if spec.has_changed_corpus() && self.changes.taken_in.insert((label.run, label.changes)) {
+            self.changes
+                .records
+                .retain(|(it, had)| it.run != label.run || had.changes_beyond(Some(spec)).is_some());
+            self.changes.records.push((label, spec.clone()));
+            self.review_changes_again();
+        }
+    }
+
+    /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be.
+    pub(super) fn may_have_unknown_changes(&self, theirs: &RecordLabel) -> bool {
+        self.records.latest_label().is_some_and(|ours| {
+            ![0, ours.changes].contains(&theirs.changes)
+                && (theirs.is_committed || !are_of_one_line(ours, theirs))
+                && self.is_of_the_job(theirs)
+                && !self.changes.taken_in.contains(&(theirs.run, theirs.changes))
+        })
+    }
+
+    /// Why a holder's record can neither be taken nor overwritten: it and the job have each added other samples.
+    pub(super) fn objection_to_changes(
+        &self,
+        holder: &str,
+        label: &RecordLabel,
+        record: &JobRecord,
+    ) -> Option<String> {
+        let is_rival = |ours: &&JobRecord| {
+            self.is_of_the_job(label)
+                && stands_against(ours, &record.payload.spec)
+                && !are_of_one_line(&RecordLabel::of(ours), label)
+        };
+        let ours = self.current().filter(is_rival).map(|it| &it.payload.spec);
+        let mut confirmed = self.kept_for(label.name.as_ref(), &record.payload.spec).chain(ours);
+        confirmed.any(|spec| stands_against(record, spec)).then(|| {
+            format!(
+                "the folder of {holder} has added other samples to the job than another launch has, and no job can \
+                 have both; launch it without this machine, or without the other's machines and change files"
+            )
+        })
+    }
+
+    pub fn review_changes_again(&mut self) {
+        self.changes.basis = None;
+    }
+
+    /// Works out what the latest record lacks or, if there is none, the settings with which the job would be founded.
+    pub fn review_changes(&mut self, to_found: Option<&JobSpec>) {
+        let label = self.records.latest_label();
+        let basis = (self.run(), label.and_then(|it| it.name.clone()), label.map_or(0, |it| it.changes));
+        if self.changes.basis.as_ref() != Some(&basis) {
+            let own = self.latest().map(|it| &it.payload.spec).or(to_found);
+            self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
+            self.changes.basis = Some(basis);
+        }
+    }
+
+    /// The job's settings with every change that is known, if they lack any.
+    pub fn complete_settings(&self) -> Option<&JobSpec> {
+        self.changes.complete.as_ref()
+    }
+
+    fn completing(&self, own: &JobSpec) -> JobSpec {
+        let ours = self.records.latest_label();
+        let unite = |all: JobSpec, more: &JobSpec, may_overrule: bool| {
+            let yields = may_overrule && !self.current().is_some_and(|it| stands_against(it, more));
+            if yields { all.yielding_to(more, 0) } else { all.with_changes_of(more, 0) }
+        };
+        let records = self.changes.records.iter().filter(|(label, _)| self.is_of_the_job(label));
+        let all = records.fold(own.clone(), |all, (label, more)| {
+            unite(all, more, label.is_committed && !ours.is_some_and(|ours| are_of_one_line(ours, label)))
+        });
+        let kept = self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
+        kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more))
+    }
+
+    /// What the files have of a job whose record has this name. One that has none may be about to get this master's.
+    fn kept_for<'a>(
+        &'a self,
+        name: Option<&'a JobName>,
+        spec: &'a JobSpec,
+    ) -> impl Iterator<Item = &'a JobSpec> {
+        let names = [self.job_name(), if self.latest().is_some() { name } else { self.job_name() }];
+        let named = self.changes.kept.iter().filter(move |it| names.contains(&it.0.as_ref()));
+        named.map(|it| &it.1).filter(|it| it.is_same_job(spec))
+    }
+
+    /// Unnamed runs are one job only in a launch, which writes over them all.
+    fn is_of_the_job(&self, theirs: &RecordLabel) -> bool {
+        self.records.latest_label().is_some_and(|ours| {
+            let has_the_name = match &theirs.name {
+                Some(name) => Some(name) == self.job_name(),
+                None => ours.name.is_none() && self.config.launch.is_some(),
+            };
+            ours.job.id == theirs.job.id && (ours.run == theirs.run || has_the_name)
+        })
+    }
+}
+
+/// Whether no launch and no forced ballot lies between them. The later one then has all that was committed before it.
+fn are_of_one_line(one: &RecordLabel, other: &RecordLabel) -> bool {
+    let [one, other] = [one, other].map(|it| (it.run, it.number.launch, it.number.generation));
+    one == other
+}
+
+/// Whether the record has an addition that rules out one of those settings, and that may have been confirmed. The last
+/// one of a mere proposal gives way.
+fn stands_against(record: &JobRecord, other: &JobSpec) -> bool {
+    let own = &record.payload.spec;
+    own.has_other_additions_than(other)
+        && (record.is_committed || own.additions_shared_with(other) + 1 < own.additions().len())
+}
