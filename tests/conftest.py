@@ -74,6 +74,14 @@ def no_cloud(tmp_path_factory):
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _changes_stay_on_disks():
+    """Most jobs that a test changes have no `--manifest`. The tests of that very refusal unset this."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("RESHUFFLE_ON_DISKS_ONLY", "1")
+        yield
+
+
 @pytest.fixture
 def corpus(tmp_path):
     """{key: bytes} of the folder that `up` serves by default. The count is prime, so there is a tail."""

@@ -81,8 +81,8 @@ def leave_up_folder(folder):
     (folder / "keys").write_text("\n".join(dropped))
     with job_in(folder, program=shutil.copy(shutil.which("reshuffle"), folder)) as job:
         job.epoch(0)
-        job.command("corpus", "add", "news=synthetic:samples=17,size=40")
-        job.command("corpus", "drop", "--keys", folder / "keys")
+        job.command("corpus", "add", "news=synthetic:samples=17,size=40", "--on-disks-only")
+        job.command("corpus", "drop", "--keys", folder / "keys", "--on-disks-only")
         stream = checkpoint_of(stream_of(job), 0)
         for epoch in range(1, EPOCH + 1):
             slices = keys_of(job.epoch(epoch))

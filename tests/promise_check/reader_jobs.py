@@ -89,7 +89,7 @@ class Curator:
         job, began = self.job, time.monotonic()
         self.began = min(self.began, began)
         code, out, text = job.command(
-            "corpus", job.addresses(masters), what["verb"], *words, "--json", timeout=20
+            "corpus", job.addresses(masters), what["verb"], *words, "--json", "--on-disks-only", timeout=20
         )
         job.note("corpus", began=began, code=code, text=text, **what, **json.loads(out) if code == 0 else {})
         if code == 0:

@@ -104,7 +104,13 @@ impl Master {
     pub(crate) fn awaited_by_launch(&self, now: Time) -> Option<String> {
         let missing = self.config.members.names().iter().filter(|name| !self.director.hears(now, name));
         self.council.is_launch_pending().then(|| match some_of(missing) {
-            names if !names.is_empty() => format!("{names} to join the launch"),
+            names if !names.is_empty() => {
+                let why = self.turned_away.advice(now, |name| !self.director.hears(now, name));
+                format!(
+                    "{names} to join the launch{}",
+                    why.map_or_else(String::new, |why| format!(" ({why})"))
+                )
+            }
             _ if self.spec().is_none() => "the master to index the corpus".into(),
             _ => match self.council.missing_master() {
                 Some((address, false)) if !self.council.has_heard_the_other_masters(now) => {

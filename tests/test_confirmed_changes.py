@@ -1,0 +1,218 @@
+"""A change of the corpus is confirmed only if new machines would find it, and nothing overrules it afterwards."""
+
+import shutil
+import subprocess
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, Nodes, Site, output_of, run_reshuffle, wait_until, write_corpus
+from cluster.machines import Machine
+from etcd_server import Etcd
+from recipes import refusal
+from web_store import serving
+
+pytestmark = pytest.mark.usefixtures("folder", "corpus")
+
+GONE, GONE_TOO = "class0/0.bin", "class1/1.bin"
+NEWS = "news=synthetic:samples=8,size=40"
+
+
+@pytest.fixture
+def pinned(tmp_path: Path, corpus: object, folder: Path) -> list[object]:
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "kept/job")
+    return ["--readers", 4, "--manifest", tmp_path / "kept/job"]
+
+
+def drop(tmp_path: Path, run: object, key: str, *flags: object) -> subprocess.CompletedProcess[str]:
+    (tmp_path / "keys").write_text(key)
+    return run_reshuffle("corpus", run, "drop", "--keys", tmp_path / "keys", *flags)
+
+
+def keys_in(job: Cluster | Nodes, epoch: int) -> set[str]:
+    return {key for part in job.epoch(epoch).values() for key in part.keys}
+
+
+def up_in(tmp_path: Path, run: str, *flags: object) -> Cluster:
+    return Cluster(tmp_path / "corpus", tmp_path / run, 1, *flags)
+
+
+def keys_on(machines: list[Machine], epoch: int) -> set[str]:
+    for machine in machines:
+        machine.tell(epoch)
+    return {key for machine in machines for key, _ in machine.answer()["samples"]}
+
+
+def end(machines: list[Machine]) -> None:
+    for machine in machines:
+        machine.tell("exit 0")
+    assert {machine.exit_code() for machine in machines} == {0}
+
+
+@pytest.mark.parametrize("has_etcd", [False, True])
+def test_a_change_that_only_the_disks_keep_is_not_confirmed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, request: pytest.FixtureRequest, has_etcd: bool
+) -> None:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
+    flags = ["--job", "ours", "--etcd", request.getfixturevalue("etcd").url] if has_etcd else []
+    with up_in(tmp_path, "run", "--readers", 4, *flags) as job:
+        assert "--on-disks-only" in refusal("corpus", job.run, "add", NEWS)
+        dropped = drop(tmp_path, job.run, GONE)
+        assert (dropped.returncode, "--on-disks-only" in dropped.stderr) == (1, True)
+        assert len(keys_in(job, 0)) == 100
+        assert drop(tmp_path, job.run, GONE, "--on-disks-only").returncode == 0
+        job.command("corpus", "add", NEWS, "--on-disks-only")
+        assert len(keys_in(job, 1)) == 108
+
+
+def test_etcd_is_no_place_for_an_unnamed_job_whose_corpus_grows(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, site: Site, etcd: Etcd
+) -> None:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
+    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url), 0)
+    output_of("corpus", tmp_path / "a", "add", NEWS)
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    assert "--job or --manifest" in refusal("corpus", tmp_path / "a", "add", f"more={tmp_path}/corpus")
+
+
+def test_a_made_up_name_hides_no_change_and_a_copy_makes_none(
+    tmp_path: Path, pinned: list[object], etcd: Etcd
+) -> None:
+    flags = [*pinned, "--masters", 2, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "copy", *flags) as job:
+        assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+    with up_in(tmp_path, "new", *flags) as job:
+        assert keys_in(job, 0) & {GONE, GONE_TOO} == {GONE_TOO}
+
+
+@pytest.mark.parametrize("harm", ["gap", "gap at a URL", "flipped bit"])
+def test_harmed_change_files_are_refused_and_the_advice_works(
+    tmp_path: Path, pinned: list[object], harm: str
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        if "URL" in harm:
+            pinned[-1] = f"{server.url}/job"
+        for name, key in [("trial", GONE_TOO), ("ours", GONE)]:
+            with up_in(tmp_path, name, "--job", name, *pinned) as job:
+                assert drop(tmp_path, job.run, key).returncode == 0
+        first, flags = tmp_path / "kept/job.change-1", ["--job", "ours", *pinned]
+        first.write_text(first.read_text().replace('"seed":0', '"seed":1'))
+        if "gap" in harm:
+            first.unlink()
+        line = refusal(
+            "up", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "new", "--workers", 1, *flags
+        )
+        assert "job.change-1" in line
+        first.write_text("{}\n")
+        with up_in(tmp_path, "new", *flags) as job:
+            assert keys_in(job, 0) & {GONE, GONE_TOO} == {GONE_TOO}
+
+
+def test_a_denial_means_missing_only_where_it_does(tmp_path: Path, pinned: list[object], site: Site) -> None:
+    with serving(tmp_path / "kept") as server:
+        pinned[-1:] = [f"{server.url}/job", "--transport", "peers"]
+
+        def deny(request: BaseHTTPRequestHandler) -> object:
+            is_missing = request.command != "PUT" and not (tmp_path / f"kept{request.path}").exists()
+            return is_missing and (403, b"")
+
+        server.interfere = deny
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        server.interfere = lambda request: request.path == "/job.change-1" and (403, b"")
+        machines = site.launch("a", *pinned)
+        machines[0].await_line("job.change-1")
+        server.interfere = deny
+        assert GONE not in keys_on(machines, 0)
+
+
+def test_a_link_leads_to_the_changes_and_keeps_those_beside_itself(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    link = Path(shutil.copy(tmp_path / "kept/job", tmp_path / "latest"))
+    for run, manifest, key in [("one", pinned[-1], GONE), ("other", link, GONE_TOO)]:
+        with up_in(tmp_path, run, *pinned[:-1], manifest) as job:
+            assert drop(tmp_path, job.run, key).returncode == 0
+    link.unlink()
+    link.symlink_to("kept/job")
+    with up_in(tmp_path, "new", *pinned[:-1], link) as job:
+        assert keys_in(job, 0).isdisjoint({GONE, GONE_TOO})
+
+
+def test_an_added_sources_manifest_is_kept_before_the_ballot(tmp_path: Path, pinned: list[object]) -> None:
+    write_corpus(tmp_path / "news", 8)
+    with up_in(tmp_path, "first", *pinned) as job:
+        job.epoch(0)
+        job.kill("s0")
+        job.command("corpus", "add", f"news={tmp_path}/news")
+        assert drop(tmp_path, job.run, f"news/{GONE}").returncode == 0
+    (tmp_path / "news" / GONE).unlink()
+    shutil.rmtree(tmp_path / "cache")
+    with up_in(tmp_path, "new", *pinned) as job:
+        assert len(keys_in(job, 1)) == 108
+
+
+def test_a_twin_cannot_overrule_an_addition(tmp_path: Path, pinned: list[object]) -> None:
+    with up_in(tmp_path, "other", *pinned) as other, up_in(tmp_path, "one", *pinned) as one:
+        one.epoch(0), other.epoch(0)
+        one.command("corpus", "add", NEWS)
+        run_reshuffle("corpus", other.run, "add", "books=synthetic:samples=4,size=50")
+    with up_in(tmp_path, "one", *pinned) as one:
+        assert sum(key.startswith("news/") for key in keys_in(one, 1)) == 8
+
+
+@pytest.mark.parametrize("name", [[], ["--job", "ours"]])
+def test_a_spare_that_was_tried_alone_takes_no_change_away(
+    tmp_path: Path, site: Site, name: list[str]
+) -> None:
+    flags = ["--readers", 4, *name]
+    machines = site.launch("ab", *flags)
+    keys_on(machines, 0)
+    output_of("corpus", tmp_path / "a", "add", NEWS)
+    assert drop(tmp_path, tmp_path / "a", GONE).returncode == 0
+    changed = keys_on(machines, 1)
+    end(machines)
+    keys_on(machines := site.launch("d", *flags), 0)
+    end(machines)
+    assert keys_on(site.launch("db", *flags), 1) == changed
+
+
+def test_of_two_confirmed_additions_neither_is_overwritten(tmp_path: Path, site: Site) -> None:
+    flags = ["--readers", 4, "--job", "ours"]
+    for host, samples in [("a", 8), ("b", 4)]:
+        keys_on(machines := site.launch(host, *flags), 0)
+        output_of("corpus", tmp_path / host, "add", f"news=synthetic:samples={samples},size=40")
+        end(machines)
+    machines = site.launch("ab", *flags)
+    machines[0].await_line("has added other samples")
+    for machine in machines:
+        machine.cut_power()
+    site.new_port()
+    assert len(keys_on(site.launch("b", *flags, "--replace"), 1)) == 105
+
+
+def test_a_blank_master_reads_the_files_of_the_job_that_a_worker_brings(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    nodes, corpus = Nodes(tmp_path), ["--corpus", tmp_path / "corpus", "--job", "ours", *pinned[2:]]
+    master = ["--dir", "m0", "--listen", nodes.address, "--workers", 1, "--transport", "relay", *corpus]
+    try:
+        nodes.start("master", "m0", *master, "--readers", 4)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("relay", "r0", "--master", nodes.address)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        nodes.epoch(0)
+        nodes.stop("m0", wiped=True)
+        nodes.stop("w0")
+        with up_in(tmp_path, "elsewhere", "--job", "ours", *pinned, "--transport", "relay") as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        nodes.start("master", "m0", *master)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        assert GONE not in keys_in(nodes, 1)
+    finally:
+        nodes.close()
