@@ -1,4 +1,4 @@
-"""A change of the corpus is confirmed only if new machines would find it, and nothing overrules it afterwards."""
+"""A change of the corpus is confirmed only if new machines would find it, and is never overruled."""
 
 import shutil
 import subprocess
