@@ -6,8 +6,9 @@ from typing import Any
 from transformers.trainer_callback import TrainerCallback, TrainerControl
 from transformers.trainer_utils import has_length
 
-from reshuffle import StateMismatch
+from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import Mark, Staged, Tally, regroups
+from reshuffle._position import Saved
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._framework_loader import lost_counts
 
@@ -36,8 +37,8 @@ class Steps(TrainerCallback):
         self._lost_counts, self._control = lost_counts(loader), TrainerControl()
         self._tally: Tally[Mark] | None = None
         self._trained, self._has_lost_count = 0, False
-        # How many batches the Trainer will take in this epoch, if that is known.
-        self._batches: int | None = None
+        self.batches: int | None = None
+        """How many batches the Trainer will take in this epoch, if that is known."""
 
     def resume(self, state: Mapping[str, Any], untrained: int | None) -> tuple[int, int]:
         """Returns the epoch, and how many of the Trainer's batches it has left."""
@@ -51,10 +52,31 @@ class Steps(TrainerCallback):
             loader.set_epoch(loader.next_epoch + 1)
         return loader.next_epoch, self._batches_left() or 0
 
+    def hold_to_trainers_count(self, epochs_trained: float, rest: int, untrained: int | None) -> int:
+        """Returns the batches that are really left of a state that may be of 0.2.0.
+
+        That release could count what a prefetcher held. The Trainer's count shows such batches, but not
+        whether they were held or had been passed over on purpose.
+        """
+        loader, position, whole = self.loader, self.loader._course.position, len(self.loader)
+        is_comparable = rest and position.is_mid_epoch and not (loader._has_readers or position.turn)
+        if not is_comparable or loader.dataset.part.checkpoint or loader._reader._machines > 1:
+            return rest
+        if (unseen := whole - rest - round((epochs_trained - position.epoch) * whole)) <= 0:
+            return rest
+        if untrained is None or not 0 <= untrained <= unseen:
+            raise PositionUnknown(
+                f"an earlier release saved this checkpoint {unseen} batches beyond those that the Trainer "
+                f"counted. If a prefetcher held them, call train(checkpoint, untrained={unseen}). If they "
+                "were passed over on purpose, or the batch size changed in that epoch, pass untrained=0"
+            )
+        count = position.dataset_state["start"] - untrained * loader._reader.batch_size
+        return self.resume(Saved(position.at_sample(count)).as_dict(), 0)[1]
+
     def begin_epoch(self, epoch: int, given: Any) -> Iterable[Any]:
         """Returns the batches for the Trainer to read."""
         (given if hasattr(given, "set_epoch") else self.loader).set_epoch(epoch)
-        self._trained, self._has_lost_count, self._batches = 0, False, self._batches_left()
+        self._trained, self._has_lost_count, self.batches = 0, False, self._batches_left()
         batches: Any = iter(given)
         is_ours = type(given).__iter__ in (EpochLoader.__iter__, Staged.__iter__)
         self._tally = batches.tally if is_ours else None
@@ -82,7 +104,7 @@ class Steps(TrainerCallback):
         self._trained, self._control = self._trained + 1, control
         loader, tally = self.loader, self._tally
         ranks_may_differ = regroups(self._given)
-        if self._trained == self._batches:
+        if self._trained == self.batches:
             self._end_epoch_if(True)
         elif tally and tally.count == self._trained and not self._has_lost_count:
             loader._commit(tally.mark(self._trained), is_own=ranks_may_differ)

@@ -33,6 +33,20 @@ pub struct Part {
     pub manifest: Manifest,
 }
 
+impl Manifest {
+    /// Completes "made with ...": the flags, and the names of any sources. It does not note their places.
+    pub fn made_with(&self) -> String {
+        let whole = self.selection();
+        let formats = self.parts().iter().map(|part| (&part.name, part.manifest.selection().format));
+        let formats = formats.filter(|(_, format)| *format != whole.format);
+        let formats = String::from_iter(formats.map(|(name, format)| format!("--format {name}={format} ")));
+        match Vec::from_iter(self.parts().iter().map(|part| &*part.name)).join(", ") {
+            names if names.is_empty() => format!("`{whole}`"),
+            names => format!("`{formats}{whole}` and a --source for each of {names}"),
+        }
+    }
+}
+
 /// Which of the sources that have these profiles has the sample, and its id there.
 pub fn locate<'a>(
     profiles: impl Iterator<Item = &'a SizeProfile> + Clone,
