@@ -22,20 +22,15 @@ def succeed(*arguments):
     assert done.returncode == 0, done.stderr
 
 
-def anywhere():
-    """The flag that confirms a change of a job with no `--manifest`."""
-    return ["--on-disks-only"] * ("--on-disks-only" in command("corpus", "job", "drop", "--help").stdout)
-
-
 def run_and_drop(site, corpus, hosts, *flags, add=False):
     """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
     train(machines := site.launch(hosts, *flags), 0, corpus)
     change = ["corpus", f"127.0.0.1:{site.port}"]
     if add:
         write_later(site.folder / "corpus/added", b"added")
-        succeed(*change, "add", *anywhere(), f"more={site.folder}/corpus")
+        succeed(*change, "add", "--on-disks-only", f"more={site.folder}/corpus")
     (site.folder / "keys").write_text(gone := min(corpus))
-    succeed(*change, "drop", *anywhere(), "--keys", site.folder / "keys")
+    succeed(*change, "drop", "--on-disks-only", "--keys", site.folder / "keys")
     left = {key: corpus[key] for key in corpus if key != gone} | ({"more/added": b"added"} if add else {})
     train(machines, 1, left)
     finish(machines)
@@ -350,7 +345,7 @@ def test_a_backup_of_up_that_is_restored_twice_goes_on_from_etcds_latest_record(
     (tmp_path / "keys").write_text(min(corpus))
     with start() as job:
         read(job, 1)
-        succeed("corpus", job.run, "drop", *anywhere(), "--keys", tmp_path / "keys")
+        succeed("corpus", job.run, "drop", "--on-disks-only", "--keys", tmp_path / "keys")
     restore()
     with start() as job:
         assert len(read(job, 2)) == len(corpus) - 1

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from cluster import Cluster, assert_whole
+from cluster import Cluster, assert_whole, status_at
 from launches import assert_refused_by_all, finish, train
 from stored_state import BATCH, EPOCH, MACHINES, WORKERS, dataset_of, keys_of, keys_on, loader_of, unpack
 
@@ -85,11 +85,16 @@ def test_the_first_launch_with_a_name_adopts_a_stored_job(site, saved):
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 1))
 
 
+def stored_place(site):
+    """The `--corpus` of the stored job's line. Any other that is out of sight may be another corpus."""
+    return status_at(site.folder / MACHINES[0])["corpus"]["location"]
+
+
 @pytest.mark.parametrize("saved", ["0.1.0", "0.2.0"], indirect=True)
 def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site, saved):
     shutil.copy(site.folder / "up/manifest", site.folder)
     (site.folder / "corpus").rename(site.folder / "on the far side")
-    flags = ("--senders", 0, "--manifest", "manifest")
+    flags = ("--senders", 0, "--manifest", "manifest", "--corpus", stored_place(site))
     assert_refused_by_all(site.launch(MACHINES, *flags, "--seed", 99, command=["true"]), "does not exist")
     assert keys_on(site.launch(MACHINES, *flags), EPOCH) == saved["run"]
 
@@ -98,7 +103,7 @@ def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site,
 def test_with_no_corpus_in_sight_a_job_goes_on_and_a_new_seed_keeps_its_samples(site, saved):
     shutil.copy(site.folder / "up/manifest", site.folder)
     (site.folder / "corpus").rename(site.folder / "on the far side")
-    flags = ("--senders", 0, "--manifest", "manifest")
+    flags = ("--senders", 0, "--manifest", "manifest", "--corpus", stored_place(site))
     machines = site.launch(MACHINES, *flags)
     assert keys_on(machines, EPOCH) == saved["run"]
     finish(machines)

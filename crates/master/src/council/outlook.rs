@@ -167,9 +167,7 @@ impl Council {
     fn is_about_to_change_the_settings(&self) -> bool {
         let other_order =
             self.current().and_then(|it| self.config.expected.other_order_than(&it.payload.spec));
-        let lacks_changes =
-            || self.current().is_some_and(|it| self.config.expected.has_more_changes_than(&it.payload.spec));
-        self.led_in().is_none() && (other_order.is_some() || lacks_changes())
+        self.led_in().is_none() && (other_order.is_some() || self.complete_settings().is_some())
     }
 
     /// Tells the current record to a process whose name another has. If it was replaced, it then knows that it has no vote,
