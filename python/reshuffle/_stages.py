@@ -7,13 +7,14 @@ stage's next batch depends only on what it holds, the batches are the same as wi
 import math
 import operator
 from bisect import bisect_left, insort
-from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from typing import Any
 
-from reshuffle._marks import Mark
+from reshuffle._marks import Mark, checked_pair
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
 from reshuffle.errors import Error
 
@@ -46,6 +47,29 @@ def bucket(
     if not budget > 0:
         raise ValueError(f"budget must be above 0, not {budget}")
     return _Bucket(length, budget, _positive("buffer", buffer))
+
+
+def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any], Any]]:
+    """The same stages, but those before `pack` note in an item's mark whether they may have merged it."""
+    before = next((at for at, it in enumerate(stages) if isinstance(it, _Pack)), 0)
+    return [*(partial(_note_mergers, it) for it in stages[:before]), *stages[before:]]
+
+
+def _note_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
+    """A filter also reads several items for one, but it passes on the last as it is."""
+    read: deque[Any] = deque()
+
+    def inputs() -> Iterator[Any]:
+        for pair in pairs:
+            read.append(pair)
+            yield pair
+
+    for pair in stage(inputs()):
+        (item, mark), sources = checked_pair(pair, StreamMark), []
+        while read and read[0][1]._drawn <= mark._drawn:
+            sources.append(read.popleft()[0])
+        mark._is_merged |= len(sources) > 1 and item is not sources[-1]
+        yield pair
 
 
 class _BadItem(Error, ValueError):
@@ -109,7 +133,9 @@ class _Pack(_HoldingStage):
                 batch = _joined(pieces).reshape(self.batch_size, self.length)
                 pieces, room = [], batch_tokens
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
-                after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
+                after = StreamMark(
+                    mark._issuer, mark._drawn, mark._key, 0, owed, cut, _is_merged=mark._is_merged
+                )
                 yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)

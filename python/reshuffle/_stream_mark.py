@@ -23,10 +23,14 @@ class StreamMark:
     _batch: int = 0
     _skipped: int = field(default=0, repr=False)
     _skipped_to: int = field(default=0, repr=False)
+    # Whether a stage may have made the last item out of several samples.
+    _is_merged: bool = field(default=False, repr=False, compare=False)
 
     def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
         held = self._owed, self._used_tokens
-        return StreamMark(self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to)
+        return StreamMark(
+            self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to, self._is_merged
+        )
 
     def _follows(self, other: "StreamMark | None") -> bool:
         return other is None or self._progress() > other._progress()

@@ -113,6 +113,12 @@ def rests_of(state: State, readers: int | None) -> dict[int, Rest]:
             "and ranks that saved it. To save one for any, give the dataset elastic=True from the start, "
             "and call stream.gather() on all ranks before each state_dict()"
         )
+    if any(it.cuts_merged_item for it in state.positions.values()):
+        raise PositionUnknown(
+            "pack() had used a part of an item that a stage may have merged from several samples, and other "
+            "ranks cannot divide its rest. Resume on the same number of machines and ranks. To save states "
+            "for any, merge nothing before pack(), and filter and change items in separate stages"
+        )
     return state.rests | {epoch: _rest(state, epoch, readers) for epoch in state.open_epochs}
 
 

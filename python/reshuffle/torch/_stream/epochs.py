@@ -206,7 +206,7 @@ class Epochs:
         position = self._start.position
         if not self._board:
             return position.first_epoch
-        self._board.contribute("batches", -1 if self._alarm else position.batches)
+        self._board.contribute("batches", position.batches if self._skips else -1)
         self._board.contribute("first", position.first_epoch)
         check_meetings_agree(*self._board.await_note("batches", self._check_stop))
         return int(self._board.await_note("first", self._check_stop)[0])

@@ -77,7 +77,8 @@ class Source:
         epoch, index = max((epoch, index + 1), (start.epoch, start.index), (mark._skipped_to, 0))
         digests = self._epochs.digests
         members = {it: digests[it] for it in {*owed, epoch} if it in digests and (it in owed or index)}
-        position = Position(epoch, index, owed, used_tokens, members, mark._batch, mark._skipped)
+        counts, is_merged = (mark._batch, mark._skipped), mark._is_merged and mark._used_tokens > 0
+        position = Position(epoch, index, owed, used_tokens, members, *counts, cuts_merged_item=is_merged)
         return self._epochs.with_steps(position)
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:

@@ -32,6 +32,8 @@ class Position:
     skipped: int = 0
     steps: dict[int, int] = field(default_factory=dict)
     """In a job with readers, for the epochs of `members`: the step of the first sample that is needed."""
+    cuts_merged_item: bool = False
+    """Whether `used_tokens` counts in an item that was made of several samples."""
 
     @property
     def first_epoch(self) -> int:

@@ -9,9 +9,14 @@ from contextlib import closing
 from dataclasses import replace
 from typing import Any, Literal
 
-from reshuffle import Error, PositionUnknown, StateMismatch, StreamMark, Worker
+from torch.utils.data import get_worker_info
+
+from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown, StateMismatch, StreamMark, Worker
 from reshuffle._marks import checked_pair, through
+from reshuffle._stages import noting_mergers
 from reshuffle._stream_mark import OUT_OF_ORDER
+from reshuffle.torch._checks.advice import OPT_OUT
+from reshuffle.torch._checks.stack import current_loader
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._state import check_job
 from reshuffle.torch._stream.board import Group
@@ -76,6 +81,9 @@ class Stream:
 
     def marked(self) -> Iterator[tuple[Any, StreamMark]]:
         """The batches as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
+        if self.dataset._checks.is_on:
+            _check_reader()
+        stages = noting_mergers(self._stages) if self.dataset._elastic else self._stages
         epochs, start = self._open(), self._ledger.position
         source = Source(epochs, start)
         self._ledger.begin(source)
@@ -83,7 +91,7 @@ class Stream:
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
         )
         with closing(source.pairs(transforms)) as samples:
-            yield from self._batches(epochs, source, through(samples, self._stages))
+            yield from self._batches(epochs, source, through(samples, stages))
 
     def commit(self, at: int | StreamMark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -224,6 +232,8 @@ class Stream:
                 batch, mark = _checked_pair(next(pairs, None), mark)
             finally:
                 pace.idle_since = time.monotonic()
+            if source is not self._ledger.source:  # a later iterator has set the pace back meanwhile
+                break
             pace.batches += 1
             if meetings:
                 _check_none_ahead(source, mark)
@@ -272,6 +282,20 @@ def _check_arguments(
         raise ValueError(f'laggards is "raise" or "skip", not {laggards!r}')
     if spill_dir is not None and not (os.path.isdir(spill_dir) and os.access(spill_dir, os.W_OK)):
         raise ValueError(f"spill_dir must be a folder that this process may write to, and {spill_dir} is not")
+
+
+def _check_reader() -> None:
+    """Raises if a DataLoader around the stream would repeat its batches, or leave some to other ranks."""
+    if (process := get_worker_info()) and process.num_workers > 1:
+        raise EpochRepeated(
+            "each of the DataLoader's processes has a copy of this Stream, and all would yield the same "
+            f"samples. To fix it, give num_workers to the Stream, and none to the DataLoader. {OPT_OUT}"
+        )
+    if (loader := current_loader()) and loader.divider:
+        raise DividedTwice(
+            f"this Stream is already divided among the ranks, but a {loader.divider} divides it again. To "
+            f"fix it, iterate over it yourself, and do not let a framework prepare its DataLoader. {OPT_OUT}"
+        )
 
 
 def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:

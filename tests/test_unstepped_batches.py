@@ -1,0 +1,84 @@
+"""A framework's checkpoint resumes before any batch that was read and had not reached the weights."""
+
+import json
+from pathlib import Path
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import reshuffle
+from framework_runs import Linear
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def moved_to(state, samples):
+    """The state of a release that counted all that had been read."""
+    return state | {
+        "dataset": json.dumps(json.loads(state["dataset"]) | {"start": samples, "trained": samples})
+    }
+
+
+def fit(dataset, module, checkpoint=None, **flags):
+    import lightning
+
+    from reshuffle.lightning import DataModule
+
+    trainer = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1, **flags)
+    trainer.fit(module, DataModule(DataLoader(dataset, 8)), ckpt_path=checkpoint)
+    return trainer
+
+
+def test_lightning_yields_a_batch_again_that_the_module_may_have_kept(open_dataset, order, tmp_path):
+    from lightning_modules import Plain
+
+    class InPairs(Plain):
+        def training_step(self, batch, index):
+            return super().training_step(batch) if index % 2 else None
+
+    fit(open_dataset(), InPairs(Linear()), max_steps=5).save_checkpoint(tmp_path / "saved")
+    fit(open_dataset(), resumed := Plain(Linear()), tmp_path / "saved")
+    assert resumed.model.trained_on == order[32:101]
+
+
+def test_lightning_takes_a_state_of_0_1_0_back_to_its_last_step(open_dataset, order, tmp_path):
+    from lightning_modules import Plain
+
+    class Saving(Plain):
+        def on_train_batch_end(self, _outputs, _batch, index):
+            if index == 6:
+                self.trainer.save_checkpoint(tmp_path / "saved")
+
+    fit(open_dataset(), Saving(Linear()), accumulate_grad_batches=4)
+    saved = torch.load(tmp_path / "saved")
+    saved["DataModule"]["reshuffle"] = moved_to(saved["DataModule"]["reshuffle"], 56)
+    saved["loops"] = {name: it for name, it in saved["loops"].items() if not name.startswith("reshuffle")}
+    torch.save(saved, tmp_path / "old")
+    fit(open_dataset(), resumed := Plain(Linear()), tmp_path / "old", accumulate_grad_batches=4)
+    assert resumed.model.trained_on == order[32:101]
+
+
+def test_the_trainer_asks_about_a_state_of_0_2_0_that_is_beyond_its_own_count(open_dataset, order, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    def train(*checkpoint, **options):
+        arguments = TrainingArguments(tmp_path, use_cpu=True, num_train_epochs=1, save_steps=7)
+        trainer = Trainer(Linear(), arguments, train_dataset=open_dataset())
+        trainer.train(*checkpoint, **options)
+        return trainer.model.trained_on
+
+    train()
+    path = Path(checkpoint := tmp_path / "checkpoint-7", "trainer_state.json")
+    state = json.loads(path.read_text())
+    position = state["stateful_callbacks"]["ReshufflePosition"]
+    position.pop("is_committed", None)
+    path.write_text(json.dumps(state))
+    assert train(checkpoint) == order[56:101]
+    position["loader"] = moved_to(position["loader"], 72)
+    path.write_text(json.dumps(state))
+    with pytest.raises(reshuffle.PositionUnknown, match="untrained=2"):
+        train(checkpoint)
+    assert train(checkpoint, untrained=2) == order[56:101]
