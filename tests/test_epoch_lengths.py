@@ -120,3 +120,8 @@ def test_the_trainer_fits_its_schedule_to_an_addition(up, tmp_path, epochs, step
 def test_the_trainer_reaches_max_steps_however_short_the_epochs_are(up, tmp_path):
     drop(job := start(up, tmp_path), range(150))
     assert len(rates_of_training(open_dataset(job, "drop"), tmp_path, max_steps=20)) == 20
+
+
+def test_divided_samples_are_those_of_the_weighted_epoch(up, tmp_path):
+    part = start(up, tmp_path, "--repeat", "web=3").epoch(0)["w0"]
+    assert part.divided_samples == len(part) == 720

@@ -1,0 +1,15 @@
+# Resumes that cannot be told apart
+
+A tester of the known limits reproduced the first two. For each, a right program makes the same calls as the wrong one, so any refusal hits both.
+
+| the wrong program | the right one | what we looked at |
+|---|---|---|
+| Under Accelerate, a generator cuts each batch into rows and carries the rest over. A resume loses that rest. | The same generator throws the rest away. | Both take one batch for each `backward` and step. The rest is a variable of the program's. |
+| torchdata's own `load_state_dict`, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. No code of ours runs as it is saved, and the dataset is asked for the same indices. |
+| A `commit` while a buffer holds earlier samples | The same commit with the buffer empty | The buffer is the program's. |
+| A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
+| A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. |
+| A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |
+| Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
+
+A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.
