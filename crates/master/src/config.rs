@@ -75,25 +75,16 @@ pub struct Expected {
     /// The inner `None` insists that the job has no readers.
     pub grid: Option<Option<GridKey>>,
     /// No record contradicts this. It makes a second job of one whose workers have all been started anew.
-    pub order: Option<OrderKey>,
+    pub order_seed: Option<u64>,
+    /// Likewise.
+    pub epoch_offset: Option<u64>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
+    /// The digests that the same files had under earlier versions' rules. A job that has begun keeps its own.
+    pub earlier_corpora: Vec<[u8; 32]>,
 }
 
 impl Expected {
-    /// These settings with the job's confirmed changes, which then follow the release of this serial.
-    pub(crate) fn completing(&self, spec: &JobSpec, serial: u64) -> JobSpec {
-        self.changes_of(spec).map_or_else(|| spec.clone(), |kept| spec.with_changes_of(kept, serial))
-    }
-
-    pub(crate) fn has_more_changes_than(&self, spec: &JobSpec) -> bool {
-        self.changes_of(spec).is_some_and(|kept| kept.changed_samples() > spec.changed_samples())
-    }
-
-    fn changes_of(&self, spec: &JobSpec) -> Option<&JobSpec> {
-        self.changed.iter().find(|kept| kept.is_same_job(spec))
-    }
-
     pub fn exactly(spec: &JobSpec) -> Self {
         Self {
             changed: Vec::new(),
@@ -101,13 +92,23 @@ impl Expected {
             scheme: Some(spec.scheme),
             spare: Some(spec.spare),
             grid: Some(JobKey::of(spec).grid),
-            order: spec.grid.as_ref().map(|grid| grid.order_key()),
+            order_seed: spec.grid.as_ref().map(|grid| grid.order_seed),
+            epoch_offset: spec.grid.as_ref().map(|grid| grid.epoch_offset),
             corpus: Some(spec.corpus),
+            earlier_corpora: Vec::new(),
         }
     }
 
+    /// The order that the flags ask for, if these settings have another. A flag that was left out asks for nothing.
+    pub(crate) fn other_order_than(&self, spec: &JobSpec) -> Option<OrderKey> {
+        let recorded = spec.grid.as_ref()?.order_key();
+        let order_seed = self.order_seed.unwrap_or(recorded.order_seed);
+        let epoch_offset = self.epoch_offset.unwrap_or(recorded.epoch_offset);
+        Some(OrderKey { order_seed, epoch_offset }).filter(|wanted| *wanted != recorded)
+    }
+
     pub(crate) fn contradiction(&self, found: &JobKey) -> Option<String> {
-        if self.corpus.is_some_and(|it| it != found.corpus) {
+        if self.corpus.is_some_and(|it| it != found.corpus) && !self.earlier_corpora.contains(&found.corpus) {
             let how = "its corpus is another, or has changed, or has other --format or --exclude";
             return Some(how.into());
         }

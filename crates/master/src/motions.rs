@@ -34,11 +34,13 @@ impl Master {
         if led_in != Some(record.number.term) && record.number.term > Term(1) {
             self.director.note(now, format!("a master took over in term {}", record.number.term));
         }
-        let orders = record.payload.spec.grid.as_ref().zip(self.config.expected.order);
-        if led_in.is_none() && orders.is_some_and(|(grid, own)| grid.order_key() != own) {
-            let line = "this master's --order-seed and --epoch-offset are ignored, as the job runs with others; to \
-                        begin a second job, stop every worker first";
-            self.director.note(now, line.into());
+        if led_in.is_none() && self.config.expected.other_order_than(&record.payload.spec).is_some() {
+            let (spec, offset) = (&record.payload.spec, record.payload.spec.epoch_offset());
+            return out.fail(format!(
+                "the job is running with --order-seed {} --epoch-offset {offset}; give those or, to begin a second \
+                 job, stop every worker first",
+                spec.grid.as_ref().map_or(spec.seed, |grid| grid.order_seed)
+            ));
         }
         let by = match purpose {
             Purpose::Launch => "a launch",
@@ -65,7 +67,8 @@ impl Master {
         if self.council.is_proposing() {
             return;
         }
-        let (purpose, motion) = self.next_motion(now).unzip();
+        let (purpose, motion) =
+            self.next_motion(now).filter(|(_, it)| self.knows_the_changes(now, it.quorum)).unzip();
         if self.council.put(now, motion, out) {
             self.proposed = purpose;
             match purpose {
@@ -134,12 +137,17 @@ impl Master {
         }
         let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
-        let base = match self.council.decisions_to_build_on() {
-            Some(decided) if self.council.is_starting_anew() => {
-                roster::started_anew(Decisions { name, ..decided }, &self.config.expected)
-            }
+        let decided = match self.council.decisions_to_build_on() {
             Some(decided) => Decisions { name, ..decided },
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
+        };
+        let (version, complete) = (decided.roster.version, self.council.complete_settings());
+        let base = match self.council.is_starting_anew() && !is_founding {
+            true => {
+                let order = self.config.expected.other_order_than(&decided.spec);
+                roster::started_anew(decided, complete, order)
+            }
+            false => roster::catching_up(decided, complete),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
             let is_late = self.director.are_the_absent_overdue(now, &decisions.roster.members);
@@ -188,8 +196,7 @@ impl Master {
             )
         };
         let upkeep = || {
-            self.council
-                .needs_a_ballot(now, self.woke_at)
+            (base.roster.version != version || self.council.needs_a_ballot(now, self.woke_at))
                 .then(|| motion(Purpose::Upkeep, base.clone(), None))?
         };
         requested.or_else(eviction).or_else(upkeep).or_else(|| {

@@ -26,19 +26,23 @@ use crate::commands::node::CorpusFlags;
 pub struct GivenFlags {
     seed: bool,
     spare: bool,
-    order: bool,
+    order_seed: bool,
+    epoch_offset: bool,
 }
 
 impl GivenFlags {
     /// A named job takes what was left out from its record. In an unnamed one, the defaults count as given.
     pub fn expected(self, job: &JobFlags, is_named: bool) -> Expected {
+        let order = job.grid.order(job.seed);
         Expected {
             seed: (self.seed || !is_named).then_some(job.seed),
             spare: (self.spare || !is_named).then_some(job.spare),
             scheme: job.scheme,
             grid: if is_named { job.grid.key_as_given().map(Some) } else { Some(job.grid.key()) },
-            order: (self.order || !is_named).then(|| job.grid.order(job.seed)),
+            order_seed: (self.order_seed || !is_named).then_some(order.order_seed),
+            epoch_offset: (self.epoch_offset || !is_named).then_some(order.epoch_offset),
             corpus: None,
+            earlier_corpora: Vec::new(),
             changed: Vec::new(),
         }
     }
@@ -48,8 +52,11 @@ impl clap::FromArgMatches for GivenFlags {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let is_given = |flag| matches.value_source(flag) != Some(ValueSource::DefaultValue);
         let has = |flag| matches.contains_id(flag);
-        let order = has("order_seed") || has("epoch_offset") || has("readers") && is_given("seed");
-        Ok(Self { seed: is_given("seed"), spare: is_given("spare"), order })
+        // `run` and `up` give `--copy-of`. On their lines a missing flag means its default, which is how a job returns
+        // to its first order.
+        let [order_seed, epoch_offset] =
+            ["order_seed", "epoch_offset"].map(|flag| has(flag) || has("copy_of"));
+        Ok(Self { seed: is_given("seed"), spare: is_given("spare"), order_seed, epoch_offset })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
@@ -65,6 +72,18 @@ impl clap::Args for GivenFlags {
     fn augment_args_for_update(command: Command) -> Command {
         command
     }
+}
+
+/// The paths that a master was `given`, with those that it lacks from the record. Under `run` and `up`, a line with no
+/// `--manifest` has none.
+pub fn completed(given: &CorpusPaths, recorded: &CorpusPaths, is_supervised: bool) -> CorpusPaths {
+    let mut paths = if given.location.is_empty() { recorded } else { given }.clone();
+    paths.pinned.clone_from(if given.pinned.is_empty() && !is_supervised {
+        &recorded.pinned
+    } else {
+        &given.pinned
+    });
+    paths
 }
 
 /// The corpus on a master's command line.
@@ -140,6 +159,13 @@ impl GivenCorpus {
     /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
     fn is_pinned(&self) -> bool {
         self.is_manifest_named && indexing::is_chosen(&self.manifest_path)
+    }
+
+    /// Of the manifests that earlier versions have left in the cache, those that still fit the corpus.
+    pub fn digests_under_earlier_versions(&self) -> Vec<[u8; 32]> {
+        let paths = if self.is_manifest_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
+        let fits = |it: &Manifest| pinning::hold_to(&self.corpus, it, Strays::Refuse).is_ok();
+        paths.iter().flat_map(|path| Manifest::open(path)).filter(fits).map(|it| it.digest()).collect()
     }
 
     /// The manifest by which an unnamed job is known: that of the corpus, or else the one that it last had.

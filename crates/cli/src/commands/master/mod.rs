@@ -42,7 +42,7 @@ use reshuffle_wire::{
 use self::{
     change_keeper::ChangeKeeper,
     founding::Indexer,
-    identity::{GivenCorpus, GivenFlags},
+    identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
 };
 use super::node;
@@ -83,13 +83,13 @@ pub struct Args {
     /// The name in etcd that the job had before --job. `reshuffle run` gives this
     #[arg(long, value_name = "NAME", requires = "etcd", hide = true)]
     former_etcd_job: Option<String>,
+    // Before `corpus` and `job`, since parsing those takes them out of the matches.
+    #[command(flatten)]
+    given: GivenFlags,
     #[command(flatten)]
     corpus: node::CorpusFlags,
     #[command(flatten)]
     metrics: MetricsFlag,
-    #[command(flatten)]
-    given: GivenFlags,
-    // After `given`, since parsing these takes them out of the matches.
     #[command(flatten)]
     job: JobFlags,
     #[command(flatten)]
@@ -133,7 +133,10 @@ pub fn run(args: Args) -> Result<()> {
     let has_launched = record.is_some_and(|it| Some(it.payload.roster.launch.id) == args.launch);
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
-    let paths = saved.as_ref().filter(|_| corpus.is_none()).map_or(&config.corpus, |it| &it.logbook.corpus);
+    config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
+    let is_supervised = args.corpus.is_supervised();
+    let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
+    let paths = &completed(&config.corpus, &recorded, is_supervised);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
         let read =
@@ -148,6 +151,7 @@ pub fn run(args: Args) -> Result<()> {
         config,
         corpus,
         knows_its_job: false,
+        is_supervised,
     };
     if let Some(saved) = saved.as_ref().filter(|_| record.is_some()) {
         node.check(saved)?;
@@ -171,6 +175,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
     tracing::info!("the job's keys in etcd are under /reshuffle/{name}/");
+    node.config.corpus.etcd_name = name;
     let (paths, copy) = (node.corpus.as_ref().map(GivenCorpus::paths), FolderCopy::new(ledger, saved));
     node.lead_when_elected(
         network,
@@ -185,6 +190,7 @@ struct MasterNode {
     corpus: Option<GivenCorpus>,
     /// Its corpus has been held against a record.
     knows_its_job: bool,
+    is_supervised: bool,
     indexer: Indexer,
     advice: Advice,
 }
@@ -199,6 +205,7 @@ impl MasterNode {
         let goes_by_the_corpus =
             self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
         if goes_by_the_corpus && self.config.expected.corpus.is_none() {
+            self.config.expected.earlier_corpora = corpus.digests_under_earlier_versions();
             match corpus.index_or_recall() {
                 Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
                 Err(error) if !may_be_the_corpus_of_a_job(&error) => {
@@ -219,15 +226,16 @@ impl MasterNode {
         storage: impl Storage,
         lease: Option<&LeaderLease>,
     ) -> Exit {
-        let config = MasterConfig {
+        let mut config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
-            corpus: if self.corpus.is_some() { &self.config.corpus } else { &found.logbook.corpus }.clone(),
+            corpus: completed(&self.config.corpus, &found.logbook.corpus, self.is_supervised),
             ..self.config.clone()
         };
+        config.corpus.etcd_name.clone_from(&self.config.corpus.etcd_name);
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
-        let keeper = ManifestPlace::pinned_in(&config.corpus).map(ChangeKeeper::start);
+        let keeper = ChangeKeeper::start(config.corpus.clone());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,
