@@ -397,3 +397,75 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Tiny rows cost over half](bug-tiny-rows-over-half.md)
 - [Heavy tails cost over half](bug-heavy-tails-over-half.md)
 - [The fault run demanded progress where the job must wait](bug-the-fault-run-had-no-operator.md): it now acts as the operator
+
+## Fixes and decisions since 0.3.0
+
+- [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
+- [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
+- [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
+- [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
+- [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
+- [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
+- [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
+- [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
+- [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
+- [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
+- [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
+- [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
+- [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
+- [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
+- [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
+- [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
+- [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
+- [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
+- [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
+- [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
+- [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
+- [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
+- [A state forgot that samples were dropped](bug-a-state-forgot-a-drop.md)
+- [A StatefulDataLoader's count was of other batches](bug-a-stateful-loaders-count-of-other-batches.md)
+- [A `Stream` went on where it could not be exact](bug-a-stream-that-could-not-be-exact.md)
+- [A sender that was stuck kept its share](bug-a-stuck-sender-kept-its-share.md)
+- [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
+- [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
+- [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
+- [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
+- [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
+- [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
+- [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
+- [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
+- [An upgrade evicted live workers](bug-an-upgrade-evicted-live-workers.md)
+- [A blank master and `slice` missed an upgraded job's manifest in the cache](bug-an-upgraded-jobs-manifest-was-not-found.md)
+- [A corpus in another place passed for the job's](bug-another-corpus-passed-for-the-jobs.md)
+- [A former head answered from its outdated record](bug-answers-from-a-former-heads-record.md)
+- [Checkpoints counted batches that had had no step](bug-batches-that-had-no-step.md)
+- [Validation files and cached sources skipped the checks](bug-checks-that-were-skipped.md)
+- [A card's default came twice](bug-configurations-that-share-rows.md)
+- [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
+- [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
+- [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
+- [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
+- [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
+- [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
+- [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)
+- [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
+- [Two overlapping runs of `index` lost the manifest that they replaced](bug-overlapping-indexing-lost-a-manifest.md)
+- [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
+- [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
+- [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
+- [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
+- [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
+- [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
+- [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
+- [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
+- [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
+- [Trainers with no process group guessed](bug-trainers-with-no-group.md)
+- [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)
+- [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [A state says what its count is of](what-a-count-means.md)
+- [What no quorum can survive](what-no-quorum-can-survive.md)
+- [Which job is this?](which-job-is-this.md)

@@ -32,7 +32,9 @@ def drop(cluster, key):
 
 def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, tmp_path):
     cluster, pair = up(3), ["w0", "w1"]
-    folders = {Path(cluster.nodes[name]["dir"]): tmp_path / f"{name}.old" for name in ("m0", *cluster.workers)}
+    folders = {
+        Path(cluster.nodes[name]["dir"]): tmp_path / f"{name}.old" for name in ("m0", *cluster.workers)
+    }
     cluster.epoch(0)
     for name in cluster.nodes:
         cluster.kill(name)

@@ -519,6 +519,7 @@ def test_a_loop_may_log_the_length_once_a_whole_pass_has_shown_that_it_does_not_
 def test_a_look_before_the_loop_never_uses_up_a_resumed_rest(socket, look):
     def program(run):
         list(look(run.loader))
+        run.epochs = range(run.loader.next_epoch, EPOCHS)  # with no `set_epoch`, which would undo the look
         epochs(run)
 
     assert set(outcomes(socket, program, COUNTS, Error)) == {"exact", "refused"}

@@ -259,13 +259,17 @@ mod tests {
     fn identify(accepts_changes: bool, held: &[(Job, Option<&str>, usize)]) -> Result<Job, String> {
         let earlier = |&(job, corpus, machines)| EarlierJob {
             job,
-            origin: Some(origin(corpus)),
+            origin: Some(placed(origin(corpus))),
             recipe: None,
             machines,
             is_given_up: false,
         };
-        let request =
-            Request { origin: origin(Some("c")), scheme: None, new_scheme: Lookahead, accepts_changes };
+        let request = Request {
+            origin: placed(origin(Some("c"))),
+            scheme: None,
+            new_scheme: Lookahead,
+            accepts_changes,
+        };
         let verdict_on = |it: &EarlierJob| {
             request
                 .judge(it, if it.job == job(1, it.job.scheme) { Samples::Same } else { Samples::Unexplained })
@@ -273,6 +277,12 @@ mod tests {
         request
             .identify(job(1, Lookahead), verdict_on, &Vec::from_iter(held.iter().map(earlier)), 4)
             .map_err(|it| it.to_string())
+    }
+
+    /// Spells the corpus as a real line does, so that its place can be compared.
+    fn placed(origin: Origin) -> Origin {
+        let corpus = origin.corpus.as_ref().map(|place| format!("{place} --format auto"));
+        Origin { typed: corpus.clone(), corpus, ..origin }
     }
 
     #[test]
