@@ -33,7 +33,7 @@ For two of three masters, `test_a_new_job_begins_though_its_workers_gather_at_a_
 and `a_standby_that_has_restarted_lets_no_master_begin_a_job_that_it_may_only_take_over`.
 
 **Cases.** `masters/all_voters_wiped`, `masters/blank_standby_founds_a_job`, `masters/blank_standby_vouches`.
-`masters/cannot_be_fixed` shows [a limit that must stay](open-bugs.md#masters-security-and-launches): `test_no_epoch_is_released_again_after_everything_was_put_back_together`.
+`masters/cannot_be_fixed` shows [a limit that must stay](what-no-quorum-can-survive.md): `test_no_epoch_is_released_again_after_everything_was_put_back_together`.
 
 ## A worker on an old disk believed a master that had been replaced
 

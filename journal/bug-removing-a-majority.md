@@ -168,7 +168,7 @@ A mend is one more condition in `majority_may_be_elsewhere`: every voter that is
 | One of the few was cut off before the `add`, and those that saved it are wiped. | One worker of several is replaced in such a job. |
 | The few are wiped, and half of the voters or more are removed ones that heard of no `add`. They have run throughout, or the former leader had not seen the removal confirmed. | The one that was left is replaced while the removed run on, or after a power cut during the removal. |
 | All voters are there, and those that saved the `add` are wiped. | A power cut in a job that has only shrunk, in which those lose their disks. |
-| Half of the voters or more were kept, and all of those are wiped. | All workers lose their disks. This is [everything going back together](open-bugs.md#masters-security-and-launches). |
+| Half of the voters or more were kept, and all of those are wiped. | All workers lose their disks. This is [everything going back together](what-no-quorum-can-survive.md). |
 
 Each also takes the loss of the new leader's record, with all those added back down or wiped. A rule that waited in the fourth was tried, and left a few in a thousand of the simulation's seeds with a busy operator stuck, with every voter there. To have the `add` wait for all of the few would close the second, but then it would take `--force` just when one of them has died.
 
