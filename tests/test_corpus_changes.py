@@ -302,7 +302,8 @@ def test_a_sender_with_an_empty_cache_makes_the_added_manifests_again(up, tmp_pa
 
 
 def test_the_samples_of_an_addition_that_was_overruled_never_pass_for_a_later_ones(tmp_path, folder):
-    first, lost, later = (under(name, write_corpus(folder / name, 40)) for name in "abc")
+    first = under("a", write_corpus(folder / "a", 40, seed=0))
+    lost, later = (under(name, write_corpus(folder / name, 40)) for name in "bc")
     run, flags = tmp_path / "run", ["--source", f"a={folder}/a", "--readers", "4"]
     with Cluster(None, run, 4, *flags) as job:
         read(job, 0)

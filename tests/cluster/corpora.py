@@ -6,9 +6,9 @@ from pathlib import Path
 import reshuffle
 
 
-def write_corpus(folder: Path, samples: int, sample_bytes: int = 2000) -> dict[str, bytes]:
+def write_corpus(folder: Path, samples: int, sample_bytes: int = 2000, seed: int | None = None) -> dict[str, bytes]:
     """Writes random files of sizes around `sample_bytes`, and returns {key: bytes}."""
-    rng = random.Random(samples)
+    rng = random.Random(samples if seed is None else seed)
     corpus = {
         f"class{number % 7}/{number}.bin": rng.randbytes(
             rng.randint(sample_bytes // 2, sample_bytes * 3 // 2)

@@ -202,7 +202,7 @@ impl RunArgument {
         Ok(dirs.iter().flat_map(|dir| ["../manifest", "../../manifest"].map(|way| dir.join(way))).collect())
     }
 
-    fn master_dirs(&self) -> Result<Vec<PathBuf>> {
+    pub fn master_dirs(&self) -> Result<Vec<PathBuf>> {
         let path = Path::new(&self.run);
         let of_run =
             self.master_dirs_of_run.get().cloned().map_or_else(|| MachineFolder::master_dirs(path), Ok)?;

@@ -49,7 +49,8 @@ mod synthetic;
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, take_back,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, globs_for_own_files, index,
+    index_the_oldest, remake, take_back,
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{

@@ -97,12 +97,11 @@ impl SelectionFlags {
         Ok(sources)
     }
 
-    /// For a source that joins a running job.
-    pub fn of_one(&self, source: NamedSource) -> Result<CorpusSpec> {
-        let (whole, sources) = (self.of(&source.location), self.with_formats(vec![source])?);
-        let sources = Sources::new(sources).map_err(|line| anyhow!(line))?;
-        let selection = sources.iter().map(|it| sources.selection_for(it, &whole.selection)).next();
-        Ok(CorpusSpec { selection: selection.unwrap_or_default(), staging_root: None, ..whole })
+    /// What `--format NAME=FORMAT` gives a source that joins a job. It may also name one that the job `has`.
+    pub fn format_for(&self, source: &NamedSource, has: impl Fn(&str) -> bool) -> Result<Option<Format>> {
+        let mut flags = self.clone();
+        flags.format.retain(|(name, _)| name.as_deref().is_none_or(|it| it == source.name() || !has(it)));
+        Ok(flags.with_formats(vec![source.clone()])?[0].format)
     }
 
     pub fn of(&self, location: &Location) -> CorpusSpec {

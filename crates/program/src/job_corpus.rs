@@ -1,16 +1,21 @@
 //! A job's corpus with the sources that were added to it since it began.
 
-use std::{fs::File, path::PathBuf};
+use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, key_under, locate};
+use reshuffle_corpus::{
+    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, key_under, locate,
+};
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
+use reshuffle_wire::status::CorpusPaths;
 
 use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
 
 pub struct JobManifests {
     /// The one that the job began with.
     first: Manifest,
+    /// Where its corpus is now, if that is known.
+    location: Option<Location>,
     added: Vec<AddedSource>,
     /// The job's `--manifest`. Those of added sources are kept beside it, since they cannot be made again once the
     /// files of dropped samples are gone.
@@ -32,12 +37,12 @@ impl AddedSource {
 }
 
 impl JobManifests {
-    pub fn new(first: Manifest, pinned: Option<ManifestPlace>) -> Self {
-        Self { first, added: Vec::new(), pinned }
+    pub fn new(first: Manifest, location: Option<Location>, pinned: Option<ManifestPlace>) -> Self {
+        Self { first, location, added: Vec::new(), pinned }
     }
 
-    pub fn of(first: Manifest, pinned: Option<ManifestPlace>, spec: &JobSpec) -> Result<Self> {
-        let mut manifests = Self::new(first, pinned);
+    pub fn of(first: Manifest, paths: &CorpusPaths, spec: &JobSpec) -> Result<Self> {
+        let mut manifests = Self::new(first, paths.location.parse().ok(), ManifestPlace::pinned_in(paths));
         manifests.catch_up_with(spec).map(|()| manifests)
     }
 
@@ -50,22 +55,30 @@ impl JobManifests {
         self.added.truncate(agreeing.count());
         for (source, addition) in additions().skip(self.added.len()) {
             let corpus = CorpusSpec::from_args(&addition.flags)?;
-            let manifest = self.find(&corpus, addition).with_context(|| format!("source {}", source.name))?;
+            let manifest = self
+                .find(spec, &source.name, &corpus, addition)
+                .with_context(|| format!("source {}", source.name))?;
             self.added.push(AddedSource { name: source.name.clone(), corpus, manifest });
         }
         Ok(())
     }
 
-    fn find(&self, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
+    fn find(&self, spec: &JobSpec, name: &str, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
         let is_wanted = |manifest: &Manifest| manifest.digest() == addition.digest;
         let kept = || self.places_of(addition.digest).flat_map(|it| it.open_existing()).find(is_wanted);
         let cached = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted);
         if let Some(found) = cached.or_else(kept) {
             return Ok(found);
         }
-        let made = self.index(corpus, &addition.extends, Some(addition.samples))?;
-        ensure!(is_wanted(&made), "{} has other samples than were added; put them back", corpus.location);
-        Ok(made)
+        let mut sources = self.sources_beside(spec, name, &corpus.location);
+        sources.retain(|(number, _)| addition.extends.contains(number));
+        let options = IndexOptions {
+            has_begun: true,
+            inherited: corpus.selection.validation.clone(),
+            ..corpus.index_options()
+        };
+        adding(corpus, options, sources, |it| it.index_again(addition.digest, addition.samples))?
+            .with_context(|| format!("{} has other samples than were added; put them back", corpus.location))
     }
 
     /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.
@@ -108,28 +121,50 @@ impl JobManifests {
         firsts.map(move |first| first.beside(&suffix(digest)))
     }
 
-    /// Indexes the files that these sources of the job lack: all, or the oldest that hold so many `samples`.
+    /// Indexes the files of `corpus` that the job lacks. Its `inherited` globs need match nothing.
     pub fn index(
         &self,
+        spec: &JobSpec,
+        name: &str,
         corpus: &CorpusSpec,
-        extends: &[usize],
-        samples: Option<u64>,
-    ) -> Result<Manifest, CorpusError> {
-        let earlier = Vec::from_iter(extends.iter().filter_map(|&source| self.of_sources().nth(source)));
-        let options = IndexOptions { refresh: true, has_begun: samples.is_some(), ..corpus.index_options() };
-        let whole = corpus.default_manifest_path().with_added_extension("growing");
-        with_progress(|progress| {
-            let place = |digest| cached_path(corpus, digest);
-            reshuffle_corpus::index_new_files(
-                &corpus.location,
-                &whole,
-                options,
-                &earlier,
-                samples,
-                place,
-                progress,
+        inherited: BTreeSet<String>,
+    ) -> Result<NewFiles, CorpusError> {
+        let sources = self.sources_beside(spec, name, &corpus.location);
+        adding(corpus, IndexOptions { inherited, ..corpus.index_options() }, sources, |it| it.index())
+    }
+
+    /// The job's sources, as an addition of this name at this place sees them. Those of its name give a path the same
+    /// key as it would, so they count as being there.
+    fn sources_beside(&self, spec: &JobSpec, name: &str, place: &Location) -> Vec<(usize, JobSource<'_>)> {
+        let mut end = 0;
+        let source = |(number, manifest): (usize, _)| {
+            let ids = end..end + Manifest::sizes(manifest).samples();
+            end = ids.end;
+            let dropped = spec.grid.iter().flat_map(|grid| grid.dropped()).filter(|it| ids.contains(&it.0));
+            let named =
+                spec.grid.as_ref().and_then(|grid| grid.sources.get(number)).filter(|it| it.name == name);
+            let location = named.map(|_| place.clone()).or_else(|| self.location_of(number));
+            (
+                number,
+                JobSource {
+                    manifest,
+                    location,
+                    dropped: dropped.map(|it| SampleId(it.0 - ids.start)).collect(),
+                },
             )
-        })
+        };
+        self.of_sources().enumerate().map(source).collect()
+    }
+
+    /// Absent for one that the job began with, if nobody has said where the corpus is.
+    pub fn location_of(&self, source: usize) -> Option<Location> {
+        if let Some(added) = source.checked_sub(self.first.parts().len().max(1)) {
+            return Some(self.added.get(added)?.corpus.location.clone());
+        }
+        match self.location.as_ref()? {
+            Location::Mixture(sources) => Some(sources.iter().nth(source)?.location.clone()),
+            whole => Some(whole.clone()),
+        }
     }
 
     /// One for each of the job's sources.
@@ -176,6 +211,20 @@ impl JobManifests {
         }
         Ok(found)
     }
+}
+
+fn adding<T>(
+    corpus: &CorpusSpec,
+    options: IndexOptions,
+    sources: Vec<(usize, JobSource)>,
+    work: impl Fn(&Adding) -> Result<T, CorpusError>,
+) -> Result<T, CorpusError> {
+    let (location, options) = (&corpus.location, &IndexOptions { refresh: true, ..options });
+    let whole_path = &corpus.default_manifest_path().with_added_extension("growing");
+    let path_for = &|digest| cached_path(corpus, digest);
+    with_progress(|progress| {
+        work(&Adding { location, options, sources: &sources, whole_path, path_for, progress })
+    })
 }
 
 fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {

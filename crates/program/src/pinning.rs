@@ -77,6 +77,13 @@ impl ManifestPlace {
         Self::from_os_str(paths.pinned.as_ref()).ok().filter(|_| !paths.pinned.is_empty())
     }
 
+    pub fn location(&self) -> Location {
+        match self {
+            Self::Path(path) => Location::Folder(path.clone()),
+            Self::Url(shared) => Location::Objects(shared.0.clone()),
+        }
+    }
+
     pub fn absolute(&self) -> io::Result<Self> {
         Ok(if let Self::Path(path) = self { Self::Path(path::absolute(path)?) } else { self.clone() })
     }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, NamedSource, Sources};
+use clap::builder::{OsStringValueParser, Resettable, TypedValueParser};
+use reshuffle_corpus::{CorpusError, NamedSource, NewFiles};
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
@@ -26,14 +26,17 @@ use reshuffle_wire::{
     status::{Presence, Status},
 };
 
-use super::corpus_keeping::{need_for_a_place, own_place, rule_out_a_twin};
+use super::{
+    added_source::AddedFlags,
+    corpus_keeping::{need_for_a_place, own_place, rule_out_a_twin},
+};
 use crate::{
     keys,
     run_argument::{RunArgument, Unconfirmed},
 };
 
 #[derive(clap::Args)]
-#[command(mut_arg("source", |flag| flag.hide(true)))]
+#[command(mut_arg("source", |flag| flag.hide(true).conflicts_with(Resettable::Reset)))]
 pub struct Args {
     #[command(flatten)]
     run: RunArgument,
@@ -77,12 +80,18 @@ struct Job {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    // Each turn follows another command's addition, and a job takes only so many.
+    let is_overtaken = |error: &anyhow::Error| error.to_string() == GridError::Overtaken.to_string();
+    let mut outcomes = (0..GridSpec::MAX_SOURCES).map(|_| change(&args));
+    outcomes.find(|it| !it.as_ref().is_err_and(is_overtaken)).ok_or(GridError::Overtaken)?
+}
+
+fn change(args: &Args) -> Result<()> {
     let status = args.run.ask(&ToMaster::AskStatus)?;
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
-    let pinned = ManifestPlace::pinned_in(&status.corpus);
     let manifests =
-        JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, pinned, &spec)?;
+        JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &status.corpus, &spec)?;
     let job = Job { spec, grid, manifests, status };
     let status = &job.status;
     args.check_weights(&job)?;
@@ -136,41 +145,33 @@ impl Args {
             !first.parts().is_empty() || !first.has_keys_under(name)?,
             "the job's corpus has keys that begin with {name}/, as those of this source would; give it another name"
         );
-        let mut corpus = self.selection.of_one(source.clone())?;
-        let sources = job.grid.sources_of(&job.spec.sizes);
-        let is_here = |number: usize| job.location_of(number).is_some_and(|it| it == corpus.location);
-        let is_extended = |&number: &usize| sources[number].0.name == name || is_here(number);
-        let extends = Vec::from_iter((0..sources.len()).filter(is_extended));
-        let earlier =
-            extends.last().and_then(|&last| Some((&sources[last].0, job.manifests.of_sources().nth(last)?)));
-        if let Some(elsewhere) =
-            extends.iter().filter(|&&it| !is_here(it)).find_map(|&it| job.location_of(it))
-        {
-            bail!(
-                "the job's source {name} is at {elsewhere}; give that place for its new files, or another name"
-            );
+        let sources = Vec::from_iter(job.grid.sources_of(&job.spec.sizes).into_iter().map(|it| it.0));
+        let AddedFlags { corpus, inherited, follows } =
+            AddedFlags::of(source, &self.selection, &sources, &job.manifests)?;
+        for folder in self.run.master_dirs()?.iter().filter(|it| it.is_dir()) {
+            corpus.location.refuse_path_inside("the job's folder", folder)?;
         }
-        if let Some((_, manifest)) = earlier {
-            corpus.selection = corpus.selection.on_top_of(manifest.selection());
-        }
+        let earlier = follows.and_then(|it| Some((&sources[it], job.manifests.of_sources().nth(it)?)));
         let given = self.repeat.iter().find(|it| it.0 == name).map(|&(_, weight)| weight);
         let weight = given.or(earlier.map(|(source, _)| source.weight)).unwrap_or(Weight::ONE);
 
-        let manifest = match (job.manifests.index(&corpus, &extends, None), earlier) {
+        let NewFiles { manifest, extends } = match job.manifests.index(&job.spec, name, &corpus, inherited) {
+            Err(CorpusError::Empty { .. }) if earlier.is_some() => {
+                NewFiles { manifest: None, extends: Vec::new() }
+            }
+            outcome => outcome?,
+        };
+        let manifest = match (manifest, earlier) {
+            (Some(manifest), _) => manifest,
             // The request is being repeated. Its first ballot may not have passed, so it is put again.
-            (Err(CorpusError::Empty { .. }), Some((it, manifest)))
-                if it.added_at.is_some() && it.name == name =>
-            {
+            (None, Some((it, manifest))) if it.added_at.is_some() && it.name == name => {
                 ensure!(
                     weight == it.weight,
                     "{name} has no file that is new to the job, and the weight of its samples cannot change; leave out --repeat"
                 );
                 manifest.clone()
             }
-            (Err(CorpusError::Empty { .. }), Some(_)) => {
-                bail!("{} has no file that is new to the job", corpus.location)
-            }
-            (outcome, _) => outcome?,
+            (None, _) => bail!("{} has no file that is new to the job", corpus.location),
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
         let addition = Addition { digest, samples: sizes.samples(), flags: corpus.to_args()?, extends };
@@ -245,20 +246,5 @@ impl Args {
     fn put(&self, change: CorpusChange) -> Result<GridSpec> {
         let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
         status.spec.and_then(|spec| spec.grid).context("the master has lost the job; repeat this")
-    }
-}
-
-impl Job {
-    /// Absent if the master was given no corpus.
-    fn location_of(&self, source: usize) -> Option<Location> {
-        let first_sources = self.manifests.of_sources().count() - self.manifests.added().len();
-        if let Some(added) = source.checked_sub(first_sources) {
-            return Some(self.manifests.added().get(added)?.corpus.location.clone());
-        }
-        let nth = |sources: &Sources| Some(sources.iter().nth(source)?.location.clone());
-        match self.status.corpus.location.parse().ok()? {
-            Location::Mixture(sources) => nth(&sources),
-            whole => Some(whole),
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its flags and its `run`.
 
+mod added_source;
 pub mod bench;
 mod changing_corpus;
 pub mod check_network;

@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let sizes = manifest.sizes().clone();
     let reader = shared.map_or_else(open, Ok)?;
-    let manifests = JobManifests::new(manifest, args.corpus.pinned()?);
+    let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);
     let (reader, on_goal) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());

@@ -106,7 +106,7 @@ pub fn run(args: Args) -> Result<()> {
             reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
         }
     };
-    let manifests = JobManifests::of(manifest, ManifestPlace::pinned_in(&status.corpus), spec)?;
+    let manifests = JobManifests::of(manifest, &status.corpus, spec)?;
     let mut out = BufWriter::new(stdout().lock());
     for sample in slice {
         writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;

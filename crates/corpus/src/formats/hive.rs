@@ -40,6 +40,11 @@ impl Partitioning {
         Self(columns)
     }
 
+    pub fn column_of_another_type_in(&self, other: &Self) -> Option<&str> {
+        let differs = |own: &&(String, bool)| other.0.iter().any(|it| it.0 == own.0 && it.1 != own.1);
+        self.0.iter().find(differs).map(|it| &*it.0)
+    }
+
     /// For every row of one file.
     pub fn values(&self, path: &[u8]) -> Vec<(String, PartitionValue)> {
         let value = |name: &str, are_integers| match pairs(path).find(|pair| pair.0 == name && pair.1 != NULL)

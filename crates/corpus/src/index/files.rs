@@ -67,7 +67,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         fingerprint,
         mut findings,
     } = Listing::of(source, options, meter)?;
-    let validation = validation::filter(source.location(), selection, &files)?;
+    let validation = validation::filter(source.location(), options, &files)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;
     let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
@@ -87,7 +87,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     findings.notices.extend(notices);
     findings.doubt = doubt;
     // A glob may name a shard that is missing.
-    unmatched.retain(|glob| exclude.unmatched().any(|it| it == glob));
+    unmatched.retain(|glob| !options.inherited.contains(glob) && exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = options.has_begun || !options.refresh && old.is_some();
     if !has_begun {

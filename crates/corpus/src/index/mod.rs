@@ -1,5 +1,6 @@
 //! Makes a manifest, or checks that the one already there still describes the corpus.
 
+mod addition;
 mod classes;
 mod files;
 mod given;
@@ -8,6 +9,7 @@ mod listing;
 mod make;
 mod options;
 mod other_flags;
+mod overlap;
 mod ranking;
 mod records;
 mod recover;
@@ -18,7 +20,9 @@ mod tar_indexes;
 mod validation;
 mod vetting;
 
+pub use addition::{Adding, NewFiles, globs_for_own_files};
 pub use given::{Strays, check_files};
 pub use make::{index, remake, take_back};
 pub use options::IndexOptions;
-pub use recover::{index_new_files, index_the_oldest};
+pub use overlap::JobSource;
+pub use recover::index_the_oldest;

@@ -18,6 +18,8 @@ pub struct IndexOptions {
     pub has_begun: bool,
     pub waiver: Waiver,
     pub selection: Selection,
+    /// Those of its globs that were not typed for this corpus, and so need match nothing.
+    pub inherited: BTreeSet<String>,
     /// Files that came after the job began, by their paths.
     pub left_out: BTreeSet<Vec<u8>>,
     /// Files to take for absent, by their full names. Unlike those that are left out, they get nothing refused.

@@ -1,10 +1,6 @@
 //! Makes a job's manifest again from a corpus that has grown since.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    time::SystemTime,
-};
+use std::{path::Path, time::SystemTime};
 
 use super::{
     files::Indexing,
@@ -14,7 +10,6 @@ use super::{
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
-    filter::Filter,
     hashing::{ByPath, IndexedFile},
     manifest::{Origin, beside},
     mixture::with_manifests,
@@ -144,54 +139,13 @@ fn names_by_age(
     Ok(names)
 }
 
-/// Indexes the files that none of the `earlier` manifests has, but for those of a validation split: all, or the
-/// oldest that hold so many `samples`. The manifest of all files stays at `whole_path`, and this one goes to the `place`
-/// for its digest.
-pub fn index_new_files(
-    location: &Location,
-    whole_path: &Path,
-    mut options: IndexOptions,
-    earlier: &[&Manifest],
-    samples: Option<u64>,
-    place: impl Fn([u8; 32]) -> PathBuf,
-    progress: &(dyn Fn(IndexProgress) + Sync),
-) -> Result<Manifest, CorpusError> {
-    let (meter, draft_path) = (ProgressMeter::new(progress), beside(whole_path, ".part"));
-    let failed = CorpusError::writing(&draft_path);
-    let _lock = meter.lock(&beside(&draft_path, ".lock")).map_err(&failed)?;
-    let whole = open_or_make(location, whole_path, &options, progress)?;
-    match (source::connect(location, Patience::Waits)?, whole.origin()) {
-        (Storage::Files(source), Origin::Files(indexed)) => {
-            let mut new = IndexedFile::all_in(&whole, indexed)?;
-            for manifest in earlier {
-                if let Origin::Files(files) = manifest.origin() {
-                    options.left_out.extend(IndexedFile::all_in(manifest, files)?.into_keys());
-                }
-            }
-            new.retain(|path, _| !options.left_out.contains(path));
-            let validation = Filter::new("--validation", &options.selection.validation)?;
-            let held_out = Vec::from_iter(new.extract_if(|path, _| validation.matches(path)).map(|it| it.0));
-            if let Some(first) = held_out.iter().min().filter(|_| samples.is_none()) {
-                tracing::warn!(
-                    "a job's validation split cannot grow, so files such as {} are left out",
-                    source.name(first)
-                );
-            }
-            options.left_out.extend(held_out);
-            if let Some(samples) = samples {
-                options
-                    .left_out
-                    .extend(all_but_the_oldest(dated(&*source, 0, new)?, samples).map(|it| it.path));
-            }
-            Indexing { source: &*source, path: &draft_path, options: &options, meter: &meter }
-                .run(Some(whole))?;
-        }
-        _ if earlier.is_empty() => _ = reshuffle_folder::copy(whole_path, &draft_path).map_err(&failed)?,
-        _ => return Err(CorpusError::Empty { corpus: location.to_string() }),
-    }
-    let path = place(Manifest::open(&draft_path)?.digest());
-    fs::rename(&draft_path, &path).map_err(&failed)?;
-    Manifest::open(&path)
+/// The paths of the files that are newer than those which hold so many samples.
+pub(super) fn newer_files(
+    source: &dyn Source,
+    files: ByPath,
+    samples: u64,
+) -> Result<impl Iterator<Item = Vec<u8>>, CorpusError> {
+    Ok(all_but_the_oldest(dated(source, 0, files)?, samples).map(|it| it.path))
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -1,12 +1,13 @@
 //! Finds the files of the validation split.
 
-use crate::{CorpusError, Location, Selection, filter::Filter, key::printable, source::File};
+use super::options::IndexOptions;
+use crate::{CorpusError, Location, filter::Filter, key::printable, source::File};
 
 /// Refuses a glob that matches nothing, since a mistyped one would let the split into training.
-pub fn filter(corpus: &Location, selection: &Selection, files: &[File]) -> Result<Filter, CorpusError> {
-    let filter = Filter::new("--validation", &selection.validation)?;
+pub fn filter(corpus: &Location, options: &IndexOptions, files: &[File]) -> Result<Filter, CorpusError> {
+    let filter = Filter::new("--validation", &options.selection.validation)?;
     let matched = files.iter().filter(|file| filter.matches(&file.path)).count();
-    let unmatched = filter.unmatched().next().map(String::from);
+    let unmatched = filter.unmatched().find(|glob| !options.inherited.contains(*glob)).map(String::from);
     let (problem, remedy) = match unmatched {
         Some(glob) => (
             format!("has no file of samples that --validation '{}' matches", printable(glob.as_bytes())),

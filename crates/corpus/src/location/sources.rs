@@ -40,6 +40,32 @@ impl NamedSource {
     pub fn name(&self) -> &str {
         &self.name
     }
+
+    /// As [`Sources::selection_for`], in a job that `has` sources of other names, and perhaps one of tokens.
+    pub fn selection(&self, job: &Selection, has: impl Fn(&str) -> bool, has_tokens: bool) -> Selection {
+        if matches!(self.location, Location::Synthetic(_)) {
+            return Selection::default();
+        }
+        let own = |globs: &BTreeSet<String>| {
+            let within = |glob: &String| match glob.split_once('/') {
+                Some((name, rest)) if name == self.name => Some(format!("/{rest}")),
+                Some((name, _)) if has(name) => None,
+                _ => Some(glob.clone()),
+            };
+            globs.iter().filter_map(within).collect()
+        };
+        let format = self.format.unwrap_or(job.format);
+        let has_rows = !matches!(format, Format::Files | Format::Tar | Format::Tokens);
+        Selection {
+            format,
+            exclude: own(&job.exclude),
+            validation: own(&job.validation),
+            train_on: own(&job.train_on),
+            columns: if has_rows { job.columns.clone() } else { BTreeSet::new() },
+            // A window that no source has a use for is left for indexing to refuse.
+            window: job.window.filter(|_| format == Format::Tokens || !has_tokens),
+        }
+    }
 }
 
 impl Sources {
@@ -64,29 +90,8 @@ impl Sources {
 
     /// What the job's selection means for one source. A glob that begins with `NAME/` is for that source alone.
     pub fn selection_for(&self, source: &NamedSource, job: &Selection) -> Selection {
-        if matches!(source.location, Location::Synthetic(_)) {
-            return Selection::default();
-        }
-        let own = |globs: &BTreeSet<String>| {
-            let within = |glob: &String| match glob.split_once('/') {
-                Some((name, rest)) if name == source.name => Some(format!("/{rest}")),
-                Some((name, _)) if self.iter().any(|other| other.name == name) => None,
-                _ => Some(glob.clone()),
-            };
-            globs.iter().filter_map(within).collect()
-        };
-        let format_of = |source: &NamedSource| source.format.unwrap_or(job.format);
-        let (format, has_tokens) = (format_of(source), self.iter().any(|it| format_of(it) == Format::Tokens));
-        let has_rows = !matches!(format, Format::Files | Format::Tar | Format::Tokens);
-        Selection {
-            format,
-            exclude: own(&job.exclude),
-            validation: own(&job.validation),
-            train_on: own(&job.train_on),
-            columns: if has_rows { job.columns.clone() } else { BTreeSet::new() },
-            // A window that no source has a use for is left for indexing to refuse.
-            window: job.window.filter(|_| format == Format::Tokens || !has_tokens),
-        }
+        let has_tokens = self.iter().any(|it| it.format.unwrap_or(job.format) == Format::Tokens);
+        source.selection(job, |name| self.iter().any(|other| other.name == name), has_tokens)
     }
 }
 

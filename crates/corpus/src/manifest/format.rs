@@ -8,7 +8,7 @@
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 //! Earlier versions differ only in the summary, which [`earlier`] converts.
 
-use std::num::NonZeroU32;
+use std::{collections::BTreeSet, num::NonZeroU32};
 
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,8 @@ pub struct Files {
     pub compressor: String,
     /// Each schema that a file has. `None` is that of a file with no rows.
     pub schemas: Vec<Option<RowSchema>>,
+    /// An addition also has an empty one for a file of each `NAME=VALUE` folder beside its own, since all of those
+    /// decide that column's type.
     pub conversions: Conversions,
     pub classes: Classes,
     pub encoding: Encoding,
@@ -139,7 +141,9 @@ pub struct StagedCopy {
 
 impl Files {
     pub fn partitioning(&self) -> Partitioning {
-        Partitioning::of(self.staged.iter().map(|it| &it.file.path[..]), &self.selection, self.encoding)
+        let paths =
+            BTreeSet::from_iter(self.staged.iter().map(|it| &it.file.path).chain(self.conversions.keys()));
+        Partitioning::of(paths.into_iter().map(Vec::as_slice), &self.selection, self.encoding)
     }
 
     /// For dividing one of these files into the very samples that it was indexed with.

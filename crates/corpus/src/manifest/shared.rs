@@ -120,6 +120,9 @@ impl SharedManifest {
 
     /// Refuses a URL at which the manifest would become a sample.
     pub fn refuse_inside(&self, corpus: &Location) -> Result<(), CorpusError> {
+        if let Location::Mixture(sources) = corpus {
+            return sources.iter().try_for_each(|source| self.refuse_inside(&source.location));
+        }
         let Location::Objects(corpus) = corpus else { return Ok(()) };
         let (root, named_files) = corpus.root_and_files();
         let inner = self.0.path().strip_prefix(&root).filter(|_| corpus.base() == self.0.base());

@@ -45,7 +45,7 @@ impl Manifest {
         self.0.allowance.get().is_some_and(|it| it.has_grown)
     }
 
-    fn files_of_only(&self, samples: &[SampleId]) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
+    pub(crate) fn files_of_only(&self, samples: &[SampleId]) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
         let (Origin::Files(files), false) = (self.origin(), samples.is_empty()) else {
             return Ok(FxHashSet::default());
         };

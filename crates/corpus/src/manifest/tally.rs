@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Two are equal if the same samples were added to them, in any order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tally {
     pub count: u64,
     /// How many are named by a stem, as a tar's are.

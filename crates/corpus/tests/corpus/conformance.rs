@@ -211,6 +211,7 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         sets_aside: false,
         unlisted: Default::default(),
         left_out: Default::default(),
+        inherited: Default::default(),
         has_begun: false,
         waiver: Default::default(),
         refresh: true,

@@ -249,7 +249,7 @@ impl JobSpec {
                     return Err(GridError::GrowthWithValidation);
                 }
                 grid.sources = grid.sources_of(&self.sizes).into_iter().map(|(source, _)| source).collect();
-                if grid.sources.iter().skip(sources_before).any(|source| source.name == name) {
+                if grid.sources.len() != sources_before {
                     return Err(GridError::Overtaken);
                 }
                 grid.sources.push(Source {

@@ -64,7 +64,7 @@ pub enum GridError {
     NoReaders,
     #[error("a job's validation split cannot grow; leave out --validation")]
     GrowthWithValidation,
-    #[error("that source has just been added to; repeat this")]
+    #[error("another addition has come first; repeat this")]
     Overtaken,
     #[error("a job can drop some of its samples, and not all that it has; begin a new job")]
     AllDropped,

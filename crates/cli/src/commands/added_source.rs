@@ -1,0 +1,87 @@
+//! The flags that select an addition's samples: those that were given, on top of those of its source or its job.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use reshuffle_corpus::{Format, NamedSource, Selection, globs_for_own_files};
+use reshuffle_plan::grid::Source;
+use reshuffle_program::{
+    corpus::{CorpusSpec, SelectionFlags},
+    job_corpus::JobManifests,
+    pinning::ManifestPlace,
+};
+
+pub struct AddedFlags {
+    pub corpus: CorpusSpec,
+    /// The globs that were not given for this addition alone.
+    pub inherited: BTreeSet<String>,
+    /// The source that it continues: the last of its name, or else the last at its place.
+    pub follows: Option<usize>,
+}
+
+impl AddedFlags {
+    /// `flags` may repeat the job's own, as they do under its settings file.
+    pub fn of(
+        source: &NamedSource,
+        flags: &SelectionFlags,
+        sources: &[Source],
+        job: &JobManifests,
+    ) -> Result<Self> {
+        let (given, of_the_job) = (flags.of(&source.location), job.first().selection());
+        let is_here = |number: &usize| job.location_of(*number).is_some_and(|it| it == given.location);
+        let namesakes = Vec::from_iter((0..sources.len()).filter(|&it| sources[it].name == source.name()));
+        if let Some(elsewhere) = namesakes.iter().find_map(|&it| job.location_of(it))
+            && !namesakes.iter().any(is_here)
+        {
+            bail!(
+                "the job's source {} is at {elsewhere}; give that place for its new files, or another name",
+                source.name()
+            );
+        }
+        let follows = namesakes.last().copied().or_else(|| (0..sources.len()).rfind(is_here));
+
+        let has = |name: &str| !name.is_empty() && sources.iter().any(|it| it.name == name);
+        let mut source = source.clone();
+        source.format = flags.format_for(&source, has)?;
+        let is_of_its_own_kind =
+            source.format.is_some() || ![Format::Auto, of_the_job.format].contains(&given.selection.format);
+        let earlier = match follows.and_then(|it| job.of_sources().nth(it)) {
+            Some(manifest) => manifest.selection(),
+            None => source.selection(&passed_on(of_the_job.clone(), is_of_its_own_kind), has, true),
+        };
+        let own =
+            source.selection(&beyond(given.selection.clone(), &of_the_job, is_of_its_own_kind), has, false);
+        let mut selection = own.on_top_of(earlier.clone());
+        if selection.format == Format::Tokens {
+            selection.window = selection.window.or(of_the_job.window);
+        }
+
+        let places = job.pinned().into_iter().flat_map(ManifestPlace::through_links);
+        let own_files =
+            Vec::from_iter(places.flat_map(|it| globs_for_own_files(&given.location, &it.location())));
+        selection.exclude.extend(own_files.clone());
+        let globs = [earlier, source.selection(&of_the_job, has, true)].map(|it| [it.exclude, it.validation]);
+        let inherited = globs.into_iter().flatten().flatten().chain(own_files).collect();
+        Ok(Self { corpus: CorpusSpec { selection, staging_root: None, ..given }, inherited, follows })
+    }
+}
+
+/// What a new source takes from the job. A glob with a slash names a place in the corpus that the job began with.
+fn passed_on(mut job: Selection, is_of_its_own_kind: bool) -> Selection {
+    for globs in [&mut job.exclude, &mut job.validation, &mut job.train_on] {
+        globs.retain(|glob| !glob.trim_start_matches("**/").contains('/'));
+    }
+    if is_of_its_own_kind { Selection { validation: job.validation, ..Selection::default() } } else { job }
+}
+
+/// Without what only repeats the job's settings, and so must not override those of one source.
+fn beyond(mut given: Selection, job: &Selection, is_of_its_own_kind: bool) -> Selection {
+    given.window = given.window.filter(|&it| Some(it) != job.window);
+    if given.format == job.format {
+        given.format = Format::Auto;
+    }
+    if given.columns == job.columns && !is_of_its_own_kind {
+        given.columns.clear();
+    }
+    given
+}

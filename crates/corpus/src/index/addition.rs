@@ -1,0 +1,250 @@
+//! Makes the manifest of what a place adds to a job.
+//!
+//! The whole place is indexed and checked as a corpus of its own, so new files get the types of the old ones beside them.
+//! The files that the job lacks are then cut out of that manifest.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use super::{
+    files::Indexing,
+    make::open_or_make,
+    options::IndexOptions,
+    overlap::{JobSource, Offer, Overlap, root_of},
+    ranking::Ranking,
+    recover::newer_files,
+};
+use crate::{
+    CorpusError, IndexProgress, Location, Manifest,
+    file_kind::folder_of,
+    filter::Filter,
+    hashing::{ByPath, Checkpoint, IndexedFile},
+    manifest::{Files, Origin, beside},
+    progress::ProgressMeter,
+    source::{self, Patience, Storage},
+};
+
+/// A place whose new files are to join a job.
+pub struct Adding<'a> {
+    pub location: &'a Location,
+    pub options: &'a IndexOptions,
+    /// Each with its number in the job.
+    pub sources: &'a [(usize, JobSource<'a>)],
+    /// Where the manifest of all files stays.
+    pub whole_path: &'a Path,
+    /// Where that of the new files goes, by its digest.
+    pub path_for: &'a dyn Fn([u8; 32]) -> PathBuf,
+    pub progress: &'a (dyn Fn(IndexProgress) + Sync),
+}
+
+pub struct NewFiles {
+    /// Absent if the job has all samples of the place.
+    pub manifest: Option<Manifest>,
+    /// The sources that share files or a place with it.
+    pub extends: Vec<usize>,
+}
+
+impl Adding<'_> {
+    /// Refuses a place where a file of the job's has changed or gone, since its samples may be in the new ones.
+    pub fn index(&self) -> Result<NewFiles, CorpusError> {
+        self.with_the_whole(|whole, offer| {
+            let Some(offer) = offer else { return self.generated(whole) };
+            let (new, overlaps) = self.sift(offer)?;
+            if let Some((path, change)) = overlaps.iter().flat_map(|it| &it.1.changed).min_by_key(|it| &it.0)
+            {
+                return Err(CorpusError::unusable(
+                    offer.source.name(path),
+                    format!("{change} after the job took it in, so nothing was added"),
+                    "undo that, or drop all of its samples, and put new samples in new files",
+                ));
+            }
+            self.refuse_other_types(offer)?;
+            let is_unknown = |path: &&Vec<u8>| overlaps.iter().all(|it| !it.1.known.contains(*path));
+            if let Some(first) =
+                offer.files.keys().filter(|it| !new.contains_key(*it)).filter(is_unknown).min()
+            {
+                let name = offer.source.name(first);
+                tracing::warn!("a job's validation split cannot grow, so files such as {name} are left out");
+            }
+            let draft = self.cut_out(whole, offer.indexed, new)?;
+            let related = overlaps.iter().filter(|(_, it)| it.shares_a_place || !it.known.is_empty());
+            Ok(NewFiles {
+                manifest: draft.map(|it| self.keep(&it)).transpose()?,
+                extends: related.map(|it| it.0).collect(),
+            })
+        })
+    }
+
+    /// Makes the manifest with this digest again, from the oldest new files that hold so many samples.
+    pub fn index_again(&self, digest: [u8; 32], samples: u64) -> Result<Option<Manifest>, CorpusError> {
+        self.with_the_whole(|whole, offer| {
+            let Some(offer) = offer else {
+                return Ok(Some(self.keep(&self.copy_of(whole)?)?).filter(|it| it.digest() == digest));
+            };
+            let (mut new, _) = self.sift(offer)?;
+            newer_files(offer.source, new.clone(), samples)?.for_each(|path| _ = new.remove(&path));
+            let draft = match self.cut_out(whole, offer.indexed, new)? {
+                Some(draft) if draft.digest() == digest => draft,
+                _ => self.index_by_paths_alone(whole, offer, samples)?,
+            };
+            (draft.digest() == digest).then(|| self.keep(&draft)).transpose()
+        })
+    }
+
+    /// A corpus that is generated has no files to offer.
+    fn with_the_whole<T>(
+        &self,
+        work: impl FnOnce(&Manifest, Option<Offer>) -> Result<T, CorpusError>,
+    ) -> Result<T, CorpusError> {
+        let lock = beside(&self.draft_path(), ".lock");
+        let _lock = ProgressMeter::new(self.progress).lock(&lock).map_err(CorpusError::writing(&lock))?;
+        let whole = open_or_make(self.location, self.whole_path, self.options, self.progress)?;
+        match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
+            (Storage::Files(source), Origin::Files(indexed)) => {
+                let files = &IndexedFile::all_in(&whole, indexed)?;
+                work(&whole, Some(Offer { source: &*source, indexed, files }))
+            }
+            _ => work(&whole, None),
+        }
+    }
+
+    fn generated(&self, whole: &Manifest) -> Result<NewFiles, CorpusError> {
+        let same = self.sources.iter().filter(|(_, it)| {
+            it.manifest.digest() == whole.digest() || it.location.as_ref() == Some(self.location)
+        });
+        let extends = Vec::from_iter(same.map(|it| it.0));
+        let manifest = extends.is_empty().then(|| self.keep(&self.copy_of(whole)?)).transpose()?;
+        Ok(NewFiles { manifest, extends })
+    }
+
+    /// The training files that no source has.
+    fn sift(&self, offer: Offer) -> Result<(ByPath, Vec<(usize, Overlap)>), CorpusError> {
+        let (mut new, mut overlaps) = (training_files(offer)?, Vec::new());
+        for (number, source) in self.sources {
+            let overlap = Overlap::of(source, offer)?;
+            overlap.known.iter().chain(&overlap.held_out).for_each(|path| _ = new.remove(path));
+            overlaps.push((*number, overlap));
+        }
+        Ok((new, overlaps))
+    }
+
+    /// A column in folders' names has integers only while all of its values are, and the job's rows cannot change.
+    fn refuse_other_types(&self, offer: Offer) -> Result<(), CorpusError> {
+        let now = offer.indexed.partitioning();
+        for (_, source) in self.sources.iter().filter(|it| it.1.location.as_ref() == Some(self.location)) {
+            if let Origin::Files(own) = source.manifest.origin()
+                && own.staged.iter().any(|it| offer.files.contains_key(&it.file.path))
+                && let Some(column) = own.partitioning().column_of_another_type_in(&now)
+            {
+                return Err(CorpusError::unusable(
+                    self.location.to_string(),
+                    format!(
+                        "has folders that give the column {column:?} another type than the job's rows have"
+                    ),
+                    "leave those out with --exclude, or add them from another folder",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn cut_out(&self, whole: &Manifest, all: &Files, new: ByPath) -> Result<Option<Manifest>, CorpusError> {
+        if new.values().all(|it| it.samples.is_empty()) {
+            return Ok(None);
+        }
+        let (files, path) = (only(all, &new), &self.draft_path());
+        let mut indexed = Vec::from_iter(new.into_values());
+        indexed.sort_unstable_by(|a, b| a.file.path.cmp(&b.file.path));
+        let checkpoint = Checkpoint::open(path, &all.selection, drop)?;
+        let (corpus, validation) = (self.location, &Filter::new("--validation", &BTreeSet::new())?);
+        let ranking = Ranking {
+            corpus,
+            indexed: &indexed,
+            checkpoint: &checkpoint,
+            old: Some(whole),
+            validation,
+            path,
+        };
+        let manifest = ranking.write_manifest(files)?;
+        checkpoint.remove();
+        Ok(Some(manifest))
+    }
+
+    /// As 0.3.0 made an addition: of the paths that its sources lack, and as if there were no other files.
+    fn index_by_paths_alone(
+        &self,
+        whole: &Manifest,
+        offer: Offer,
+        samples: u64,
+    ) -> Result<Manifest, CorpusError> {
+        let mut new = training_files(offer)?;
+        for (_, JobSource { manifest, .. }) in self.sources {
+            if let Origin::Files(files) = manifest.origin() {
+                IndexedFile::all_in(manifest, files)?.keys().for_each(|path| _ = new.remove(path));
+            }
+        }
+        newer_files(offer.source, new.clone(), samples)?.for_each(|path| _ = new.remove(&path));
+        let left_out = offer.files.keys().filter(|it| !new.contains_key(*it)).cloned().collect();
+        let (options, meter) =
+            (&IndexOptions { left_out, ..self.options.clone() }, &ProgressMeter::new(self.progress));
+        Indexing { source: offer.source, path: &self.draft_path(), options, meter }.run(Some(whole.clone()))
+    }
+
+    fn draft_path(&self) -> PathBuf {
+        beside(self.whole_path, ".part")
+    }
+
+    fn copy_of(&self, whole: &Manifest) -> Result<Manifest, CorpusError> {
+        let path = self.draft_path();
+        reshuffle_folder::copy(whole.path(), &path).map_err(CorpusError::writing(&path))?;
+        Manifest::open(&path)
+    }
+
+    fn keep(&self, draft: &Manifest) -> Result<Manifest, CorpusError> {
+        let path = (self.path_for)(draft.digest());
+        fs::rename(draft.path(), &path).map_err(CorpusError::writing(&path))?;
+        Manifest::open(&path)
+    }
+}
+
+fn training_files(offer: Offer) -> Result<ByPath, CorpusError> {
+    let (mut files, validation) =
+        (offer.files.clone(), Filter::new("--validation", &offer.indexed.selection.validation)?);
+    files.retain(|path, _| !validation.matches(path));
+    Ok(files)
+}
+
+/// What a manifest knows of some of its files.
+fn only(all: &Files, kept: &ByPath) -> Files {
+    // No listing may pass for this one.
+    let mut files = Files { fingerprint: all.fingerprint ^ 1, ..all.clone() };
+    files.without_samples.retain(|it| kept.contains_key(&it.path));
+    files.tallies.retain(|it| kept.contains_key(&it.0.path));
+    files.findings.notes.retain(|it| kept.contains_key(&it.0));
+    files.conversions.retain(|path, _| kept.contains_key(path));
+    let mut others = Vec::from_iter(
+        files.staged.extract_if(.., |it| !kept.contains_key(&it.file.path)).map(|it| it.file.path),
+    );
+    others.retain(|path| folder_of(path).contains(&b'='));
+    others.dedup_by(|a, b| folder_of(a) == folder_of(b));
+    files.conversions.extend(others.into_iter().map(|path| (path, Default::default())));
+    files
+}
+
+/// The values of `--exclude` that keep a job's manifest, and what is kept beside it, out of a place that holds it.
+pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String> {
+    let in_its_folder = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    let full = match manifest {
+        Location::Folder(path) => in_its_folder(path).map(|it| it.into_os_string().into_encoded_bytes()),
+        Location::Objects(url) => Some((url.base() + url.path()).into()),
+        Location::Synthetic(_) | Location::Mixture(_) => None,
+    };
+    let inner = full.zip(root_of(place)).and_then(|(full, root)| {
+        Some(globset::escape(&String::from_utf8_lossy(full.strip_prefix(&root[..])?)))
+    });
+    let endings = ["", ".lock", ".change-*", ".added-*", &format!(".{}*", "[0-9a-f]".repeat(16))];
+    inner.iter().flat_map(|inner| endings.map(|ending| format!("/{inner}{ending}"))).collect()
+}

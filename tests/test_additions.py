@@ -1,0 +1,193 @@
+"""Which files `reshuffle corpus add` takes, and how it reads them."""
+
+import gzip
+import json
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import reshuffle
+from cluster import PATIENCE_S, write_corpus
+from recipes import command, read, refusal
+from test_corpus_changes import change
+from test_corpus_lists import write
+from web_store import serving
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+
+def rows(first, count=8):
+    return "".join(json.dumps({"id": it}) + "\n" for it in range(first, first + count)).encode()
+
+
+def samples(job, epoch):
+    return sorted(sample for _, sample in read(job, epoch))
+
+
+def ids(job, epoch):
+    return sorted(reshuffle.row(it)["id"] for it in samples(job, epoch))
+
+
+def drop(job, *keys):
+    (job.run.parent / "keys").write_text("\n".join(keys))
+    change(job, "drop", "--keys", job.run.parent / "keys")
+
+
+def forget_added_manifests(job):
+    job.kill("s0")
+    for path in [*job.run.parent.rglob("*.added-*")]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    job.restart("s0")
+    job.wipe("w0")
+
+
+@pytest.mark.parametrize("place", ["a/class0", ".", "copy", "copy/class0", "linked"])
+def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
+    corpus = write_corpus(folder / "a", 40)
+    job = up(1, "--readers", 2, corpus=folder / "a")
+    drop(job, "class0/0.bin", "class0/7.bin")
+    del corpus["class0/0.bin"], corpus["class0/7.bin"]
+    (folder / "a/class0/7.bin").rename(folder / "a/class0/taken-down.bin")
+    write(folder, {"a/class0/late.bin": b"late"})
+    if place.startswith("copy"):
+        shutil.copytree(folder / "a", folder / "copy")
+    if place == "linked":
+        (folder / place).mkdir()
+        for file in (folder / "a/class0").iterdir():
+            (folder / place / f"to-{file.name}").symlink_to(file)
+    first = change(job, "add", f"news={folder / place}")
+    assert change(job, "add", f"news={folder / place}") == first
+    assert "no file that is new" in refusal("corpus", job.run, "add", f"again={folder}/a")
+    assert samples(job, first) == sorted([*corpus.values(), b"late"])
+    forget_added_manifests(job)
+    assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])
+
+
+def test_another_dataset_keeps_the_labels_that_it_shares_with_the_job(up, folder):
+    for name in "ab":
+        write(folder / name, {f"{it}.jpg": f"{name}{it}".encode() for it in "xyz"} | {"x.cls": b"1"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    assert len(read(job, change(job, "add", f"b={folder}/b"))) == 8
+
+
+@pytest.mark.parametrize("how", ["gzipped", "rotated", "merged", "appended"])
+def test_a_place_where_a_file_of_the_job_has_changed_is_refused(up, folder, how):
+    write(folder, {"now.jsonl": rows(0)})
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    job.epoch(0)
+    (folder / "now.jsonl").unlink()
+    files = {
+        "gzipped": {"now.jsonl.gz": gzip.compress(rows(0)), "next.jsonl": rows(8)},
+        "rotated": {"old.jsonl": rows(0), "now.jsonl": rows(8)},
+        "merged": {"all.jsonl": rows(0, 16)},
+        "appended": {"now.jsonl": rows(0, 16)},
+    }
+    write(folder, files[how])
+    assert "now.jsonl " in refusal("corpus", job.run, "add", f"web={folder}")
+    assert ids(job, 1) == [*range(8)]
+
+
+def test_a_shard_is_added_once_it_has_samples_and_a_copy_of_one_never(up, folder):
+    write(folder, {"a.jsonl": rows(0)})
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    for files in [{"b.jsonl": rows(8), "c.jsonl": b""}, {"c.jsonl": rows(16), "z.jsonl.gz": gzip.compress(rows(0))}]:
+        write(folder, files)
+        first = change(job, "add", f"web={folder}")
+    assert ids(job, first) == [*range(24)]
+
+
+def test_new_shards_are_checked_together_with_the_old(up, folder):
+    write(folder, {f"shard-{it:05}.jsonl": rows(8 * it) for it in (1, 2)})
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    write(folder, {f"shard-{it:05}.jsonl": rows(8 * it) for it in (0, 4)})
+    assert "shard-00003.jsonl is missing" in refusal("corpus", job.run, "add", f"web={folder}")
+    write(folder, {"shard-00003.jsonl": rows(24)})
+    assert ids(job, change(job, "add", f"web={folder}")) == [*range(40)]
+
+
+def test_added_rows_have_the_types_of_their_source(up, folder):
+    pandas = pytest.importorskip("pandas")
+
+    def save(path, labels):
+        (folder / path).mkdir(parents=True)
+        pandas.DataFrame({"label": labels}).to_parquet(folder / path / "rows.parquet")
+
+    save("day=1/code=en", [1, 2])
+    job = up(1, "--readers", 1, "--source", f"shop={folder}")
+    save("day=2/code=002", [3, None])
+    added = dict(read(job, change(job, "add", f"shop={folder}")))["shop/day=2/code=002/rows.parquet#0"]
+    assert repr(reshuffle.row(added)) == repr({"label": 3, "day": 2, "code": "002"})
+    save("day=last/code=en", [4, 5])
+    assert '"day" another type' in refusal("corpus", job.run, "add", f"shop={folder}")
+
+
+def test_new_files_go_by_the_source_of_their_name(up, folder):
+    write(folder, {name: name.encode() for name in ["code-old", "web-old"]})
+    sources = ["--source", f"code={folder}", "--source", f"web={folder}", "--repeat", "code=3"]
+    job = up(1, "--readers", 1, *sources, "--exclude", "code/web-*", "--exclude", "web/code-*")
+    write(folder, {name: name.encode() for name in ["code-new", "web-new"]})
+    assert samples(job, change(job, "add", f"code={folder}")) == [b"code-new"] * 3 + [b"code-old"] * 3 + [b"web-old"]
+
+
+def test_a_new_source_is_read_with_the_jobs_flags_unless_it_has_a_format_of_its_own(up, folder):
+    names = ["a/x.bin", "a/keep.bin", "a/bad.bin", "b/y.bin", "b/keep.bin"]
+    write(folder, {name: bytes([number]) * 32 for number, name in enumerate(names)} | {"c/bad.bin": b"whole"})
+    flags = ["--format", "tokens", "--window", 8, "--token-bytes", 2, "--validation", "keep.bin", "--exclude", "bad.bin"]
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a", *flags)
+    change(job, "add", f"b={folder}/b")
+    first = change(job, "add", f"c={folder}/c", "--format", "files")
+    assert [*dict(read(job, first))] == ["a/x.bin#0", "a/x.bin#1", "b/y.bin#0", "b/y.bin#1", "c/bad.bin"]
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"source": "web={}/web", "validation": "web/val.jsonl", "format": "web=jsonl"},
+        {"validation": "val.jsonl"},
+    ],
+)
+def test_an_addition_may_be_made_under_the_jobs_settings_file(up, tmp_path, folder, settings):
+    write(folder, {"web/a.jsonl": rows(0), "web/val.jsonl": rows(50), "news/b.jsonl": rows(8)})
+    settings, file = {name: it.format(folder) for name, it in settings.items()}, tmp_path / "job.toml"
+    file.write_text("".join(f'{name} = ["{it}"]\n' for name, it in settings.items()))
+    flags = [word for name, it in settings.items() for word in (f"--{name}", it)]
+    job = up(1, "--readers", 2, *flags, corpus=folder / "web")
+    assert ids(job, change(job, "add", f"news={folder}/news", "--config", file)) == [*range(16)]
+
+
+def test_the_jobs_own_files_never_become_samples(up, tmp_path, folder):
+    write(folder, {"a/x": b"x", "a/y": b"y", "b/z": b"z"})
+    command("index", folder / "a", "--manifest", folder / "b/job").check_returncode()
+    job = up(1, "--readers", 1, "--manifest", folder / "b/job", corpus=folder / "a")
+    job.epoch(0)
+    drop(job, "x")
+    assert change(job, "add", f"b={folder}/b") == change(job, "add", f"b={folder}/b") == 1
+    assert samples(job, 1) == [b"y", b"z"]
+    assert "inside" in refusal("corpus", job.run, "add", f"c={job.run}")
+
+
+def test_a_mixtures_manifest_may_not_lie_inside_a_source(folder):
+    with serving(folder) as server:
+        line = refusal("index", "--source", f"a={server.url}/a", "--manifest", f"{server.url}/a/job")
+    assert "inside the corpus" in line
+
+
+def test_an_addition_that_another_overtakes_is_worked_out_again(up, folder):
+    write(folder, {"a/0.jsonl": rows(0), "b/0.jsonl": rows(8), "b/1.jsonl": rows(16)})
+    job = up(1, "--readers", 2, corpus=folder / "a")
+    has_begun, may_end = threading.Event(), threading.Event()
+
+    def hold(request):
+        if request.path.endswith("1.jsonl"):
+            has_begun.set()
+            may_end.wait(PATIENCE_S)
+
+    with serving(folder) as server, ThreadPoolExecutor() as pool:
+        server.interfere = hold
+        slow = pool.submit(change, job, "add", f"both={server.url}/b/{{0..1}}.jsonl")
+        assert has_begun.wait(PATIENCE_S)
+        change(job, "add", f"one={server.url}/b/0.jsonl")
+        may_end.set()
+        assert ids(job, slow.result()) == [*range(24)]
