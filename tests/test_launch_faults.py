@@ -415,7 +415,7 @@ def test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_ba
     machine = site.start("a", *flags, command=[sys.executable, "-uc", script], prefix=few_cores)
     machine.await_line("trained")
     data = ["-P", machine.dir / "run-0/worker/reshuffle.data", "-p", str(machine.nodes()["worker"])]
-    slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=400ms"]
+    slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=600ms"]
     with subprocess.Popen([*slow, *data], stderr=subprocess.PIPE) as strace:
         assert b"attached" in strace.stderr.readline()
         asked_at = time.monotonic()
