@@ -445,9 +445,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
+- [`fields` gave an entry with no extension](bug-fields-gave-an-entry-with-no-extension.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Links let held-out files into training](bug-links-let-held-out-files-in.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Signed beside unsigned token files were logged as signed](bug-mixed-token-types-were-logged-as-signed.md)
 - [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
 - [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)

@@ -14,7 +14,6 @@ Two more were looked at again, and stay:
 - **Wrong bytes under the right headers, while indexing.** The first reading defines the corpus. A second would double the cost, and a cache that is wrong is wrong twice. An ETag is a hash only on some stores, and for some uploads.
 - **Many containers with plain names.** [Rules by size and by count were tried](what-a-corpus-says-of-itself.md#what-cannot-be-told-apart), and refused right corpora.
 
-A list above a link to the corpus is still missed, since a corpus is known by its real path before indexing begins.
-That can be mended, by passing the path as it was typed to the search for lists, and has not been tried.
+A list above a link to the corpus has [an entry of its own](bug-links-let-held-out-files-in.md).
 
 **Tests.** `test_a_set_that_has_lost_its_first_shards_is_refused` and the two after it, in `tests/test_corpus_checks.py`.

@@ -88,6 +88,15 @@ def test_a_sample_from_a_shard_splits_into_its_fields(up, tmp_path, tar_format):
         reshuffle.fields(b"plain")
 
 
+def test_an_entry_with_no_extension_is_no_field(up, tmp_path):
+    (folder := tmp_path / "shards").mkdir()
+    with tarfile.open(folder / "0.tar", "w") as shard:
+        for name in ["a.cls", "a", "a.txt"]:
+            shard.addfile(tarfile.TarInfo(name))
+    (sample,) = contents(up(1, corpus=folder).epoch(0)["w0"]).values()
+    assert sorted(reshuffle.fields(sample)) == ["cls", "txt"]
+
+
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_a_slice_can_be_sent_to_another_process(up, corpus, start_method):
     part = up(1).epoch(0)["w0"]

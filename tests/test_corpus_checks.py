@@ -211,10 +211,17 @@ def test_a_fault_that_no_file_shows_is_refused(folder, paths):
     assert_refused(["index", folder])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the folders above the real path are asked"
-)
 def test_a_list_above_a_link_to_the_corpus_holds_its_files_out(folder):
     write(folder, {"real/1.wav": b"1", "real/2.wav": b"2", "speech/testing_list.txt": b"yes/2.wav"})
     (folder / "speech/yes").symlink_to(folder / "real")
+    indexed(folder / "real")  # A cached manifest does not vouch for the link.
     assert_refused(["index", folder / "speech/yes"], "2.wav", "held out")
+    assert_refused(["index", "--source", f"a={folder}/speech/yes"], "2.wav", "held out")
+    indexed(folder / "speech/yes", "--validation", "2.wav")
+
+
+def test_a_link_within_the_corpus_does_not_let_the_validation_split_into_training(folder):
+    write(folder, {"train/a.jsonl": LINE, "val/b.jsonl": LINE + LINE})
+    (folder / "latest").symlink_to("val")
+    assert_refused(["index", folder, "--validation", "val"], "latest/b.jsonl", "by a link")
+    indexed(folder, "--validation", "val", "--exclude", "latest")

@@ -146,6 +146,12 @@ def test_a_header_gives_the_width(up, folder, writer):
     assert windows == keyed("a.bin", map(bytes, tokens(width).reshape(4, 16)))
 
 
+def test_signed_beside_unsigned_tokens_are_named_by_the_type_that_reads_both(folder):
+    np.save(folder / "a.npy", np.arange(16, dtype="int16"))
+    np.save(folder / "b.npy", np.arange(50_000, 50_016, dtype="uint16"))
+    assert "the tokens are uint16" in indexed(folder, *flags(2)[:-2])[1]
+
+
 def test_an_index_gives_the_width_of_its_own_file_only(up, folder):
     write(folder, {"a.bin": tokens(4).tobytes(), "a.idx": megatron_index([64])})
     no_width = flags(4)[:-2]

@@ -21,7 +21,7 @@ def fields(sample: bytes) -> dict[str, bytes]:
                     _, dot, extension = posixpath.basename(path).lstrip(".").partition(".")
                     stem = stem or path.removesuffix(dot + extension)
                     # Entries that are no data, such as macOS's `._0.jpg`, may lie between the sample's own.
-                    if path == stem + dot + extension:
+                    if dot and path == stem + dot + extension:
                         found[extension.lower()] = file.read()
     except tarfile.TarError as error:
         raise ValueError(

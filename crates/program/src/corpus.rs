@@ -116,6 +116,7 @@ impl SelectionFlags {
         };
         CorpusSpec {
             location: location.absolute(),
+            typed_paths: location.typed_paths(),
             selection,
             waiver: if self.allow_missing_shards { Waiver::MissingShards } else { Waiver::Nothing },
             staging_root: self.staging.clone(),
@@ -138,6 +139,8 @@ fn format_of_source(text: &str) -> Result<(Option<String>, Format), &'static str
 #[derive(Clone)]
 pub struct CorpusSpec {
     pub location: Location,
+    /// See [`IndexOptions::typed_paths`].
+    pub typed_paths: Vec<PathBuf>,
     pub selection: Selection,
     pub waiver: Waiver,
     /// `--staging`. Without it, indexing stages nothing.
@@ -193,7 +196,8 @@ impl CorpusSpec {
     pub fn index_options(&self) -> IndexOptions {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
         let (selection, sharing) = (self.selection.clone(), self.sharing.clone());
-        IndexOptions { selection, waiver: self.waiver, staging, sharing, ..Default::default() }
+        let typed_paths = self.typed_paths.clone();
+        IndexOptions { selection, typed_paths, waiver: self.waiver, staging, sharing, ..Default::default() }
     }
 
     /// The same flags again, for a node's command line.

@@ -55,6 +55,7 @@ pub fn run(args: Args) -> Result<()> {
         Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false, rounds: 1 };
     let corpus = CorpusSpec {
         sharing: None,
+        typed_paths: Vec::new(),
         waiver: Default::default(),
         location: Location::Folder(folder.path().into()),
         selection: Selection::default(),

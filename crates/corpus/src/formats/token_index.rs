@@ -52,6 +52,10 @@ impl TokenType {
         Some(Self { family, bytes: bytes.parse::<u8>().ok()?.into() })
     }
 
+    pub fn is_unsigned(self) -> bool {
+        self.family == "uint"
+    }
+
     /// `None` for a type that no tokens have.
     pub fn width(self) -> Option<NonZeroU32> {
         NonZeroU32::new(self.bytes as u32)

@@ -58,7 +58,7 @@ pub fn check_files(
     let has_other_flags = *selection != indexed.selection;
     // The usual case needs neither the listing nor the samples in memory.
     if !has_other_flags && !manifest.is_of_an_earlier_version() {
-        match listing::is_unchanged(source, indexed, &meter) {
+        match listing::is_unchanged(source, indexed, &[], &meter) {
             Ok(true) => return Ok(Vec::new()),
             Err(error) if error.is_transient() || error.is_denied() => return Err(error),
             _ => {}

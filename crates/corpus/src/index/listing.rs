@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    path::PathBuf,
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -201,7 +202,7 @@ impl Survey {
         let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
         if !new.is_empty() {
             // The corpus's own records may leave them out, as those of an earlier save.
-            match Listing::among(own.clone(), Sieve::new(selection)?, source, meter) {
+            match Listing::among(own.clone(), Sieve::new(selection)?, source, &[], meter) {
                 Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) => {}
@@ -216,6 +217,7 @@ impl Survey {
 pub fn is_unchanged(
     source: &dyn Source,
     indexed: &Files,
+    typed_paths: &[PathBuf],
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
@@ -229,7 +231,7 @@ pub fn is_unchanged(
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
     })?;
-    let outer_lists = OuterLists::find(source, &indexed.selection)?;
+    let outer_lists = OuterLists::find(source, &indexed.selection, typed_paths)?;
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
     Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
 }
@@ -254,13 +256,14 @@ impl Listing {
         if !options.unlisted.is_empty() {
             files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));
         }
-        Self::among(files, sieve, source, meter)
+        Self::among(files, sieve, source, &options.typed_paths, meter)
     }
 
     fn among(
         mut files: Vec<File>,
         mut sieve: Sieve,
         source: &dyn Source,
+        typed_paths: &[PathBuf],
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
         let selection = sieve.selection;
@@ -273,7 +276,7 @@ impl Listing {
         let log_above = sieve.refuse_table_above(source)?;
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
-        let outer_lists = OuterLists::find(source, selection)?;
+        let outer_lists = OuterLists::find(source, selection, typed_paths)?;
         let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
         let describes_others =
             |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();

@@ -140,8 +140,9 @@ pub fn open_or_make(
     let storage = source::connect(location, Patience::Waits)?;
     options.check(location)?;
     let meter = ProgressMeter::new(progress);
-    let is_current =
-        |manifest: &Manifest, selection: &Selection| is_current(&storage, manifest, selection, &meter);
+    let is_current = |manifest: &Manifest, selection: &Selection| {
+        is_current(&storage, manifest, selection, &options.typed_paths, &meter)
+    };
     refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
@@ -232,14 +233,14 @@ fn is_current(
     storage: &Storage,
     manifest: &Manifest,
     selection: &Selection,
+    typed_paths: &[PathBuf],
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
     manifest.check_selection(selection)?;
     match (storage, manifest.origin()) {
         (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
-        (Storage::Files(source), Origin::Files(files)) => {
-            Ok(!manifest.is_of_an_earlier_version() && listing::is_unchanged(&**source, files, meter)?)
-        }
+        (Storage::Files(source), Origin::Files(files)) => Ok(!manifest.is_of_an_earlier_version()
+            && listing::is_unchanged(&**source, files, typed_paths, meter)?),
         (Storage::Mixture(_), Origin::Mixture(_)) => Ok(false),
         _ => Err(manifest.of_another_corpus()),
     }

@@ -18,6 +18,8 @@ pub struct IndexOptions {
     pub has_begun: bool,
     pub waiver: Waiver,
     pub selection: Selection,
+    /// The names under which the user gave the corpus's folders. A list of splits may lie above a link in one.
+    pub typed_paths: Vec<PathBuf>,
     /// Files that came after the job began, by their paths.
     pub left_out: BTreeSet<Vec<u8>>,
     /// Files to take for absent, by their full names. Unlike those that are left out, they get nothing refused.

@@ -1,6 +1,13 @@
 //! Finds the files of the validation split.
 
-use crate::{CorpusError, Location, Selection, filter::Filter, key::printable, source::File};
+use crate::{
+    CorpusError, Location, Selection,
+    doubt::{Doubt, DoubtKind},
+    file_kind::folder_of,
+    filter::Filter,
+    key::printable,
+    source::{File, Source},
+};
 
 /// Refuses a glob that matches nothing, since a mistyped one would let the split into training.
 pub fn filter(corpus: &Location, selection: &Selection, files: &[File]) -> Result<Filter, CorpusError> {
@@ -18,4 +25,18 @@ pub fn filter(corpus: &Location, selection: &Selection, files: &[File]) -> Resul
         None => return Ok(filter),
     };
     Err(CorpusError::unusable(corpus.to_string(), problem, remedy))
+}
+
+/// A file of the split that a link to its folder would let into training.
+pub fn find_linked(source: &dyn Source, files: &[File], split: &Filter, train_on: &Filter) -> Option<Doubt> {
+    files.iter().find(|file| split.matches(&file.path))?;
+    files.chunk_by(|a, b| folder_of(&a.path) == folder_of(&b.path)).find_map(|files| {
+        let folder = folder_of(&files[0].path);
+        let real_folder = source.linked_folder(folder)?;
+        files.iter().filter(|it| !split.matches(&it.path) && !train_on.matches(&it.path)).find_map(|file| {
+            let real = [&real_folder, &file.path[folder.len()..]].concat();
+            let problem = format!("is the held-out {}, by a link", source.name(&real));
+            split.matches(&real).then(|| Doubt::new(DoubtKind::HeldOut, source.name(&file.path), problem))
+        })
+    })
 }

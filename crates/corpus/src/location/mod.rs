@@ -49,6 +49,15 @@ impl Location {
         }
     }
 
+    /// The paths of the corpus's folders with their links still in them, which [`Self::absolute`] resolves.
+    pub fn typed_paths(&self) -> Vec<PathBuf> {
+        match self {
+            Self::Folder(path) => Vec::from_iter(std::path::absolute(path)),
+            Self::Mixture(sources) => sources.iter().flat_map(|it| it.location.typed_paths()).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Refuses to write `what` at a path inside the corpus, where it would become a sample.
     pub fn refuse_path_inside(&self, what: &str, path: &Path) -> Result<(), CorpusError> {
         if let Self::Mixture(sources) = self {

@@ -94,6 +94,10 @@ impl Folder {
         }
     }
 
+    fn real_root(&self) -> Option<PathBuf> {
+        Path::new(".").join(&self.root).canonicalize().ok()
+    }
+
     fn full_path(&self, path: &[u8]) -> PathBuf {
         self.root.join(OsStr::from_bytes(path))
     }
@@ -154,6 +158,16 @@ impl Folder {
     }
 }
 
+/// `own` and the folders above it, each with the way back down.
+fn enclosing(own: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<(Box<dyn Source>, Vec<u8>)> {
+    let with_source = |root: &Path| {
+        let folder = Folder { location: Location::Folder(root.into()), root: root.into(), only: None };
+        let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
+        Some((Box::new(folder) as Box<dyn Source>, way_down))
+    };
+    own.ancestors().filter(|it| is_wanted(it)).filter_map(with_source).collect()
+}
+
 /// A file's size and times. The change time is there because tools that edit a file often put its modification time back.
 fn stamp(metadata: &fs::Metadata) -> Stamp {
     let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
@@ -196,13 +210,20 @@ impl Source for Folder {
     }
 
     fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {
-        let Ok(own) = Path::new(".").join(&self.root).canonicalize() else { return Vec::new() };
-        let with_source = |root: &Path| {
-            let folder = Self { location: Location::Folder(root.into()), root: root.into(), only: None };
-            let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
-            Some((Box::new(folder) as Box<dyn Source>, way_down))
-        };
-        own.ancestors().filter_map(with_source).collect()
+        self.real_root().map_or_else(Vec::new, |own| enclosing(&own, |_| true))
+    }
+
+    fn folders_above_link(&self, path: &Path) -> Vec<(Box<dyn Source>, Vec<u8>)> {
+        let Some(own) = self.real_root() else { return Vec::new() };
+        let typed = if self.only.is_some() { path.parent() } else { Some(path) };
+        let typed = typed.filter(|typed| typed.canonicalize().is_ok_and(|it| it == own));
+        typed.filter(|typed| *typed != own).map_or_else(Vec::new, |typed| enclosing(typed, |it| it != typed))
+    }
+
+    fn linked_folder(&self, folder: &[u8]) -> Option<Vec<u8>> {
+        let real = self.full_path(folder).canonicalize().ok()?;
+        let inside = real.strip_prefix(self.real_root()?).ok()?.join("");
+        Some(inside.as_os_str().as_bytes().to_vec()).filter(|inside| inside != folder)
     }
 
     fn is_a_whole_folder(&self) -> bool {

@@ -61,6 +61,16 @@ pub trait Source: Send + Sync {
     /// or ends in a slash.
     fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)>;
 
+    /// The same for the folders that hold the corpus only by a link in `path`, if that leads to the corpus.
+    fn folders_above_link(&self, _path: &std::path::Path) -> Vec<(Box<dyn Source>, Vec<u8>)> {
+        Vec::new()
+    }
+
+    /// Where a folder really lies in the corpus, if a link leads there. Both paths end in a slash.
+    fn linked_folder(&self, _folder: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// False if the corpus names its files, so that a listing gives none beside them.
     fn is_a_whole_folder(&self) -> bool;
 

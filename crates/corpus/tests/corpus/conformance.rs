@@ -217,6 +217,7 @@ fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
         selection: Selection { format, ..Default::default() },
         staging: None,
         sharing: None,
+        typed_paths: Vec::new(),
     };
     corpus.put("plain.json", "{\"a\":\n{\"b\": 1}\n}\n");
     for (path, start, what) in [

@@ -75,6 +75,7 @@ fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Appli
     let applied = apply(corpus, &*list.source, list.kind, b"", &list.way_down, vec![&list.file])?;
     Ok(applied.map(|Applied { record, is_damaged, mut shards, configs, exclusions, .. }| {
         shards.retain(|(_, role)| role.as_ref().is_some_and(|role| *role != Role::Training));
+        let exclusions = if list.is_above_link { Default::default() } else { exclusions };
         Applied { record, is_damaged, shards, configs, exclusions, ..Applied::default() }
     }))
 }

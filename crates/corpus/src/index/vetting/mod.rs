@@ -68,7 +68,8 @@ impl Vetting<'_> {
         let (numbered, configs) = (numbering::read(self), listed_files::configs(&mut lists));
         let token_type = token_indexes::stated_type(self, &indexes)?;
         let token_bytes = token_type.and_then(|it| it.width());
-        let checks: [&dyn Fn() -> Verdict; 8] = [
+        let checks: [&dyn Fn() -> Verdict; 9] = [
+            &|| Ok(super::validation::find_linked(self.source, self.files, self.validation, self.train_on)),
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
             &|| strays::find(self, listed_files::card_names_tables(&lists)),

@@ -1,6 +1,8 @@
 //! Finds the lists of splits that a listing of the corpus does not show: those in the folders above it, and those
 //! beside shards that it names one by one.
 
+use std::path::PathBuf;
+
 use crate::{
     CorpusError, Selection,
     file_kind::Sidecar,
@@ -28,6 +30,8 @@ pub struct OuterList {
     pub file: File,
     /// The corpus's folder, seen from the list's. Empty, or ends in a slash.
     pub way_down: Vec<u8>,
+    /// Such a list can have the corpus refused, but selects no samples: nodes know the corpus by its real path alone.
+    pub is_above_link: bool,
 }
 
 #[derive(Default)]
@@ -38,21 +42,35 @@ pub struct OuterLists {
 }
 
 impl OuterLists {
-    pub fn find(corpus: &dyn Source, selection: &Selection) -> Result<Self, CorpusError> {
+    pub fn find(
+        corpus: &dyn Source,
+        selection: &Selection,
+        typed_paths: &[PathBuf],
+    ) -> Result<Self, CorpusError> {
         let mut folders = corpus.enclosing_folders();
         folders.retain(|(_, way_down)| !(way_down.is_empty() && corpus.is_a_whole_folder()));
-        let places = folders.iter().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
-        let found = on_threads(LOOKS_AT_ONCE, places, |((folder, way_down), path)| {
-            Ok::<_, CorpusError>(folder.companion(path.as_bytes())?.map(|found| (found, way_down, path)))
+        let real = folders.len();
+        folders.extend(typed_paths.iter().flat_map(|path| corpus.folders_above_link(path)));
+        let places = folders.iter().enumerate().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
+        let found = on_threads(LOOKS_AT_ONCE, places, |((place, (folder, way_down)), path)| {
+            Ok::<_, CorpusError>(
+                folder.companion(path.as_bytes())?.map(|found| (found, way_down, path, place >= real)),
+            )
         })?;
         let mut lists = Self::default();
-        for ((source, file), way_down, path) in found.into_iter().flatten() {
+        for ((source, file), way_down, path, is_above_link) in found.into_iter().flatten() {
             let (kind, _) = Sidecar::of(&file.path).expect("each of the paths is a record's");
             let name = kind.name().unwrap_or(path);
             if selection.exclude.contains(name) {
                 lists.excluded.push(name);
             } else if kind != Sidecar::DatasetCard || file.stamp.bytes <= MAX_CARD_BYTES {
-                lists.heeded.push(OuterList { kind, source, file, way_down: way_down.clone() });
+                lists.heeded.push(OuterList {
+                    kind,
+                    source,
+                    file,
+                    way_down: way_down.clone(),
+                    is_above_link,
+                });
             }
         }
         Ok(lists)

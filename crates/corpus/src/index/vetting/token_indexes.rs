@@ -93,7 +93,8 @@ pub fn stated_type(corpus: &Vetting, pairs: &[Pair]) -> Result<Option<TokenType>
     let (file, problem) = match types.iter().find(|(_, it)| it.bytes != stated.bytes) {
         Some(&(file, other)) => (file, format!("holds {other}, but {} holds {stated}", name(first))),
         None if stated.width().is_none() => (first, format!("holds {stated}, and no tokens")),
-        None => return Ok(Some(stated)),
+        // No token is negative, so the unsigned type reads the files of both.
+        None => return Ok(types.iter().map(|(_, it)| *it).find(|it| it.is_unsigned()).or(Some(stated))),
     };
     Err(CorpusError::unusable(name(file), problem, "leave it out with --exclude"))
 }
