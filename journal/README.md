@@ -431,6 +431,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
+- [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
 - [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
@@ -445,9 +447,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
+- [`fields` gave an entry with no extension](bug-fields-gave-an-entry-with-no-extension.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Links let held-out files into training](bug-links-let-held-out-files-in.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Signed beside unsigned token files were logged as signed](bug-mixed-token-types-were-logged-as-signed.md)
 - [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
 - [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
@@ -461,6 +466,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
+- [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

@@ -92,7 +92,10 @@ def test_a_place_where_a_file_of_the_job_has_changed_is_refused(up, folder, how)
 def test_a_shard_is_added_once_it_has_samples_and_a_copy_of_one_never(up, folder):
     write(folder, {"a.jsonl": rows(0)})
     job = up(1, "--readers", 2, "--source", f"web={folder}")
-    for files in [{"b.jsonl": rows(8), "c.jsonl": b""}, {"c.jsonl": rows(16), "z.jsonl.gz": gzip.compress(rows(0))}]:
+    for files in [
+        {"b.jsonl": rows(8), "c.jsonl": b""},
+        {"c.jsonl": rows(16), "z.jsonl.gz": gzip.compress(rows(0))},
+    ]:
         write(folder, files)
         first = change(job, "add", f"web={folder}")
     assert ids(job, first) == [*range(24)]
@@ -128,13 +131,26 @@ def test_new_files_go_by_the_source_of_their_name(up, folder):
     sources = ["--source", f"code={folder}", "--source", f"web={folder}", "--repeat", "code=3"]
     job = up(1, "--readers", 1, *sources, "--exclude", "code/web-*", "--exclude", "web/code-*")
     write(folder, {name: name.encode() for name in ["code-new", "web-new"]})
-    assert samples(job, change(job, "add", f"code={folder}")) == [b"code-new"] * 3 + [b"code-old"] * 3 + [b"web-old"]
+    assert samples(job, change(job, "add", f"code={folder}")) == [b"code-new"] * 3 + [b"code-old"] * 3 + [
+        b"web-old"
+    ]
 
 
 def test_a_new_source_is_read_with_the_jobs_flags_unless_it_has_a_format_of_its_own(up, folder):
     names = ["a/x.bin", "a/keep.bin", "a/bad.bin", "b/y.bin", "b/keep.bin"]
     write(folder, {name: bytes([number]) * 32 for number, name in enumerate(names)} | {"c/bad.bin": b"whole"})
-    flags = ["--format", "tokens", "--window", 8, "--token-bytes", 2, "--validation", "keep.bin", "--exclude", "bad.bin"]
+    flags = [
+        "--format",
+        "tokens",
+        "--window",
+        8,
+        "--token-bytes",
+        2,
+        "--validation",
+        "keep.bin",
+        "--exclude",
+        "bad.bin",
+    ]
     job = up(1, "--readers", 1, "--source", f"a={folder}/a", *flags)
     change(job, "add", f"b={folder}/b")
     first = change(job, "add", f"c={folder}/c", "--format", "files")
