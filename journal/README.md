@@ -447,6 +447,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
 - [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)

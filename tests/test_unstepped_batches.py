@@ -20,13 +20,13 @@ def moved_to(state, samples):
     }
 
 
-def fit(dataset, module, checkpoint=None, **flags):
+def fit(dataset, module, checkpoint=None, untrained=None, **flags):
     import lightning
 
     from reshuffle.lightning import DataModule
 
     trainer = lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1, **flags)
-    trainer.fit(module, DataModule(DataLoader(dataset, 8)), ckpt_path=checkpoint)
+    trainer.fit(module, DataModule(DataLoader(dataset, 8), untrained=untrained), ckpt_path=checkpoint)
     return trainer
 
 
@@ -53,10 +53,42 @@ def test_lightning_takes_a_state_of_0_1_0_back_to_its_last_step(open_dataset, or
     fit(open_dataset(), Saving(Linear()), accumulate_grad_batches=4)
     saved = torch.load(tmp_path / "saved")
     saved["DataModule"]["reshuffle"] = moved_to(saved["DataModule"]["reshuffle"], 56)
+    saved["loops"]["fit_loop"]["state_dict"]["combined_loader"] = [dict(saved["DataModule"]["reshuffle"])]
     saved["loops"] = {name: it for name, it in saved["loops"].items() if not name.startswith("reshuffle")}
     torch.save(saved, tmp_path / "old")
     fit(open_dataset(), resumed := Plain(Linear()), tmp_path / "old", accumulate_grad_batches=4)
     assert resumed.model.trained_on == order[32:101]
+
+
+def resume_an_old_checkpoint(open_dataset, path, kept, then, now, untrained=None):
+    """It is from after the seventh batch, with `then` batches a step. Of our counts it has those `kept`."""
+    from lightning_modules import Plain
+
+    class Saving(Plain):
+        def on_train_batch_end(self, _outputs, _batch, index):
+            if index == 6:
+                self.trainer.save_checkpoint(path)
+
+    fit(open_dataset(), Saving(Linear()), accumulate_grad_batches=then)
+    saved = torch.load(path)
+    state = saved["DataModule"]["reshuffle"] = moved_to(saved["DataModule"]["reshuffle"], 56)
+    saved["loops"]["fit_loop"]["state_dict"]["combined_loader"] = [dict(state)]
+    for name in {"reshuffle_counts", "reshuffle_epoch_batches"}.difference(kept):
+        del saved["loops"][name]
+    torch.save(saved, path)
+    fit(open_dataset(), resumed := Plain(Linear()), path, untrained, accumulate_grad_batches=now)
+    return resumed.model.trained_on
+
+
+@pytest.mark.parametrize("kept", [[], ["reshuffle_epoch_batches"]], ids=["0.1.0", "0.2.0"])
+def test_an_old_state_from_a_step_stands_under_another_accumulation(open_dataset, order, tmp_path, kept):
+    assert resume_an_old_checkpoint(open_dataset, tmp_path / "old", kept, 7, 4) == order[56:101]
+
+
+def test_lightning_asks_about_a_state_of_0_1_0_from_another_accumulation(open_dataset, order, tmp_path):
+    with pytest.raises(reshuffle.PositionUnknown, match="untrained=k"):
+        resume_an_old_checkpoint(open_dataset, tmp_path / "old", [], 4, 2)
+    assert resume_an_old_checkpoint(open_dataset, tmp_path / "old", [], 4, 2, untrained=3) == order[32:101]
 
 
 def test_the_trainer_asks_about_a_state_of_0_2_0_that_is_beyond_its_own_count(open_dataset, order, tmp_path):

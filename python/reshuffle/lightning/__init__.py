@@ -11,8 +11,9 @@ from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
+from reshuffle import PositionUnknown
 from reshuffle._position import Position, Saved, is_loader_state
-from reshuffle.lightning._loader import COUNTS, TrainerLoader
+from reshuffle.lightning._loader import EPOCH_BATCHES, TrainerLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 
 __all__ = ["DataModule"]
@@ -125,7 +126,12 @@ class DataModule(LightningDataModule):
         self._has_loaded = True
         loops = trainer._checkpoint_connector._loaded_checkpoint.get("loops", {})
         loader = self._loader_for(trainer)
-        saved = loader.resume(_at_last_step(state_dict["reshuffle"], loops, loader), loops)
+        state = _at_last_step(state_dict["reshuffle"], loops, loader)
+        # Lightning has saved the loader's state too, and may load that one afterwards.
+        for copy in loops.get("fit_loop", {}).get("state_dict", {}).get("combined_loader", []):
+            if copy == state_dict["reshuffle"]:
+                copy.update(state)
+        saved = loader.resume(state, loops)
         if loops:  # which Lightning loads next
             _align(loops["fit_loop"], saved)
 
@@ -172,18 +178,41 @@ def _saved_state(checkpoint: dict[str, Any]) -> dict[str, Any]:
 def _at_last_step(state: dict[str, Any], loops: dict[str, Any], loader: TrainerLoader) -> dict[str, Any]:
     """0.1.0 saved all that had been read. Lightning's own counts show which of that had reached a step."""
     trainer, position = loader.trainer, Saved.parse(state).position
-    if not loops or COUNTS in loops or not position.is_mid_epoch or position.turn:
+    if not loops or EPOCH_BATCHES in loops or not position.is_mid_epoch or position.turn:
         return state
-    counts, accumulation = loops["fit_loop"], trainer.accumulate_grad_batches
-    read = counts["epoch_loop.batch_progress"]["current"]["ready"]
-    steps = counts["epoch_loop.automatic_optimization.optim_progress"]["optimizer"]["step"]["current"]
-    waiting, size = read - steps["completed"] * accumulation, loader.batch_size or 0
-    is_at_last_read = position.dataset_state["start"] == read * size
-    if not (
-        is_at_last_read and trainer.lightning_module.automatic_optimization and 0 < waiting <= accumulation
-    ):
+    read, size = loops["fit_loop"]["epoch_loop.batch_progress"]["current"]["ready"], loader.batch_size or 0
+    if position.dataset_state["start"] != read * size or not trainer.lightning_module.automatic_optimization:
         return state
-    return Saved(position.at_sample((read - waiting) * size)).as_dict()
+    waiting = _batches_with_no_step(loops["fit_loop"], loader)
+    return Saved(position.at_sample((read - waiting) * size)).as_dict() if waiting else state
+
+
+def _batches_with_no_step(counts: dict[str, Any], loader: TrainerLoader) -> int:
+    """A checkpoint lacks the batches of a step. Its counts allow some numbers, and may rule out today's."""
+    batches = counts["epoch_loop.batch_progress"]["current"]
+    optimizer = counts["epoch_loop.automatic_optimization.optim_progress"]["optimizer"]
+    read, steps = batches["ready"], optimizer["step"]["current"]["completed"]
+    # Lightning zeroes the gradients in the first batch of each step.
+    has_gradients = optimizer["zero_grad"]["current"]["ready"] > steps
+    possible = range(1, read + 1) if has_gradients else range(read - batches["processed"] + 1)
+    waiting: dict[int, int] = {
+        each: left
+        for each in range(1, read + 1)
+        if (left := read - steps * each) in possible and left <= each
+    }
+    if loader.trainer.accumulate_grad_batches in waiting and loader._untrained is None:
+        return waiting[loader.trainer.accumulate_grad_batches]
+    if len(answers := sorted(set(waiting.values()))) == 1:
+        return answers[0]
+    if len(possible) == 1:
+        return possible[0]
+    if loader._untrained is None:
+        raise PositionUnknown(
+            f"version 0.1.0 saved this checkpoint after {read} batches and {steps} steps of its epoch, under "
+            "another accumulate_grad_batches. Say how many of those batches had had no step: "
+            f"{loader._to_load}"
+        )
+    return loader._untrained
 
 
 def _data_parallel_rank(trainer: Trainer) -> int | None:
