@@ -18,6 +18,7 @@ use reshuffle_program::{flags, pinning::ManifestPlace, security::SecurityFlags};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
+    security::Security,
 };
 use reshuffle_wire::{
     access::Role,
@@ -76,29 +77,47 @@ impl RunArgument {
     fn try_to_ask(&self, request: &ToMaster) -> Result<Result<Status>> {
         let security = self.security.load(needed_at_master(request).roles)?;
         let master_dirs = self.master_dirs()?;
-        match operator::ask_among(
-            &self.addresses(&master_dirs)?,
-            &|status| self.is_ours(&master_dirs, status),
-            request,
-            &security,
-            ANSWER_WITHIN,
-        ) {
+        let mut addresses = self.addresses(&master_dirs)?;
+        let elsewhere = self.run_that_goes_on_elsewhere(&master_dirs, &security);
+        addresses.extend(elsewhere.iter().flat_map(|recorded| recorded.masters.clone()));
+        let is_ours = |status: &Status| {
+            self.is_ours(&master_dirs, status) || elsewhere.as_ref().is_some_and(|it| it.run == status.run)
+        };
+        match operator::ask_among(&addresses, &is_ours, request, &security, ANSWER_WITHIN) {
             Ok(status) => Ok(Ok(status.with_run(&self.as_typed()))),
             Err(OperatorError::Refused(line)) => Err(anyhow!(with_run(&line, &self.as_typed()))),
             Err(OperatorError::Unconfirmed(cause)) => {
                 Err(Unconfirmed(with_run(&cause, &self.as_typed())).into())
             }
             Err(OperatorError::Unreachable(cause)) => Ok(Err(anyhow!(
-                "no master of {} answers ({cause}); start one, or give the folder of a job that has ended",
+                "no master of {} answers ({cause}); start the job, or a master of it",
                 self.run
             ))),
         }
     }
 
+    /// The folder's record, if the workers are with another of the masters that it lists. So the folder of a standby
+    /// leads to the leader. That of `up` has all its masters.
+    fn run_that_goes_on_elsewhere(&self, master_dirs: &[PathBuf], security: &Security) -> Option<Status> {
+        RunFolder::master_dirs(Path::new(&self.run)).is_empty().then_some(())?;
+        let recorded = self.recorded_status().ok()?.filter(|it| !it.masters.is_empty())?;
+        let has_workers = |other: &Status| other.run == recorded.run && other.live_workers() > 0;
+        let found = operator::ask_among(
+            &recorded.masters,
+            &has_workers,
+            &ToMaster::AskStatus,
+            security,
+            ANSWER_WITHIN,
+        );
+        (!self.is_ours(master_dirs, &found.ok()?)).then_some(recorded)
+    }
+
     /// The job's status: from the master if it answers, and else from the record that it left.
     pub fn status(&self) -> Result<Status> {
         let recorded = self.recorded_status()?;
-        self.try_to_ask(&ToMaster::AskStatus)?.or_else(|unanswered| recorded.ok_or(unanswered))
+        self.try_to_ask(&ToMaster::AskStatus)?.or_else(|unanswered| {
+            recorded.ok_or(anyhow!("{unanswered}, or give the folder of a job that has ended"))
+        })
     }
 
     /// The status of the same run at whichever master that its workers list has had the latest term. Nobody tells a

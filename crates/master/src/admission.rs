@@ -1,5 +1,7 @@
 //! Messages on a link that no node has been admitted on: a hello, or a question from an operator or another master.
 
+use std::time::Duration;
+
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -8,6 +10,9 @@ use reshuffle_wire::{
 };
 
 use crate::{Master, requests::Wish};
+
+/// A leader asks for the other masters' ledgers several times within this.
+const LEADER_ASKS_WITHIN: Duration = Duration::from_secs(2);
 
 impl Master {
     pub(crate) fn on_first_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
@@ -56,7 +61,11 @@ impl Master {
             ToMaster::AskStanding => {
                 self.director.answer_and_close(now, link, Order::Standing(self.standing.clone()), out)
             }
-            ToMaster::AskLedger { job, record } => {
+            ToMaster::AskLedger { job, record, listed_at_leader } => {
+                if !listed_at_leader.is_empty() {
+                    self.stands_by_until = now + LEADER_ASKS_WITHIN;
+                    self.director.note_listed_masters(listed_at_leader);
+                }
                 self.council.report_on_ledger(link, job, record.as_deref(), out)
             }
             ToMaster::Ballot(request) => {

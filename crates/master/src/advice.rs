@@ -6,7 +6,7 @@ use reshuffle_node::{Time, machine::ms, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::Standing, status::Status};
 
-use crate::{Master, director::clipped, requests::word_to_keep};
+use crate::{Master, director::clipped, logbook::Standstill, requests::word_to_keep};
 
 /// With all members there, it is no cause for alarm until then that they are no quorum.
 const SETTLES_WITHIN: Duration = ms(3000);
@@ -72,6 +72,9 @@ impl Master {
 
     /// Everything that stands between now and the next release, most alarming first.
     pub(crate) fn waiting_for(&self, now: Time) -> String {
+        if now < self.stands_by_until && !self.director.has_workers() {
+            return "nothing here: this master stands by, and the workers are with another".into();
+        }
         self.awaited_by_launch(now).unwrap_or_else(|| {
             let own = [
                 (
@@ -99,8 +102,30 @@ impl Master {
             && !self.director.has_workers()
     }
 
+    /// Works out what `status` gives as the obstacle. Until this master has a view, that of the last one stands.
+    pub(crate) fn review_obstacle(&mut self, now: Time) {
+        let own = self.obstacle(now);
+        let is_missing = |name: &&String| !self.director.hears(now, name);
+        let standstill = match own.clone() {
+            _ if !self.council.has_etcd() || self.council.has_quorum(true) => None,
+            Some(advice) => {
+                let missing =
+                    self.latest_roster().members.names().iter().filter(is_missing).cloned().collect();
+                Some(Standstill { missing, advice }).filter(|it| !it.missing.is_empty())
+            }
+            None => self
+                .director
+                .logbook()
+                .standstill
+                .clone()
+                .filter(|it| it.missing.iter().all(|it| is_missing(&it))),
+        };
+        self.director.set_obstacle(now, own.or_else(|| Some(standstill.as_ref()?.advice.clone())));
+        self.director.set_standstill(standstill);
+    }
+
     /// Why the job cannot go on until somebody acts, and what they can do.
-    pub(crate) fn obstacle(&self, now: Time) -> Option<String> {
+    fn obstacle(&self, now: Time) -> Option<String> {
         if let Some(line) = self.council.doubt() {
             return Some(line.clone());
         }

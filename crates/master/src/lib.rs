@@ -97,6 +97,8 @@ pub struct Master {
     /// When it last went on after a pause, in which another may have taken over.
     woke_at: Time,
     heard_most_members_at: Time,
+    /// Until then another master counts as leading, since it has said so.
+    stands_by_until: Time,
 }
 
 impl Master {
@@ -132,6 +134,7 @@ impl Master {
             heartbeat_at: now,
             woke_at: Time::ZERO,
             heard_most_members_at: now,
+            stands_by_until: Time::ZERO,
         };
         master.exchange_news(now, &mut Outbox::default());
         master.standing = master.work_out_standing(now);
@@ -218,7 +221,7 @@ impl Master {
                     self.council.note_heard(heard_at, link);
                 }
                 Movement::WorkerLeft(link) => self.council.closed(link),
-                Movement::NodeCame { term_seen } => self.council.hear_term(term_seen),
+                Movement::NodeCame { term_seen } => _ = self.council.hear_claimed_term(None, term_seen),
             }
         }
         let term = self.council.term();
@@ -247,7 +250,7 @@ impl Master {
         self.director.check_new_nodes(now, corpus, is_sure_of_the_job, out);
         self.exchange_news(now, out);
         self.conclude_ballot(now, out);
-        self.council.review(now, self.standing.cadence.silent_after(), out);
+        self.council.review(now, self.standing.cadence.silent_after(), &self.director.logbook().masters, out);
         if !self.council.is_leading() && self.may_found() && self.hears_all_it_was_given(now) {
             self.council.forget_unheld_record();
         }
@@ -274,7 +277,7 @@ impl Master {
         self.has_news |= self.director.take_need_for_another_turn();
         self.advance_ballot(now, out);
         if is_heartbeat_due || self.has_quorum(now) {
-            self.director.set_obstacle(now, self.obstacle(now));
+            self.review_obstacle(now);
         }
         self.answer_requests(now, out);
         if is_heartbeat_due {

@@ -50,6 +50,17 @@ pub struct Logbook {
     /// Of a release that is being voted on, for whichever master finds that it has passed.
     pub proposed: Option<EpochFigures>,
     pub events: Vec<JobEvent>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub standstill: Option<Standstill>,
+}
+
+/// Why the job waits for an operator. Masters with no quorum pass etcd's lease round, and each would take most of
+/// its turn to find that out again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standstill {
+    /// The advice holds only until one of these members is heard.
+    pub missing: Vec<String>,
+    pub advice: String,
 }
 
 impl Logbook {

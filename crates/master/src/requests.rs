@@ -102,7 +102,10 @@ impl Master {
         if wish.is_forced() {
             self.council.believe_unsealed_records();
         }
-        if matches!(wish, Wish::Init) && !self.has_named_record() {
+        // A record that was only shown to this master is void once all its members are back without it.
+        let is_void =
+            || !self.council.is_held() && self.director.has_had_all_members_for(now, Duration::ZERO);
+        if matches!(wish, Wish::Init) && (!self.has_named_record() || is_void()) {
             self.director.set_has_init(true);
         }
         self.requests.insert(link, Request { wish, made_at: now, was_proposed: false, is_committed: false });

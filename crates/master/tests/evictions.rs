@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use common::{EVICT_AFTER_S, Job, change, named};
 use reshuffle_master::{MasterConfig, Sealer};
+use reshuffle_plan::{DiskLimit, JobSpec, SchemeKind, SizeProfile, grid::GridSpec};
 
 #[test]
 fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
@@ -120,4 +121,76 @@ fn a_master_with_a_new_version_or_new_credentials_evicts_nobody_until_all_have_c
         assert!(job.releases(1));
         assert_eq!(cut_power(&mut job), 4);
     }
+}
+
+/// The corpus has 1,200 bytes, and three of four workers are left.
+#[test]
+fn an_eviction_is_made_if_and_only_if_the_rest_have_the_disk_for_their_readers_and_rounds() {
+    for (readers, rounds, needed_bytes) in [(4, 1, 600), (12, 1, 400), (12, 5, 80)] {
+        for (disk_bytes, members) in [(needed_bytes - 1, 4), (needed_bytes, 3)] {
+            let mut job = Job::new(named(4), 1);
+            job.spec = JobSpec::of_sizes(SchemeKind::Grid, 0.5, SizeProfile::of(120, |_| 10));
+            job.spec.grid = Some(GridSpec { rounds, ..GridSpec::new(readers, 0) });
+            job.restart_master(0);
+            job.workers.iter_mut().for_each(|worker| worker.info.disk = DiskLimit::Bytes(disk_bytes));
+            let mut job = job.begun();
+            job.route(&[3], None);
+            job.run_for(EVICT_AFTER_S + 1);
+            assert_eq!(
+                job.members(0).len(),
+                members,
+                "{readers} readers, {rounds} rounds, {disk_bytes} bytes"
+            );
+        }
+    }
+}
+
+#[test]
+fn workers_that_die_one_by_one_leave_no_minority_of_an_epochs_members() {
+    for (is_within_one_epoch, members) in [(true, 3), (false, 2)] {
+        let mut job = Job::running(5, 1);
+        for worker in 2..5 {
+            job.route(&[worker], None);
+            job.run_for(EVICT_AFTER_S + 1);
+            assert!(is_within_one_epoch || job.releases(worker as u64));
+        }
+        assert_eq!(job.members(0).len(), members);
+        assert!(!is_within_one_epoch || job.follows_the_advice(0) && job.releases(1));
+    }
+}
+
+#[test]
+fn a_master_whose_workers_are_all_overdue_waits_for_them() {
+    let mut job = Job::new(MasterConfig { evict_after: Duration::from_millis(500), ..named(3) }, 1).begun();
+    for is_paused in [true, false] {
+        job.workers.iter_mut().for_each(|worker| worker.is_paused = is_paused);
+        job.run_for(3);
+    }
+    assert_eq!((job.releases(1), job.members(0).len()), (true, 3));
+}
+
+#[test]
+fn a_master_that_leads_again_forgets_the_silence_of_its_first_time() {
+    let mut job = Job::running(3, 2);
+    job.route(&[2], None);
+    job.run_for(EVICT_AFTER_S - 5);
+    job.route(&[0, 1, 2], Some(1));
+    assert!(job.releases(1));
+    job.route(&[0, 1], Some(0));
+    job.route(&[2], None);
+    job.run_for(EVICT_AFTER_S - 5);
+    assert_eq!((job.status(0).leads, job.members(0).len()), (true, 3));
+}
+
+#[test]
+fn under_etcd_the_next_master_gives_the_last_ones_advice_until_a_missing_worker_is_back() {
+    let mut job = Job::under_etcd(5);
+    job.route(&[1, 2, 3, 4], None);
+    job.run_for(10);
+    job.restart_master(0);
+    job.run_for(1);
+    assert!(job.advice(0).contains("remove w1 w2 w3 w4"));
+    job.route(&[1], Some(0));
+    job.run_for(1);
+    assert_eq!(job.advice(0), "");
 }

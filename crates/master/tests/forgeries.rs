@@ -2,11 +2,12 @@
 
 mod common;
 
-use common::{Job, change, named};
+use common::{Job, change, named, spec};
 use reshuffle_master::{MasterConfig, Sealer};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{BallotNumber, Generation, Release, Term, ToMaster},
+    control::{BallotNumber, Generation, Release, RoleInfo, Term, ToMaster},
+    frame::Incarnation,
     record::{JobHolder, JobRecord},
 };
 
@@ -149,5 +150,17 @@ fn no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhe
         job.are_masters_cut_off = is_cut_off;
         job.route(&[liar], Some(1));
         assert!(!job.leads(1));
+    }
+}
+
+#[test]
+fn no_term_that_a_relay_or_sender_names_keeps_a_new_master_from_resuming() {
+    for role in [RoleInfo::Relay { address: "r".into() }, RoleInfo::Sender { corpus: spec().corpus }] {
+        let (mut job, term_seen) = (blank(1).begun(), Term(u64::MAX / 2 - 1));
+        let (name, incarnation) = ("visitor".into(), Incarnation(9));
+        job.request(0, ToMaster::Hello { job: None, term_seen, name, incarnation, role: role.into() });
+        assert!(job.releases(1));
+        job.wipe_master(0);
+        assert!(job.releases(2));
     }
 }

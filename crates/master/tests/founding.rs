@@ -356,3 +356,16 @@ fn a_named_record_that_never_arrived_turns_no_unnamed_job_away_for_good() {
     job.run_for(12);
     assert!(job.confirms(0, ToMaster::Init) && job.releases(1));
 }
+
+#[test]
+fn init_founds_the_job_once_the_only_folder_with_an_earlier_run_is_emptied() {
+    let mut job = Job::running(3, 1);
+    assert!(job.releases(1));
+    job.wipe(&[0, 1]);
+    job.wipe_master(0);
+    job.run_for(2);
+    job.wipe(&[2]);
+    job.run_for(2);
+    assert!(job.confirms(0, ToMaster::Init));
+    assert_eq!((job.status(0).epoch, job.releases(0)), (None, true));
+}

@@ -94,6 +94,27 @@ impl JobSpec {
         round_bytes.saturating_add(self.sizes.validation_bytes() / u64::from(workers))
     }
 
+    /// A disk on which any one of so many workers holds its slice or round in all but freak epochs, and its part of the
+    /// validation split. With readers, that is four standard deviations and the largest sample above the mean.
+    pub fn ample_disk(&self, workers: u32) -> u64 {
+        let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
+        let (mut samples, mut bytes, mut squares) = (f64::MIN_POSITIVE, 0.0, 0.0);
+        for (source, ids) in grid.sources_of(&self.sizes) {
+            for (run, size) in self.sizes.runs(ids) {
+                let drawn = source.weight.as_f64() * (run.end - run.start) as f64;
+                (samples, bytes, squares) =
+                    (samples + drawn, bytes + drawn * size, squares + drawn * size * size);
+            }
+        }
+        let steps = grid.most_steps(&self.sizes).div_ceil(grid.rounds.into());
+        let (count, mean) = (steps as f64 * f64::from(grid.readers.div_ceil(workers)), bytes / samples);
+        let deviation = (count * (squares / samples - mean * mean).max(0.0)).sqrt();
+        let likely = (mean * (count - 1.0) + 4.0 * deviation).round() as u64;
+        let heaviest = self.sizes.largest().saturating_mul(count as u64);
+        let slice = likely.saturating_add(self.sizes.largest()).min(heaviest);
+        slice.saturating_add(self.sizes.ample_validation_part(workers)).max(self.least_disk(workers))
+    }
+
     /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
     pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
         let samples = self.sizes.samples();

@@ -397,6 +397,7 @@ impl Sender {
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
+            unreported_segments: self.stream.unreported_segments(),
             problem: self
                 .read_errors
                 .problem(now, self.is_reading())
@@ -410,6 +411,7 @@ impl Sender {
         };
         // These change all the time, so they wait for a heartbeat.
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
+        self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
         if report != self.last_report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);

@@ -167,10 +167,7 @@ impl StreamSender {
         let sent_bytes =
             batch.one_pass.take().map_or(0, |pass| self.end_one_pass(now, chunk, pass, transport, out));
         let Some(assignment) = self.assignment_with(chunk) else { return sent_bytes };
-        assignment.add_pieces(chunk, if has_left { 0 } else { batch.encoded.len() });
-        if batch.is_done() {
-            assignment.finish_piece(chunk);
-        }
+        assignment.record_encoded(chunk, if has_left { 0 } else { batch.encoded.len() }, batch.is_done());
         for block in batch.encoded.drain(..) {
             if !has_left {
                 self.push_ready(chunk, block.burst());
@@ -195,6 +192,10 @@ impl StreamSender {
         self.planner.is_running() && !self.is_encoding() && !self.has_ready()
     }
 
+    pub fn unreported_segments(&self) -> f64 {
+        self.assignment.as_ref().map_or(0.0, Assignment::segments_sent)
+    }
+
     pub fn has_ready(&self) -> bool {
         self.queue.first_ready().is_some()
     }
@@ -213,7 +214,7 @@ impl StreamSender {
 
     pub fn crossed(&mut self, chunk: ChunkId) {
         if let Some(assignment) = self.assignment_with(chunk) {
-            assignment.finish_piece(chunk);
+            assignment.record_crossed(chunk);
         }
     }
 

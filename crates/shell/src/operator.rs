@@ -1,6 +1,7 @@
 //! Asks a master one question over a blocking socket, as `status` and `members` do.
 
 use std::{
+    cmp::Reverse,
     io::{self, ErrorKind, Read, Write},
     net::TcpStream,
     sync::mpsc,
@@ -12,7 +13,7 @@ use reshuffle_wire::{
     access::Role,
     control::{CONFIRM_WITHIN, FromMaster, Order, ToMaster},
     message::{self, DecodeError},
-    status::{Presence, Status},
+    status::Status,
 };
 
 use crate::{
@@ -60,11 +61,7 @@ pub fn ask_among(
     // an operator's word, which changes nothing.
     let is_only_a_word = *request == ToMaster::Init
         || matches!(request, ToMaster::ChangeMembers { add, remove, force: true } if add.is_empty() && remove.is_empty());
-    if masters.len() > 1
-        && !is_only_a_word
-        && !status.leads
-        && status.workers.iter().all(|worker| worker.presence != Presence::Live)
-    {
+    if masters.len() > 1 && !is_only_a_word && !status.leads && status.live_workers() == 0 {
         return Err(OperatorError::Unreachable(format!("{} does, but no worker follows it", leader.address)));
     }
     // Only one master gets a change: one left waiting at a paused master might be made much later. It goes
@@ -75,7 +72,8 @@ pub fn ask_among(
     })
 }
 
-/// All are asked at once, so that a paused master delays nobody. If none leads, the newest will do.
+/// All are asked at once, so that a paused master delays nobody. If none leads, the one that has the workers will
+/// do, since only there can a quorum form. Failing that, it is the one that knows most, and then the first listed.
 fn find_leader(
     masters: &[String],
     is_ours: &dyn Fn(&Status) -> bool,
@@ -92,6 +90,11 @@ fn find_leader(
         });
     }
     drop(answer);
+    let rank = |(master, status): &(MasterLink, Status)| {
+        let place = masters.iter().position(|address| *address == master.address);
+        let knowledge = (status.run.is_some(), status.term, status.spec.is_some());
+        (status.live_workers(), knowledge, Reverse(place))
+    };
     let mut failure = OperatorError::Unreachable("none has run".into());
     let mut best: Option<(MasterLink, Status)> = None;
     while let Some(outcome) =
@@ -106,12 +109,7 @@ fn find_leader(
         });
         match (outcome, &failure) {
             (Ok(found), _) if found.1.leads => return Ok(found),
-            (Ok(found), _) => {
-                best = best
-                    .into_iter()
-                    .chain([found])
-                    .max_by_key(|(_, status)| (status.run.is_some(), status.term))
-            }
+            (Ok(found), _) => best = best.into_iter().chain([found]).max_by_key(rank),
             (Err(error), OperatorError::Unreachable(_)) => failure = error,
             (Err(_), _) => {}
         }

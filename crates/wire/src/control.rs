@@ -137,7 +137,13 @@ pub enum ToMaster {
     AskCorpus { job: Option<JobName>, name: String, selection: String, problem: String },
     /// From another master, again and again, with its job's name and the latest record that it knows.
     /// Answered by `Ledger`.
-    AskLedger { job: Option<JobName>, record: Option<Box<RecordLabel>> },
+    AskLedger {
+        job: Option<JobName>,
+        record: Option<Box<RecordLabel>>,
+        /// The masters' addresses as its workers list them. Empty unless it leads.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        listed_at_leader: Vec<String>,
+    },
     /// From another master, for this one's ledger. Answered by `Vote`.
     Ballot(ToHolder),
     /// From an operator: found the job that the master is named for, or give that name to an unnamed one.
@@ -320,6 +326,9 @@ pub struct SenderReport {
     /// The bytes of all streams that it has sent since it started.
     #[serde(default)]
     pub stream_bytes: u64,
+    /// How many segments' worth has crossed the link, of those that it has yet to report as `Sent`.
+    #[serde(default)]
+    pub unreported_segments: f64,
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,

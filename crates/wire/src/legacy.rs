@@ -71,7 +71,11 @@ impl OldMasterRecord {
 
     /// Whether it holds only the flags that its master was started with, and so is the record of no job.
     pub fn is_blank(&self) -> bool {
-        self.term == Term(0) && self.state.release.is_none() && self.state.roster.version == 1
+        self.term == Term(0) && self.decides_nothing()
+    }
+
+    pub fn decides_nothing(&self) -> bool {
+        self.state.release.is_none() && self.state.roster.version == 1
     }
 }
 

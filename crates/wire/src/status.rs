@@ -74,6 +74,10 @@ impl Status {
         self
     }
 
+    pub fn live_workers(&self) -> usize {
+        self.workers.iter().filter(|worker| worker.presence == Presence::Live).count()
+    }
+
     /// As [`with_run`], in all its advice.
     pub fn with_run(mut self, run: &str) -> Self {
         if let Some(next) = &mut self.next {
@@ -205,10 +209,20 @@ pub struct NextEpoch {
     /// The share of the stream that has crossed the link.
     pub sent: f64,
     pub link_bytes: u64,
+    /// Only for this process's own metrics.
+    #[serde(skip)]
+    pub inherited: Option<Inherited>,
     pub elapsed_s: f64,
     pub waiting_for: String,
     /// Why the job cannot go on until somebody acts, and what they can do.
     pub blocked: Option<String>,
+}
+
+/// The bytes that had crossed the link when a master took over, towards the release with this serial.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Inherited {
+    pub serial: u64,
+    pub link_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
 use reshuffle_monitor::announce_when_blocked;
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
@@ -160,23 +160,30 @@ impl Cluster {
             logging::warning(&warning.to_string());
         }
         once_masters_run(&cluster);
-        cluster.start_followers(&corpus_args, job, nodes)?;
+        cluster.start_carriers(&corpus_args, job, nodes)?;
+        // A worker that is about to be added back would tell its trainers that it was removed, so it starts afterwards.
+        let count = nodes.workers.names().len();
+        let members = cluster.await_status(|_| true)?.members;
+        let grows =
+            workers_before != Some(count) && members.names().iter().all(|it| nodes.workers.contains(it));
+        cluster.start_workers(nodes, if grows { &members } else { &nodes.workers })?;
         if cluster.name != stored_name {
             cluster.request(&ToMaster::Init)?;
         }
         let status = cluster.await_status(|status| status.run.is_some())?;
         // The same --workers leaves the membership as operators made it; another number asks for a new one.
-        let count = nodes.workers.names().len();
         if workers_before != Some(count) && !(status.members == nodes.workers && (is_new || status.leads)) {
             let add = nodes.workers.names().to_vec();
             let remove =
                 status.members.names().iter().filter(|name| !nodes.workers.contains(name)).cloned().collect();
             // If we are stopped now, the membership is that of no number, and the next start sets it.
             cluster.folder.save_worker_count(0)?;
+            cluster.start_workers(nodes, &status.members)?;
             // We hold the folder, so no other node of the job runs.
             cluster.request(&ToMaster::ChangeMembers { add, remove, force: true })?;
         }
         cluster.folder.save_worker_count(count)?;
+        cluster.start_workers(nodes, &nodes.workers)?;
         // Until the master is elected, losing one worker would stop the job.
         cluster.await_status(|status| {
             status.leads || status.members.names().iter().any(|name| !nodes.workers.contains(name))
@@ -219,12 +226,7 @@ impl Cluster {
     }
 
     /// Starts the relays, senders and workers, and returns the first status that has them all.
-    fn start_followers(
-        &mut self,
-        corpus_args: &[String],
-        job: &JobFlags,
-        nodes: &NodeFlags,
-    ) -> Result<Status> {
+    fn start_carriers(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let master_args = ["--master".to_owned(), self.masters.join(",")];
         let relays = if job.transport == Transport::Relay { nodes.relays } else { 0 };
         for relay in 0..relays {
@@ -233,22 +235,34 @@ impl Cluster {
         for sender in 0..nodes.senders {
             self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
         }
-        let disk = reshuffle_program::flags::to_args([
+        Ok(())
+    }
+
+    /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.
+    fn start_workers(&mut self, nodes: &NodeFlags, among: &Membership) -> Result<()> {
+        let args = reshuffle_program::flags::to_args([
+            ("--master", Some(self.masters.join(","))),
             ("--disk", nodes.disk.map(|bytes| bytes.to_string())),
             ("--trust-hashes-for", nodes.trust_hashes_for.map(|time| time.as_secs_f64().to_string())),
         ]);
-        let names: Vec<_> = (0..nodes.workers.count()).map(|number| format!("w{number}")).collect();
-        for name in &names {
-            self.launch("worker", name, [&master_args[..], &disk].concat())?;
+        let started = self.processes.len();
+        for name in (0..nodes.workers.count()).map(|number| format!("w{number}")) {
+            if among.contains(&name) && self.processes.iter().all(|it| it.description.name != name) {
+                self.launch("worker", &name, args.clone())?;
+            }
         }
-        let masters = self.masters.clone();
+        if self.processes.len() == started {
+            return Ok(());
+        }
+        let (masters, started) = (self.masters.clone(), self.processes.iter().map(|it| &it.description));
+        let followers = started.filter(|it| it.role != "master").count();
         self.await_status(|status| {
-            let present = status.workers.iter().filter(|worker| worker.presence != Presence::Absent);
-            present.filter(|worker| nodes.workers.contains(&worker.name)).count() == names.len()
-                && status.nodes.iter().filter(|node| node.presence != Presence::Absent).count()
-                    >= usize::from(nodes.senders) + usize::from(relays)
+            let workers = status.workers.iter().filter(|it| nodes.workers.contains(&it.name));
+            let presences = workers.map(|it| it.presence).chain(status.nodes.iter().map(|it| it.presence));
+            presences.filter(|&it| it != Presence::Absent).count() >= followers
                 && masters.iter().all(|master| TcpStream::connect(master).is_ok())
-        })
+        })?;
+        Ok(())
     }
 
     fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {

@@ -41,6 +41,15 @@ pub struct Intake {
     takes_hearsay: bool,
     /// Such a record is on offer, and nothing is decided meanwhile.
     doubt: Option<Doubt>,
+    /// A worker has sent its copy of the last record that was taken.
+    was_compared: bool,
+}
+
+impl Intake {
+    /// The masters that a doubted worker lists. If one has the same record in its ledger, that settles the doubt.
+    pub fn masters_that_may_vouch(&self) -> &[String] {
+        self.doubt.as_ref().map_or(&[], |doubt| &doubt.other_masters)
+    }
 }
 
 /// The latest record that a master has been shown of each run. It may turn away from a run and come back to it, but never
@@ -63,6 +72,7 @@ impl RunsSeen {
 
 struct Doubt {
     worker: String,
+    other_masters: Vec<String>,
     line: String,
     offered_at: Time,
 }
@@ -149,14 +159,13 @@ impl Council {
         is_outvoted
     }
 
-    /// Takes in a term that a sender, a relay or a ledger names.
-    pub fn hear_term(&mut self, term: Term) {
+    fn hear_term(&mut self, term: Term) {
         if term.0 < MAX_COUNT {
             self.numbering.hear_term(term);
         }
     }
 
-    /// Takes in a worker's word on a term, and returns whether all of it. A term that is out of all proportion is
+    /// Takes in a node's word on a term, and returns whether all of it. A term that is out of all proportion is
     /// approached one hello at a time, unless a guest tells it to a leader.
     pub fn hear_claimed_term(&mut self, worker: Option<&str>, term: Term) -> bool {
         let limit = Term(self.term().0.saturating_add(MAX_STEP));
@@ -202,7 +211,9 @@ impl Council {
     fn is_ahead(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_none_or(|ours| {
             if ours.run == theirs.run || self.is_launch_pending() {
-                theirs.rank() > ours.rank()
+                // Under new credentials, nobody could prove that our proposal was committed. A ballot settles that.
+                let is_unprovable = || self.latest().is_some_and(|it| !self.config.sealer.accepts(it));
+                theirs.rank() > ours.rank() && !(theirs.number == ours.number && is_unprovable())
             } else {
                 self.intake.favoured_run == Some(theirs.run) && self.may_change_to(theirs)
             }
@@ -223,8 +234,10 @@ impl Council {
             let (name, label) = (remote.name().cloned(), remote.summary.record.clone());
             let (fetching_since, may_be_sealed) =
                 (remote.fetching_since, self.goes_by_hearsay() && !remote.was_fetched);
-            if let Some(line) =
-                name.zip(label.as_ref()).and_then(|(name, it)| self.objection_to_record(now, &name, it))
+            if let Some(line) = name
+                .as_ref()
+                .zip(label.as_ref())
+                .and_then(|(name, it)| self.objection_to_record(now, name, it))
             {
                 self.dismiss(link, Some(line), out);
             } else if let Some(since) = fetching_since {
@@ -232,9 +245,11 @@ impl Council {
                 if now >= since + GONE_AFTER {
                     self.dismiss(link, None, out);
                 }
-            } else if let Some(label) = label
-                .filter(|it| self.is_ahead(it) || may_be_sealed && Some(it) != self.records.latest_label())
-            {
+            } else if let Some(label) = label.filter(|it| {
+                self.is_ahead(it)
+                    || name.is_some() && self.is_to_be_compared(it)
+                    || may_be_sealed && Some(it) != self.records.latest_label()
+            }) {
                 best = best.max(Some((label.rank(), link)));
             } else {
                 self.take_promise(link, out);
@@ -293,7 +308,10 @@ impl Council {
         };
         remote.summary.record = Some(label.clone());
         let is_sealed = self.config.sealer.accepts(&record);
-        if !(self.is_ahead(&label) || is_sealed && self.goes_by_hearsay()) {
+        let is_compared = worker.is_some() && self.is_to_be_compared(&label);
+        let shows_damage = is_compared && self.latest().is_some_and(|ours| differ(ours, &record));
+        self.intake.was_compared |= is_compared && !shows_damage;
+        if !(shows_damage || self.is_ahead(&label) || is_sealed && self.goes_by_hearsay()) {
             return;
         }
         match worker
@@ -327,8 +345,20 @@ impl Council {
              `reshuffle members RUN keep --force`",
             summary(record)
         );
-        self.intake.doubt = Some(Doubt { worker: name.into(), line: line.clone(), offered_at: now });
+        let remote = self.remotes.values().find(|remote| remote.name().is_some_and(|it| it == name));
+        let other_masters = remote.map(|remote| remote.other_masters.clone()).unwrap_or_default();
+        self.intake.doubt =
+            Some(Doubt { worker: name.into(), other_masters, line: line.clone(), offered_at: now });
         Some(line)
+    }
+
+    /// Whether this is a copy of the latest record, which a master's folder may have had from 0.1.0. That release kept
+    /// a checksum only in workers' folders, so a worker's copy must confirm it, or takes its place.
+    fn is_to_be_compared(&self, theirs: &RecordLabel) -> bool {
+        let is_converted = theirs.number.term == Term(0);
+        is_converted
+            && !self.intake.was_compared
+            && self.latest().is_some_and(|ours| (ours.run, ours.number) == (theirs.run, theirs.number))
     }
 
     /// If so, any sealed record takes the place of the latest, even an earlier one.
@@ -355,6 +385,7 @@ impl Council {
         self.intake = Intake {
             hearsay,
             is_from_a_master,
+            was_compared: is_from_a_worker,
             takes_hearsay: self.intake.takes_hearsay,
             ..Intake::default()
         };
@@ -430,6 +461,12 @@ fn summary(record: &JobRecord) -> String {
         Some(release) => format!("at epoch {} with {members}", release.epoch),
         None => format!("before its first epoch with {members}"),
     }
+}
+
+/// Whether two copies of one record would give other slices.
+fn differ(one: &JobRecord, other: &JobRecord) -> bool {
+    let (one, other) = (&one.payload, &other.payload);
+    (&one.spec, &one.roster.members, &one.release) != (&other.spec, &other.roster.members, &other.release)
 }
 
 fn is_plausible(record: &JobRecord) -> bool {

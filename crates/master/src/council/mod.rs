@@ -233,7 +233,7 @@ impl Council {
     }
 
     /// Takes in what holders know, and works out who is present.
-    pub fn review(&mut self, now: Time, silent_after: Duration, out: &mut Outbox) {
+    pub fn review(&mut self, now: Time, silent_after: Duration, all_masters: &[String], out: &mut Outbox) {
         self.examine_holders(now, out);
         let run = self.run();
         for remote in self.remotes.values_mut() {
@@ -253,12 +253,12 @@ impl Council {
                 }
             }
         }
-        self.poll_peers(now, out);
+        self.poll_peers(now, all_masters, out);
         self.call_the_roll(out);
         self.end_round_if_hopeless(now);
     }
 
-    fn poll_peers(&mut self, now: Time, out: &mut Outbox) {
+    fn poll_peers(&mut self, now: Time, all_masters: &[String], out: &mut Outbox) {
         let counts = |remote: &&Remote| match self.records.latest().filter(|_| !self.is_launch_pending()) {
             Some(_) => remote.takes_part(),
             None => remote.name().is_some_and(|name| self.config.members.contains(name)),
@@ -269,9 +269,15 @@ impl Council {
         let may_be_put_back = self.latest().is_some() && !self.is_launch_pending() && !self.has_warm_quorum();
         if !self.has_etcd() || may_be_put_back || self.may_repeat_the_launch() {
             listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
+            listed.extend(self.intake.masters_that_may_vouch());
         }
         let (job, label) = (self.job_name().cloned(), self.records.latest_label());
-        let question = || ToMaster::AskLedger { job: job.clone(), record: label.cloned().map(Box::new) };
+        let shown = if self.is_leading() && self.has_warm_quorum() { all_masters } else { &[] };
+        let question = || ToMaster::AskLedger {
+            job: job.clone(),
+            record: label.cloned().map(Box::new),
+            listed_at_leader: shown.to_vec(),
+        };
         for link in self.peers.poll(now, listed, question, out) {
             self.remove_remote(link);
         }

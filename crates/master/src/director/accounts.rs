@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_wire::{control::Tally, frame::Incarnation, status::EpochFigures};
+use reshuffle_wire::{
+    control::Tally,
+    frame::Incarnation,
+    status::{EpochFigures, Inherited},
+};
 
 use crate::Logbook;
 
@@ -12,6 +16,8 @@ pub struct Accounts {
     pub control_bytes: u64,
     /// What each worker's process has received from other workers since then.
     pub peer_bytes: BTreeMap<Incarnation, u64>,
+    /// The sum of the relays' first reports to this master, unless it founded the job.
+    pub inherited: Option<Inherited>,
     /// Relays report running totals, so a new master gets the whole epoch's from those that live.
     /// A dead relay's stay for as long as this master does.
     tallies: BTreeMap<(u64, Incarnation), Tally>,
@@ -29,7 +35,11 @@ impl Accounts {
         let mut was_missing = false;
         for (serial, tally) in tallies {
             if serial == open_serial {
-                self.keep(serial, relay, tally);
+                let is_first = self.keep(serial, relay, tally);
+                if let Some(inherited) = self.inherited.as_mut().filter(|it| is_first && it.serial == serial)
+                {
+                    inherited.link_bytes = inherited.link_bytes.saturating_add(tally.link_bytes);
+                }
             } else if let Some(figures) = log.epochs.last_mut().filter(|last| last.serial == serial) {
                 let is_first = self.keep(serial, relay, tally);
                 let (total, saved_bytes) = (self.total(serial), figures.link_bytes);

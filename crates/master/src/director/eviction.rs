@@ -97,11 +97,32 @@ impl Director {
         let overdue: Vec<_> = overdue.map(|(name, _)| name.clone()).collect();
         // Nothing is known of a member's disk until it has come. If it never does, it will be overdue too.
         let is_known = |slot: &WorkerSlot| slot.incarnation.is_some() || self.eviction.is_due(now, slot);
-        match self.lack_of_disk(&overdue) {
-            Some(line) => Err(line),
+        match self.lack_of_members(&overdue).or_else(|| self.lack_of_disk(&overdue)) {
+            Some(lack) => Err(format!(
+                "cannot evict {}: {lack}; or, to go on regardless, run {}",
+                some_of(overdue.iter()),
+                removal_command(overdue.iter(), ""),
+            )),
             None if overdue.is_empty() || self.members().all(|(_, slot)| is_known(slot)) => Ok(overdue),
             None => Ok(Vec::new()),
         }
+    }
+
+    /// Why too few would be left, if so. Evictions count together until the next release, so that workers which die
+    /// one by one leave no minority.
+    fn lack_of_members(&self, overdue: &[String]) -> Option<String> {
+        overdue.first()?;
+        let roster = &self.state.roster;
+        let release = self.state.release.as_ref().filter(|it| it.serial > roster.launch.after_serial);
+        let took_part = |name: &&String| release.is_none_or(|release| release.members.contains(name));
+        let lost = overdue.iter().chain(&roster.evicted).filter(took_part).count();
+        let left = roster.members.names().len() - overdue.len();
+        (left <= lost).then(|| {
+            format!(
+                "{lost} of {} workers would be lost within one epoch; bring them back, or add workers",
+                lost + left
+            )
+        })
     }
 
     /// Why the other members could not hold the corpus, if so.
@@ -109,7 +130,7 @@ impl Director {
     fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;
         let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
-        let needed = self.spec().sizes.ample_disk(rest.clone().count() as u32);
+        let needed = self.spec().ample_disk(rest.clone().count() as u32);
         let (name, what, bytes) = rest.find_map(|(name, slot)| {
             let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
             match (slot.disk.fixed_bytes(), capacity) {
@@ -119,10 +140,8 @@ impl Director {
             }
         })?;
         Some(format!(
-            "cannot evict {}: slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
-             bring back what is lost, add workers, or give them more; or, to go on regardless, run {}",
-            some_of(overdue.iter()),
-            removal_command(overdue.iter(), ""),
+            "slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
+             bring back what is lost, add workers, or give them more"
         ))
     }
 }

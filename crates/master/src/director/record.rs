@@ -7,7 +7,7 @@ use reshuffle_plan::{Itinerary, JobSpec, Membership};
 use reshuffle_wire::{
     control::{BallotNumber, Course, JobState, Release, Roster, RunId},
     record::{JobName, JobRecord},
-    status::EventKind,
+    status::{EventKind, Inherited},
 };
 
 use super::{
@@ -85,6 +85,7 @@ impl Director {
         }
         self.log.align_with(decided.release.as_ref());
         self.start_from(now, JobState::new(decided.roster.clone(), decided.release.clone()), out);
+        self.accounts.inherited = Some(Inherited { serial: self.state.open_serial(), link_bytes: 0 });
         if is_from_a_worker {
             self.log.note_as(
                 &self.state,
@@ -104,6 +105,8 @@ impl Director {
     fn start_from(&mut self, now: Time, state: JobState, out: &mut Outbox) {
         (self.state, self.delivery, self.phase) = (state, None, Phase::Idle);
         self.update_slots(now);
+        // A worker that this master has missed may have been with the one that made the record.
+        self.workers.values_mut().for_each(|slot| slot.forgive_silence(now));
         // What those have reported was in answer to another record.
         let welcomed = self.links_told().filter(|(_, told)| told.welcome).map(|(link, _)| link);
         for link in welcomed.collect::<Vec<_>>() {
@@ -137,6 +140,9 @@ impl Director {
             latest => (false, latest.and_then(|course| course.jump.clone())),
         };
         self.state.leg = leg;
+        if let Some(inherited) = self.accounts.inherited.as_mut().filter(|it| it.link_bytes == 0) {
+            inherited.serial = self.state.open_serial();
+        }
     }
 
     /// Brings the slots in line with the roster.

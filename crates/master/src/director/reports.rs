@@ -210,7 +210,8 @@ impl Director {
                 let orders = Vec::from_iter(needs_to_send(link, &mut node.told));
                 self.send_orders(orders, out);
             }
-            (ToMaster::Sent { goal, segments }, NodeKind::Sender(_)) => {
+            (ToMaster::Sent { goal, segments }, NodeKind::Sender(last)) => {
+                last.unreported_segments -= segments.len() as f64;
                 if let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.goal.id == goal) {
                     delivery.segments.sent(link, segments);
                 }

@@ -305,8 +305,13 @@ impl SegmentScheduler {
         Some((0..=segment).rev().take_while(is_sent).last()?..last + 1)
     }
 
-    pub fn share_sent(&self) -> f64 {
-        self.sent.len() as f64 / f64::from(SEGMENTS)
+    /// With what each sender says of its unfinished chunks, since many senders may have the whole stream in hand.
+    pub fn share_sent(&self, unreported_by: impl Fn(LinkId) -> f64) -> f64 {
+        let unreported = self.out.iter().map(|(&sender, chunks)| {
+            let in_hand: usize = chunks.iter().map(|chunk| chunk.segments.len()).sum();
+            unreported_by(sender).max(0.0).min(in_hand as f64)
+        });
+        (self.sent.len() as f64 + unreported.sum::<f64>()) / f64::from(SEGMENTS)
     }
 
     pub fn is_over(&self) -> bool {

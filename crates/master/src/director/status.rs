@@ -14,7 +14,7 @@ use super::{
     callers::{NodeKind, SILENT_AFTER, WorkerSlot, clipped},
     namesakes::CONTESTED,
 };
-use crate::HEARTBEAT_EVERY;
+use crate::{HEARTBEAT_EVERY, logbook::Standstill};
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
 const STRAGGLING_AFTER: Duration = ms(500);
@@ -27,6 +27,19 @@ impl Director {
         self.obstacle = obstacle;
     }
 
+    /// Leaves this for the next master that has etcd's lease.
+    pub fn set_standstill(&mut self, standstill: Option<Standstill>) {
+        self.is_log_to_be_saved |= self.log.standstill != standstill;
+        self.log.standstill = standstill;
+    }
+
+    /// Notes the addresses that another master's workers list, so that this master's folder leads commands there.
+    pub fn note_listed_masters(&mut self, masters: Vec<String>) {
+        if !self.has_workers() && self.log.masters != masters {
+            (self.log.masters, self.is_log_to_be_saved) = (masters, true);
+        }
+    }
+
     /// All but the job's identity, and whether this master leads.
     pub fn status(&self, now: Time, waiting_for: String) -> Status {
         let mut status = self.log.status(&self.state, self.term);
@@ -37,6 +50,7 @@ impl Director {
             epoch: goal.map(|goal| goal.epoch),
             sent: self.fraction_delivered(),
             link_bytes: link_bytes.saturating_add(self.accounts.control_bytes),
+            inherited: self.accounts.inherited,
             elapsed_s: last_release_s.map_or(0.0, |since| (now.as_secs_f64() - since).max(0.0)),
             waiting_for,
             blocked: self.blocked(now),
@@ -90,7 +104,10 @@ impl Director {
         match &self.delivery {
             None => 0.0,
             Some(delivery) if delivery.over_at.is_some() => 1.0,
-            Some(delivery) => delivery.segments.share_sent(),
+            Some(delivery) => delivery.segments.share_sent(|sender| {
+                let report = self.nodes.get(&sender).and_then(|node| node.kind.report());
+                report.map_or(0.0, |report| report.unreported_segments)
+            }),
         }
     }
 
@@ -160,7 +177,8 @@ impl Director {
         };
         name("to be heard from", &|slot| !slot.is_live(now));
         name("to keep a new folder for a few seconds", &|slot| slot.kept_for.is_some());
-        if let Some((goal, coming)) = goal.zip(self.state.coming()) {
+        if let Some((goal, mut coming)) = goal.zip(self.state.coming()) {
+            coming.epoch = coming.epoch.saturating_sub(self.spec().epoch_offset());
             let has_asked = |slot: &WorkerSlot| self.state.is_filling || self.asks_for_the_goal(slot);
             name(&format!("to ask for {coming}"), &|slot| slot.is_live(now) && !has_asked(slot));
             name("to get their slices", &|slot| {

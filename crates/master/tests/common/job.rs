@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use reshuffle_master::{Master, MasterConfig};
 use reshuffle_node::{Action, HEARTBEAT, LinkId, Machine, Outbox, Time};
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_wire::{
     ballot::Standing,
     control::{FromMaster, MasterId, Order, RunId, ToMaster, WorkerInfo},
@@ -14,7 +14,7 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use super::{EVICT_AFTER_S, TestLedger, Worker, body_of, change, named, start_master, status_of};
+use super::{EVICT_AFTER_S, TestLedger, Worker, body_of, change, named, spec, start_master, status_of};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -31,6 +31,7 @@ enum Peer {
 pub struct Job {
     /// For the masters that start next.
     pub config: MasterConfig,
+    pub spec: JobSpec,
     pub ledgers: Vec<TestLedger>,
     pub workers: Vec<Worker>,
     pub are_masters_cut_off: bool,
@@ -57,6 +58,7 @@ impl Job {
         let now = Time::from_secs(1000);
         let mut job = Self {
             config,
+            spec: spec(),
             ledgers,
             workers,
             are_masters_cut_off,
@@ -106,8 +108,10 @@ impl Job {
         self.stop_master(master);
         let id = self.new_id();
         let config = MasterConfig { id: MasterId(id), fresh_run: RunId(id.into()), ..self.config.clone() };
-        self.masters
-            .insert(master, (start_master(config, &self.ledgers[master], self.now), Outbox::default()));
+        self.masters.insert(
+            master,
+            (start_master(config, self.spec.clone(), &self.ledgers[master], self.now), Outbox::default()),
+        );
     }
 
     pub fn wipe_master(&mut self, master: usize) {

@@ -81,10 +81,10 @@ impl Ledger for TestLedger {
     }
 }
 
-pub fn start_master(config: MasterConfig, ledger: &TestLedger, now: Time) -> Master {
+pub fn start_master(config: MasterConfig, spec: JobSpec, ledger: &TestLedger, now: Time) -> Master {
     let found = ledger.0.borrow().saved.clone();
     let mut master = Master::new(config, found, Box::new(ledger.clone()), now).unwrap();
-    master.offer_settings(spec());
+    master.offer_settings(spec);
     master
 }
 

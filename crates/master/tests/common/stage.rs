@@ -12,7 +12,7 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use super::{TestLedger, body_of, config, start_master, status_of, worker::obey};
+use super::{TestLedger, body_of, config, spec, start_master, status_of, worker::obey};
 
 /// Time enough for the master to decide again.
 const STEP: Duration = Duration::from_millis(2);
@@ -31,7 +31,7 @@ impl Stage {
         let (link, evict_after) = (Arc::new(move |_: &_| link.clone()), Duration::from_secs(600));
         let config = MasterConfig { link, evict_after, ..config(workers) };
         let (out, now, holders, seen) = Default::default();
-        Self { master: start_master(config, &TestLedger::default(), now), out, now, holders, seen }
+        Self { master: start_master(config, spec(), &TestLedger::default(), now), out, now, holders, seen }
     }
 
     pub fn greet_as_worker(&mut self, link: LinkId, name: &str) {

@@ -116,6 +116,9 @@ impl Page {
 
     fn costs(&mut self, status: &Status, job: &mut JobTotals) {
         let (faults, totals) = (job.of_faults(&status.events), job.of_epochs(&status.epochs));
+        if let Some(inherited) = status.next.as_ref().and_then(|next| next.inherited) {
+            job.leave_out(inherited, &status.epochs);
+        }
         let link_bytes = job.of_link(totals, status.next.as_ref().map_or(0, |next| next.link_bytes));
         self.counter("link_bytes", "All that crossed the shared link towards the workers", link_bytes as f64);
         self.counter(

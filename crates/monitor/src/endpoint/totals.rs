@@ -3,7 +3,7 @@
 //! When a master is restarted they do, and Prometheus takes all that they then show for new. So a process
 //! counts only what has happened since it started.
 
-use reshuffle_wire::status::{EpochFigures, EventKind, JobEvent};
+use reshuffle_wire::status::{EpochFigures, EventKind, Inherited, JobEvent};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Totals {
@@ -37,6 +37,8 @@ pub struct JobTotals {
     settled: Totals,
     settled_serial: u64,
     link_bytes: u64,
+    /// The part of the epoch under way at the start that an earlier process has counted.
+    inherited_bytes: u64,
     faults: u64,
     last_event: Option<JobEvent>,
 }
@@ -59,10 +61,18 @@ impl JobTotals {
         self.settled.plus(last)
     }
 
+    pub fn leave_out(&mut self, inherited: Inherited, epochs: &[EpochFigures]) {
+        let mut earlier = epochs.iter().filter(|figures| figures.serial < inherited.serial);
+        if earlier.all(|figures| figures.released_unix_s < self.since_unix_s) {
+            self.inherited_bytes = inherited.link_bytes;
+        }
+    }
+
     /// All link bytes, with the next epoch's. It keeps the highest so far, since a master forgets some when
     /// it steps down and leads again.
     pub fn of_link(&mut self, released: Totals, next_bytes: u64) -> u64 {
-        self.link_bytes = self.link_bytes.max(released.link_bytes.saturating_add(next_bytes));
+        let bytes = released.link_bytes.saturating_add(next_bytes).saturating_sub(self.inherited_bytes);
+        self.link_bytes = self.link_bytes.max(bytes);
         self.link_bytes
     }
 

@@ -29,15 +29,18 @@ pub enum RecordError {
 /// What a ledger holds, in the shape of the release that wrote it.
 pub enum Decoded {
     Current(Box<Saved>),
-    Old(Box<OldMasterRecord>),
+    Old { old: Box<OldMasterRecord>, is_of_0_1_0: bool },
 }
 
 impl Decoded {
     pub fn into_saved(self) -> Result<Saved, RecordError> {
         let saved = match self {
             Self::Current(saved) => *saved,
-            Self::Old(old) if old.is_blank() => Saved::default(),
-            Self::Old(old) => {
+            // Under 0.1.0 even an idle standby raised its term at each start.
+            Self::Old { old, is_of_0_1_0 } if old.is_blank() || is_of_0_1_0 && old.decides_nothing() => {
+                Saved::default()
+            }
+            Self::Old { old, .. } => {
                 let OldMasterRecord { term, state, masters, link, corpus, epochs, events, .. } = *old;
                 let (holder, course) = state.convert(term);
                 let logbook = Logbook { course, masters, link, corpus, epochs, events, ..Logbook::default() };
@@ -99,7 +102,7 @@ pub fn decode(json: &[u8]) -> Result<Decoded, RecordError> {
         && (checksum == Some(checksum_of(CHECKED_OLD_VERSION, &old.checked_fields()))
             || checksum.is_none() && version == Some(UNCHECKED_VERSION))
     {
-        return Ok(Decoded::Old(old));
+        return Ok(Decoded::Old { old, is_of_0_1_0: checksum.is_none() });
     }
     Err(match version {
         Some(VERSION | CHECKED_OLD_VERSION | UNCHECKED_VERSION) => {

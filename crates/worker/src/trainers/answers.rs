@@ -51,8 +51,7 @@ impl TrainerSessions {
         let refuse = |refusal| Some(Answer::refusal(refusal));
         let open = self.open_lease(state);
         let (release, lease) = match &waiter.request {
-            Request::Epoch { .. } if state.withholds_the_slice || waiter.ticket.is_some() => return None,
-            Request::Epoch { .. } if self.awaits_a_rank => return None,
+            Request::Epoch { .. } if state.withholds_the_slice || self.awaits_a_rank => return None,
             Request::Epoch { .. } => {
                 let ask = Ask::of(&waiter.request)?;
                 let Some(open) = open.filter(|_| ask.is_met(state)) else {
@@ -66,7 +65,8 @@ impl TrainerSessions {
                     let is_too_late = !ask.is_met(state) && !self.barrier.has_waiter(link);
                     return refuse(Refusal::Expired).filter(|_| is_too_late);
                 };
-                open
+                // Only a slice waits for the record to be confirmed. A refusal has no samples in it.
+                waiter.ticket.is_none().then_some(open)?
             }
             Request::Reopen { lease }
             | Request::Locate { lease, .. }

@@ -34,7 +34,10 @@ const FIELDS: [(&str, &str); 11] = [
     ("proposed", "/logbook/proposed"),
 ];
 
-/// JSON by name.
+/// By default etcd takes requests of 1.5 MiB, which the settings of a large mixture would exceed as plain text.
+const COMPRESS_ABOVE_BYTES: usize = 64 << 10;
+
+/// JSON by name. A long field is compressed by zstd.
 pub type Parts = BTreeMap<String, Vec<u8>>;
 
 pub fn split(saved: &Saved) -> Parts {
@@ -48,7 +51,7 @@ pub fn split(saved: &Saved) -> Parts {
     let mut rest = serde_json::to_value(format::versioned(&rest)).expect("a record is plain data");
     for (name, pointer) in FIELDS {
         let field = place_of(&mut rest, pointer).and_then(|(parent, key)| parent.remove(key));
-        parts.extend(field.map(|field| (name.into(), json(&field))));
+        parts.extend(field.map(|field| (name.into(), packed(json(&field)))));
     }
     parts.insert(JOB.into(), json(&rest));
     parts
@@ -64,7 +67,7 @@ pub fn join(parts: &Parts) -> Result<Option<Saved>, RecordError> {
         }
     }
     let saved = format::decode(&json(&whole)).and_then(|mut decoded| {
-        if let Decoded::Old(old) = &mut decoded {
+        if let Decoded::Old { old, .. } = &mut decoded {
             old.state.release =
                 old_release(parts).ok_or(RecordError::Damaged("its release is damaged".into()))?;
         }
@@ -99,7 +102,17 @@ fn place_of<'a>(whole: &'a mut Value, pointer: &'a str) -> Option<(&'a mut Map<S
 }
 
 fn parsed<T: DeserializeOwned>(parts: &Parts, name: &str) -> Option<T> {
-    serde_json::from_slice(parts.get(name)?).ok()
+    let part = parts.get(name)?;
+    serde_json::from_slice(part)
+        .ok()
+        .or_else(|| serde_json::from_slice(&zstd::decode_all(&part[..]).ok()?).ok())
+}
+
+fn packed(json: Vec<u8>) -> Vec<u8> {
+    if json.len() <= COMPRESS_ABOVE_BYTES {
+        return json;
+    }
+    zstd::encode_all(&json[..], zstd::DEFAULT_COMPRESSION_LEVEL).expect("writing to a Vec cannot fail")
 }
 
 fn series<T: DeserializeOwned>(parts: &Parts, prefix: &str) -> impl Iterator<Item = T> {
@@ -142,6 +155,15 @@ mod tests {
         for saved in [Saved::default(), record_at(0), record_at(1), record_at(3), record_at(550)] {
             assert_eq!(join(&split(&saved)), Ok(Some(saved)));
         }
+    }
+
+    #[test]
+    fn long_fields_fit_into_one_request_of_etcd() {
+        let mut saved = record_at(1);
+        saved.logbook.masters = (0..100_000).map(|number| format!("head-{number}:7400")).collect();
+        let parts = split(&saved);
+        assert!(json(&saved).len() > 3 << 19 && parts.values().map(Vec::len).sum::<usize>() < 1 << 19);
+        assert_eq!(join(&parts), Ok(Some(saved)));
     }
 
     #[test]
