@@ -67,18 +67,18 @@ def test_with_readers_a_removed_workers_trainer_is_told_so(up):
         cluster.connect("w2").epoch(1, PATIENCE_S)
 
 
-def test_up_starts_a_former_member_only_once_it_is_added_back(corpus, tmp_path):
-    def members_as_first_told():
-        with reshuffle.connect(tmp_path / "run/workers/w2/worker.sock", timeout=PATIENCE_S) as worker:
-            return worker.job(PATIENCE_S).members
+def test_trainers_that_wait_for_up_get_the_members_that_it_adds_back(corpus, tmp_path):
+    def members_of_epoch_2(name):
+        with reshuffle.connect(tmp_path / f"run/workers/{name}/worker.sock", timeout=PATIENCE_S) as worker:
+            return worker.epoch(2, PATIENCE_S).members
 
     for epoch, workers in enumerate([3, 2]):
         with Cluster(tmp_path / "corpus", tmp_path / "run", workers) as cluster:
             cluster.epoch(epoch)
     with ThreadPoolExecutor() as pool:
-        told = pool.submit(members_as_first_told)
+        told = pool.map(members_of_epoch_2, ["w0", "w1", "w2"])
         with Cluster(tmp_path / "corpus", tmp_path / "run", 3):
-            assert told.result() == ["w0", "w1", "w2"]
+            assert list(told) == [["w0", "w1", "w2"]] * 3
 
 
 def test_status_names_the_awaited_epoch_as_trainers_count(up):
@@ -91,9 +91,9 @@ def test_status_names_the_awaited_epoch_as_trainers_count(up):
 
 
 def test_a_restarted_master_counts_no_byte_that_had_crossed_before(up):
-    cluster = up(2, "--spare", 0, corpus="synthetic:samples=400,size=100000")
+    cluster = up(2, "--spare", 0.5, corpus="synthetic:samples=400,size=100000")
     cluster.epoch(0)
-    wait_until(lambda: all(it["ready"] for it in cluster.status()["workers"]), "epoch 1 has come")
+    wait_until(lambda: cluster.status()["next"]["link_bytes"] > 10**6, "some of epoch 1 has come")
     crossed = cluster.status()["next"]["link_bytes"]
     restart(cluster, "m0")
     cluster.connect("w0").epoch(0, PATIENCE_S)
@@ -104,4 +104,4 @@ def test_a_restarted_master_counts_no_byte_that_had_crossed_before(up):
         counted = float(
             re.search(r"^reshuffle_link_bytes_total\S* (\S+)", page.read().decode(), re.MULTILINE)[1]
         )
-    assert counted < crossed / 2
+    assert counted <= cluster.status()["next"]["link_bytes"] - crossed / 2

@@ -31,6 +31,8 @@ use crate::cluster::RunFolder;
 
 /// How long a master is waited for: enough for one that has just started to hear from its workers first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// Time for the leader to find a standby that has just started, and for that to save its address.
+const HEARS_OF_THE_LEADER_WITHIN: Duration = Duration::from_secs(3);
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// A change may last or not, for this reason.
@@ -59,7 +61,19 @@ pub struct RunArgument {
 impl RunArgument {
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
+        let give_up_at = Instant::now() + HEARS_OF_THE_LEADER_WITHIN;
+        while Instant::now() < give_up_at && self.may_be_a_new_standby() {
+            thread::sleep(CALL_AGAIN_AFTER);
+        }
         self.try_to_ask(request)?
+    }
+
+    /// Whether this is a folder that leads only to a master with no workers.
+    fn may_be_a_new_standby(&self) -> bool {
+        let path = Path::new(&self.run);
+        path.is_dir()
+            && RunFolder::master_dirs(path).is_empty()
+            && matches!(self.try_to_ask(&ToMaster::AskStatus), Ok(Ok(status)) if status.live_workers() == 0)
     }
 
     /// As [`Self::ask`], but waits so long for a master to answer.

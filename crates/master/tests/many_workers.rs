@@ -71,7 +71,7 @@ struct Crowd {
 impl Crowd {
     fn new(workers: u64) -> Self {
         let (ledger, out, now, held, report, last_read, cost) = Default::default();
-        let master = start_master(config(workers as usize), &ledger, now);
+        let master = start_master(config(workers as usize), common::spec(), &ledger, now);
         Self {
             workers,
             ledger,
@@ -119,7 +119,7 @@ impl Crowd {
     fn greet_new_master(&mut self, incarnation: Incarnation) {
         let config = MasterConfig { id: MasterId(self.held.len() as u32), ..config(self.workers as usize) };
         let holder = self.saved();
-        self.master = start_master(config, &self.ledger, self.now);
+        self.master = start_master(config, common::spec(), &self.ledger, self.now);
         for worker in 0..self.workers {
             self.now += Duration::from_micros(250);
             self.greet(worker, incarnation, &holder);
@@ -214,7 +214,7 @@ fn a_question_of_run_costs_the_master_of_4000_machines_about_as_much_as_that_of_
     let [few, many] = [100, 4000].map(|workers| {
         let (mut crowd, launch) = (Crowd::new(workers), LaunchId(1));
         let config = MasterConfig { launch: Some(launch), ..config(workers as usize) };
-        crowd.master = start_master(config, &crowd.ledger, crowd.now);
+        crowd.master = start_master(config, common::spec(), &crowd.ledger, crowd.now);
         (0..workers).for_each(|worker| crowd.greet(worker, Incarnation(1), &HolderSummary::default()));
         crowd.settle();
         for number in 0..workers {

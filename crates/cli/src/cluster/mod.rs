@@ -42,7 +42,7 @@ use reshuffle_shell::{
 use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::{
     access::Role,
-    control::ToMaster,
+    control::{CONFIRM_WITHIN, ToMaster},
     record::JobName,
     status::{Presence, Status},
 };
@@ -166,6 +166,10 @@ impl Cluster {
         let members = cluster.await_status(|_| true)?.members;
         let grows =
             workers_before != Some(count) && members.names().iter().all(|it| nodes.workers.contains(it));
+        if grows && members != nodes.workers {
+            cluster.folder.save_worker_count(0)?;
+            cluster.ask_ahead_for(&nodes.workers);
+        }
         cluster.start_workers(nodes, if grows { &members } else { &nodes.workers })?;
         if cluster.name != stored_name {
             cluster.request(&ToMaster::Init)?;
@@ -236,6 +240,15 @@ impl Cluster {
             self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
         }
         Ok(())
+    }
+
+    /// Leaves a request for these members waiting at the masters, where it goes before any release. Otherwise trainers
+    /// that already wait could get an epoch among the former members. The answer does not matter, since it is repeated.
+    fn ask_ahead_for(&self, members: &Membership) {
+        let request =
+            ToMaster::ChangeMembers { add: members.names().to_vec(), remove: Vec::new(), force: false };
+        let (masters, security) = (self.masters.clone(), self.security.clone());
+        thread::spawn(move || operator::ask_all(&masters, &request, &security, CONFIRM_WITHIN));
     }
 
     /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.
