@@ -310,6 +310,7 @@ def with_wrappers(run):
         model.load_state_dict(saved["model"])
         loader.load_state_dict(saved["data"])
         epoch = chance.choice([saved["epoch"] if saved["counts"] else loader.next_epoch, loader.next_epoch])
+        loader.set_epoch(epoch)
 
     def visit(place):
         if run.is_stop(place):
@@ -357,7 +358,8 @@ def with_accelerate(run):
             raise Stop
 
     try:
-        for _ in range(loader.next_epoch, EPOCHS):
+        for epoch in range(loader.next_epoch, EPOCHS):
+            loader.set_epoch(epoch)
             left = loader.next_pass_length()
             # Only `peek` may look at all of a short rest.
             run.maybe_peek(loader if left > 3 else loader.peek(left), left)

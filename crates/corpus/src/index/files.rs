@@ -19,7 +19,7 @@ use crate::{
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
     key::printable,
-    manifest::{FileNote, Files, Origin, StagedFile},
+    manifest::{FileNote, Files, Origin, StagedFile, scan},
     parallel::on_threads,
     progress::ProgressMeter,
     sharing::{Deal, Gathering},
@@ -66,7 +66,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         skips_metadata,
         fingerprint,
         mut findings,
-    } = Listing::of(source, selection, meter)?;
+    } = Listing::of(source, options, meter)?;
     let validation = validation::filter(source.location(), selection, &files)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;
@@ -128,7 +128,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
     let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
-    let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room(bytes)));
+    let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room_for_mirrors(bytes)));
     let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
     let has_mirrors = staging.is_some();
     let mut read_all = |mut files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
@@ -273,6 +273,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         && samples >= LEAST_SAMPLES_TO_KEEP
         && checkpoint.bytes() <= MOST_CHECKPOINT_BYTES_A_SAMPLE * samples
         && matches!(old.origin(), Origin::Files(earlier) if earlier.differs_only_in_stamps(&files))
+        && (!options.refresh || scan(old).all(|batch| batch.is_ok()))
     {
         return Ok(old.clone());
     }
