@@ -4,7 +4,7 @@ mod common;
 
 use common::{Stage, spec};
 use reshuffle_node::LinkId;
-use reshuffle_plan::{Needs, SEGMENTS, Wanted};
+use reshuffle_plan::{Needs, SEGMENTS};
 use reshuffle_wire::control::{
     GoalProgress, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, WorkerReport,
 };
@@ -21,9 +21,7 @@ fn segments_that_a_sender_has_in_hand_count_as_far_as_they_have_crossed() {
     let goal_in = |order| if let Order::Direct(directive) = order { directive.goal } else { None };
     let goal = stage.orders_to(worker).filter_map(goal_in).last().unwrap().id;
     let progress = Some(GoalProgress { goal, segment_limit: SEGMENTS, ..Default::default() });
-    let (lacks, resends, skipped_segments) = Default::default();
-    let needs = Needs { wanted: Wanted::AllBut(Vec::new()), lacks, resends, skipped_segments };
-    stage.say(worker, &ToMaster::Needs { goal, needs });
+    stage.say(worker, &ToMaster::Needs { goal, needs: Needs::NO_EXCEPTIONS });
     for share in [0.0, 0.75] {
         let unreported_segments = share * f64::from(SEGMENTS);
         let of_sender = SenderReport { reaches_a_relay: true, unreported_segments, ..Default::default() };
