@@ -146,3 +146,16 @@ fn a_long_data_file_has_just_its_room_and_its_bytes_on_a_disk_and_on_tmpfs() {
         assert_eq!(disk.read_from_device(39 * MIB as u64, into).unwrap(), 0);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn both_header_files_keep_room_to_grow_on_a_full_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = FolderDisk::open(dir.path()).unwrap();
+    for length in [900, 900, 100, 100] {
+        reshuffle_store::Disk::replace_header(&disk, &vec![1; length]).unwrap();
+    }
+    let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
+    let has_room = |file: std::fs::Metadata| std::os::unix::fs::MetadataExt::blocks(&file) * 512 > 32 << 10;
+    assert_eq!(Vec::from_iter(files.filter(|file| file.len() == 100).map(has_room)), [true, true]);
+}

@@ -30,6 +30,8 @@ const NEXT_HEADER: &str = "reshuffle.header.next";
 const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 
 const ZEROS_BYTES: u64 = 1 << 20;
+/// So that the record can grow on a full disk, as by a drop. Twice this is part of a worker's 256 KiB for bookkeeping.
+const HEADER_HEADROOM_BYTES: u64 = 32 << 10;
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -227,7 +229,11 @@ impl Disk for FolderDisk {
             }
             written => written,
         };
-        self.locked_dir.swap_in(&header, &next, || write_spare()?.sync_data())
+        self.locked_dir.swap_in(&header, &next, || {
+            let spare = write_spare()?;
+            hints::allocate_ahead(&spare, 0..bytes.len() as u64 + HEADER_HEADROOM_BYTES);
+            spare.sync_data()
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
-    allocate, drop_cached, forbid_copy_on_write, open_direct, punch_hole, start_writeback,
+    allocate, allocate_ahead, drop_cached, forbid_copy_on_write, open_direct, punch_hole, start_writeback,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -44,6 +44,13 @@ mod system {
             Some(error) if error.raw_os_error() != Some(libc::EOPNOTSUPP) => Err(error),
             error => Ok(error.is_none()),
         }
+    }
+
+    /// Sets room aside without making the file longer, as far as the file system can.
+    pub fn allocate_ahead(file: &File, bytes: Range<u64>) {
+        let (offset, len) = signed(bytes);
+        // SAFETY: as above.
+        unsafe { libc::fallocate(file.as_raw_fd(), libc::FALLOC_FL_KEEP_SIZE, offset, len) };
     }
 
     pub fn punch_hole(file: &File, bytes: Range<u64>) {
@@ -101,6 +108,8 @@ mod system {
     pub fn allocate(_: &File, _: Range<u64>) -> io::Result<bool> {
         Ok(false)
     }
+
+    pub fn allocate_ahead(_: &File, _: Range<u64>) {}
 
     pub fn punch_hole(_: &File, _: Range<u64>) {}
 
