@@ -234,10 +234,12 @@ impl Council {
             let (name, label) = (remote.name().cloned(), remote.summary.record.clone());
             let (fetching_since, may_be_sealed) =
                 (remote.fetching_since, self.goes_by_hearsay() && !remote.was_fetched);
-            if let Some(line) = name
-                .as_ref()
-                .zip(label.as_ref())
-                .and_then(|(name, it)| self.objection_to_record(now, name, it))
+            let has_news =
+                |it: &RecordLabel| !self.remotes[&link].was_fetched && self.may_have_unknown_changes(it);
+            let has_news =
+                label.as_ref().is_some_and(|it| has_news(it) || name.is_some() && self.is_to_be_compared(it));
+            if let Some(line) =
+                name.zip(label.as_ref()).and_then(|(name, it)| self.objection_to_record(now, &name, it))
             {
                 self.dismiss(link, Some(line), out);
             } else if let Some(since) = fetching_since {
@@ -246,9 +248,7 @@ impl Council {
                     self.dismiss(link, None, out);
                 }
             } else if let Some(label) = label.filter(|it| {
-                self.is_ahead(it)
-                    || name.is_some() && self.is_to_be_compared(it)
-                    || may_be_sealed && Some(it) != self.records.latest_label()
+                has_news || self.is_ahead(it) || may_be_sealed && Some(it) != self.records.latest_label()
             }) {
                 best = best.max(Some((label.rank(), link)));
             } else {
@@ -308,6 +308,16 @@ impl Council {
         };
         remote.summary.record = Some(label.clone());
         let is_sealed = self.config.sealer.accepts(&record);
+        if is_sealed || worker.is_none() {
+            let holder = worker.as_ref().map_or("another master".into(), |name| format!("worker {name}"));
+            if let Some(line) = self.objection_to_changes(&holder, &label, &record) {
+                if worker.is_none() {
+                    tracing::warn!("{line}");
+                }
+                return self.dismiss(link, Some(line), out);
+            }
+            self.take_changes_of(&record);
+        }
         let is_compared = worker.is_some() && self.is_to_be_compared(&label);
         let shows_damage = is_compared && self.latest().is_some_and(|ours| differ(ours, &record));
         self.intake.was_compared |= is_compared && !shows_damage;
@@ -380,6 +390,9 @@ impl Council {
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
         let record = if self.config.sealer.accepts(&record) { self.runs_seen.latest(record) } else { record };
         let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
+        if let Some(outranked) = self.current().filter(|_| !self.goes_by_hearsay()).cloned() {
+            self.take_changes_of(&outranked);
+        }
         let follows = self.latest().is_some_and(|it| it.run == record.run && it.number <= record.number);
         let is_from_a_master = !is_from_a_worker || follows && self.intake.is_from_a_master;
         self.intake = Intake {
