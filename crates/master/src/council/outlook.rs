@@ -165,10 +165,9 @@ impl Council {
     }
 
     fn is_about_to_change_the_settings(&self) -> bool {
-        let recorded = self.current().and_then(|record| Some(record.payload.spec.grid.as_ref()?.order_key()));
-        self.led_in().is_none()
-            && (recorded.zip(self.config.expected.order).is_some_and(|(recorded, own)| recorded != own)
-                || self.complete_settings().is_some())
+        let other_order =
+            self.current().and_then(|it| self.config.expected.other_order_than(&it.payload.spec));
+        self.led_in().is_none() && (other_order.is_some() || self.complete_settings().is_some())
     }
 
     /// Tells the current record to a process whose name another has. If it was replaced, it then knows that it has no vote,
