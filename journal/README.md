@@ -407,7 +407,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
+- [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
+- [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
@@ -416,8 +418,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
+- [A relay's term ended recovery for good](bug-a-relays-term-ended-recovery.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
+- [With readers, a removed worker's trainer hung](bug-a-removed-workers-trainer-hung.md)
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
+- [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
@@ -432,6 +437,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
+- [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
 - [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
 - [An upgrade evicted live workers](bug-an-upgrade-evicted-live-workers.md)
@@ -440,14 +446,20 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A former head answered from its outdated record](bug-answers-from-a-former-heads-record.md)
 - [Checkpoints counted batches that had had no step](bug-batches-that-had-no-step.md)
 - [Validation files and cached sources skipped the checks](bug-checks-that-were-skipped.md)
+- [Commands went to an idle master](bug-commands-went-to-an-idle-master.md)
 - [A card's default came twice](bug-configurations-that-share-rows.md)
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
+- [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
+- [Eviction misjudged the disks](bug-eviction-misjudged-the-disks.md)
+- [Evictions left a minority, or nobody](bug-evictions-left-a-minority.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
+- [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Old silence evicted a worker early](bug-old-silence-evicted-a-worker.md)
 - [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
 - [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
@@ -458,6 +470,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
+- [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
+- [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)
+- [`status` understated progress](bug-status-understated-progress.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
@@ -465,6 +480,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
 - [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)
+- [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
+- [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
