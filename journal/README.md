@@ -474,6 +474,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)

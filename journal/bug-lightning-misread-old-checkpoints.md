@@ -2,7 +2,7 @@
 
 **Found by** a developer, who tried [an earlier fix](bug-batches-that-had-no-step.md) on checkpoints that the old releases had really saved.
 
-**How it showed.** One of 0.1.0 from mid-accumulation still lost its waiting batches. One of 0.2.0 repeated three batches, if it was resumed under another `accumulate_grad_batches`.
+**How it showed.** One of 0.1.0 from mid-accumulation still lost its waiting batches. One of 0.2.0 repeated three batches, if it was resumed under another `accumulate_grad_batches` by a module that reads `estimated_stepping_batches`.
 
 **Cause.** Lightning saves the loader's state a second time, and loaded that copy over the corrected one. The test's checkpoint had been aged by hand, in only one place.
 0.1.0 was known by the lack of a key that 0.2.0 lacks too. And the last step was worked out from today's accumulation.

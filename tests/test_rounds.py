@@ -1,7 +1,8 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
 import json
-from itertools import islice
+import time
+from itertools import islice, pairwise
 
 import pytest
 from torch.utils.data import DataLoader
@@ -84,6 +85,33 @@ def test_a_stream_reads_from_a_disk_of_a_few_samples(up, tmp_path):
     stream = Stream(Dataset(cluster.socket("w0"), tail="uneven", transform=lambda key, sample: (key, sample)))
     assert sorted(islice(stream, len(corpus))) == sorted(corpus.items())
     stream.close()
+
+
+def after_a_drop(up, corpus, tmp_path, tail):
+    cluster = up(1, *SMALL_DISKS)
+    dataset = Dataset(cluster.socket("w0"), tail=tail)
+    dataset.set_epoch(0)
+    (tmp_path / "keys").write_text("".join(f"{key}\n" for key in list(corpus)[::10]))
+    cluster.command("corpus", "drop", "--keys", tmp_path / "keys", "--on-disks-only")
+    dataset.set_epoch(1)
+    return dataset
+
+
+def test_samples_that_fill_holes_do_not_wait_for_their_round(up, corpus, tmp_path):
+    times = [time.monotonic() for _ in DataLoader(after_a_drop(up, corpus, tmp_path, "drop"), batch_size=8)]
+    assert sum(end - start > 1.4 for start, end in pairwise(times)) < 5
+
+
+def test_samples_that_pad_holes_are_discarded(up, corpus, tmp_path, monkeypatch):
+    dataset, discarded = after_a_drop(up, corpus, tmp_path, "pad"), set()
+
+    def note(part, positions, size, add=dataset._discards.add):
+        discarded.update(positions := list(positions))
+        add(part, positions, size)
+
+    monkeypatch.setattr(dataset._discards, "add", note)
+    assert len({key for keys, _ in DataLoader(dataset, batch_size=8) for key in keys}) == len(dataset.part)
+    assert discarded == set(range(len(dataset.part)))
 
 
 def test_trainers_that_never_discard_are_told_to(up, corpus):

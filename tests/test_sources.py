@@ -114,6 +114,13 @@ def test_peers_that_cannot_keep_a_mixture_send_no_more_than_plan_says(folder):
     assert sum(sent[4:]) / 10 < 1.1 * planned
 
 
+def test_the_advised_rounds_allow_for_uneven_sizes(tmp_path):
+    """In 10 rounds the mean one takes half of this disk, and the heaviest of an epoch often more than all."""
+    for sigma, rounds in (0, 10), (1, 125):
+        job = ["--corpus", f"synthetic:samples=1000,size=4000,sigma={sigma}", "--dir", tmp_path / str(sigma)]
+        assert f"--rounds {rounds} " in refusal("up", *job, "--workers", 8, "--disk", 100_000)
+
+
 def test_the_error_for_a_small_disk_names_flags_that_fit():
     job = ["--workers", 2, "--samples", 2000, "--sample-size", 2000, "--disk", 700_000]
     for verb, *flags in [["plan"], ["bench", "--epochs", 2]]:

@@ -292,15 +292,25 @@ impl Slice {
         let released = checked.into_iter().flat_map(|position| self.edition.with_those_left_out(position));
         let released = Vec::from_iter(released.map(|it| it as u32));
         for batch in released.chunks(POSITIONS_PER_DISCARD).chain(released.is_empty().then_some(&[][..])) {
-            let request = Request::Discard { lease: self.header.lease, positions: batch.into() };
-            let on_wait = &mut keep_waiting;
-            if !Exchange::new(&self.socket, "a discard".into(), Some(DISCARD_TIMEOUT), on_wait)
-                .send_once(&request)
-            {
+            if !self.advise("a discard", &Request::Discard { lease: self.lease(), positions: batch.into() }) {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Tells the worker that the positions from `first` on fill holes, from the end backwards. With rounds, their reads
+    /// then do not wait for their round. A worker that restarts forgets it.
+    pub fn announce_fillers(&self, first: usize) -> Result<(), ClientError> {
+        self.check(first)?;
+        let first = self.edition.in_release(first) as u32;
+        self.advise("a note of fillers", &Request::Fillers { lease: self.lease(), first });
+        Ok(())
+    }
+
+    /// Returns whether it was sent.
+    fn advise(&self, goal: &str, request: &Request) -> bool {
+        Exchange::new(&self.socket, goal.into(), Some(DISCARD_TIMEOUT), &mut keep_waiting).send_once(request)
     }
 
     /// Closes the files that are kept open between reads. A forked child inherits those, but not the thread

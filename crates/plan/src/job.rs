@@ -9,6 +9,22 @@ use crate::{
     grid::{GridSpec, Source, Weight},
 };
 
+/// Advice may fail in one epoch of a million.
+const FREAK_EPOCH_CHANCE: f64 = 1e-6;
+
+/// Chernoff's bound on the chance that `count` random samples weigh over `bytes`. `drawn` has how often each size comes.
+fn chance_of_outweighing(drawn: &[(f64, f64)], count: f64, bytes: f64) -> f64 {
+    // Each size is the mean of a run, whose samples may be a sixteenth larger.
+    let bytes = bytes * 16.0 / 17.0;
+    let (samples, largest) =
+        drawn.iter().fold((0.0, 1.0), |(sum, most), &(times, size)| (sum + times, size.max(most)));
+    let log_bound = |tilt: f64| {
+        let tilted = drawn.iter().map(|(times, size)| times * (tilt * (size / largest - 1.0)).exp());
+        count * ((tilted.sum::<f64>() / samples).ln() + tilt) - tilt * bytes / largest
+    };
+    (-40..16).map(|power| log_bound(1.5_f64.powi(power))).fold(0.0, f64::min).exp()
+}
+
 /// All that fixes a job's slices, apart from the epoch and the membership.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -99,12 +115,9 @@ impl JobSpec {
     pub fn ample_disk(&self, workers: u32) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
         let (mut samples, mut bytes, mut squares) = (f64::MIN_POSITIVE, 0.0, 0.0);
-        for (source, ids) in grid.sources_of(&self.sizes) {
-            for (run, size) in self.sizes.runs(ids) {
-                let drawn = source.weight.as_f64() * (run.end - run.start) as f64;
-                (samples, bytes, squares) =
-                    (samples + drawn, bytes + drawn * size, squares + drawn * size * size);
-            }
+        for (drawn, size) in self.drawn_sizes() {
+            (samples, bytes, squares) =
+                (samples + drawn, bytes + drawn * size, squares + drawn * size * size);
         }
         let steps = grid.most_steps(&self.sizes).div_ceil(grid.rounds.into());
         let (count, mean) = (steps as f64 * f64::from(grid.readers.div_ceil(workers)), bytes / samples);
@@ -115,6 +128,23 @@ impl JobSpec {
         slice.saturating_add(self.sizes.ample_validation_part(workers)).max(self.least_disk(workers))
     }
 
+    /// How often an epoch reads samples of each size.
+    fn drawn_sizes(&self) -> Vec<(f64, f64)> {
+        let sources = match &self.grid {
+            Some(grid) => {
+                grid.sources_of(&self.sizes).into_iter().map(|(it, ids)| (it.weight.as_f64(), ids)).collect()
+            }
+            None => vec![(1.0, 0..self.sizes.samples())],
+        };
+        let mut drawn = Vec::new();
+        for (weight, ids) in sources {
+            drawn.extend(
+                self.sizes.runs(ids).map(|(run, size)| (weight * (run.end - run.start) as f64, size)),
+            );
+        }
+        drawn
+    }
+
     /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
     pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
         let samples = self.sizes.samples();
@@ -122,12 +152,20 @@ impl JobSpec {
         let (own, steps) = (readers.div_ceil(workers), samples.div_ceil(readers.into()));
         let room = disk_bytes.saturating_sub(self.sizes.ample_validation_part(workers));
         let slices = room as f64 / self.epoch_bytes().max(1) as f64 * f64::from(readers) / f64::from(own);
-        let rounds = (2.0 / slices).ceil().max(3.0);
-        let holds_a_step = room / u64::from(own) >= self.sizes.largest();
-        if rounds > steps.min(GridSpec::MAX_ROUNDS.into()) as f64 || !holds_a_step {
+        // A round of few samples can weigh far over the mean, and one that outweighs the disk stops the job.
+        let drawn = self.drawn_sizes();
+        let of_a_reader = drawn.iter().map(|(times, _)| times).sum::<f64>() / f64::from(readers);
+        let all_fit = |&rounds: &u64| {
+            let count = (of_a_reader / rounds as f64).ceil() * f64::from(own);
+            let is_sure = count * self.sizes.largest() as f64 <= room as f64;
+            let chance = if is_sure { 0.0 } else { chance_of_outweighing(&drawn, count, room as f64) };
+            chance * rounds as f64 * f64::from(workers) <= FREAK_EPOCH_CHANCE
+        };
+        let least = ((2.0 / slices).ceil() as u64).max(3).max(u64::from(self.rounds()) + 1);
+        let Some(rounds) = (least..=steps.min(GridSpec::MAX_ROUNDS.into())).find(all_fit) else {
             return String::new();
-        }
-        let spare = ((slices - 2.0 / rounds) * 100.0).floor().max(0.0) / 100.0;
+        };
+        let spare = ((slices - 2.0 / rounds as f64) * 100.0).floor().max(0.0) / 100.0;
         format!("; or begin a job with --readers {readers} --rounds {rounds} --spare {spare}")
     }
 

@@ -286,6 +286,10 @@ impl Slice {
         blocking(py, None, |_| self.0.discard(positions))
     }
 
+    fn announce_fillers(&self, py: Python, first: usize) -> PyResult<()> {
+        blocking(py, None, |_| self.0.announce_fillers(first))
+    }
+
     fn close_files(&self) {
         self.0.close_files();
     }

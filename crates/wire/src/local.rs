@@ -82,6 +82,9 @@ pub enum Request {
     Validation(ValidationRequest),
     /// Said to a worker that has restarted, unasked and before any other request. Not answered.
     Holding(Holding),
+    /// Trainers fill holes with the positions from this one on. They read those from the end backwards, and long before
+    /// their round. Not answered.
+    Fillers { lease: Lease, first: u32 },
 }
 
 /// The last slice that a trainer's process was handed.

@@ -28,9 +28,18 @@ class EqualShare:
 
     Args:
         fills: Whether the last samples fill the holes, in an epoch that may have begun under another tail.
+        has_rounds: Whether the disk is too small to keep what pads the holes until the epoch's end.
     """
 
-    def __init__(self, table: StepTable, ranks: Ranks, tail: Tail, *, fills: bool | None = None) -> None:
+    def __init__(
+        self,
+        table: StepTable,
+        ranks: Ranks,
+        tail: Tail,
+        *,
+        fills: bool | None = None,
+        has_rounds: bool = False,
+    ) -> None:
         self._table, pads = table, tail == "pad" if fills is None else not fills
         cells = max(len(table.cells) - (not pads) * table.most_holes * len(table.readers), 0)
         length = None if tail == "uneven" else in_parts(cells, ranks.local_ranks, tail)
@@ -43,7 +52,10 @@ class EqualShare:
         )
         self._fillers = moved | self._padding
         self._filling = {table.position(it) for it in self._fillers.values() if it in table.cells}
-        self._read_again = set(map(table.position, self._padding.values()))
+        # The two reads of such a sample are close together, and a worker keeps its latest discards.
+        self._read_again = set() if has_rounds else set(map(table.position, self._padding.values()))
+        self.first_filler = table.position(table.cells.start + cells) if moved else None
+        """The positions from this one on are read out of turn, if at all."""
 
     def __len__(self) -> int:
         return len(self._turns)
@@ -258,9 +270,12 @@ class FilledBatchShare:
     Some of its last samples have filled holes already, so the rest keeps the steps of that `EqualShare`.
     """
 
-    def __init__(self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int) -> None:
+    def __init__(
+        self, table: StepTable, ranks: Ranks, batches: GlobalBatches, start: int, *, has_rounds: bool
+    ) -> None:
         first, end = table.steps.start, max(table.steps.stop - table.most_holes, table.steps.start)
-        self._ranks, self._filled = ranks, EqualShare(table, Ranks(0, 1), "drop")
+        self._ranks, self._filled = ranks, EqualShare(table, Ranks(0, 1), "drop", has_rounds=has_rounds)
+        self.first_filler = self._filled.first_filler
         without_holes = StepTable(table.job_readers, table.readers, first, end, (), 0, 0)
         self._share = BatchShare(without_holes, ranks, batches, start)
         self.batches, self.samples_before = self._share.batches, self._share.samples_before

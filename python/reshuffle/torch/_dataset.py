@@ -456,7 +456,7 @@ class Dataset(WorkerDataset[T]):
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _resume(self, part: Slice, state: _state.State | None, *, is_same_slice: bool) -> None:
-        view = View(part, 0, self._ranks, self._tail, self._batches)
+        view = View(part, 0, self._ranks, self._tail, self._batches, has_rounds=self._has_rounds)
         if state:
             _state.check_epoch(state, part)
             view = view.resumed(state, is_same_slice=is_same_slice)
@@ -498,9 +498,8 @@ class Dataset(WorkerDataset[T]):
             is_open = view and view.part.lease == cursor.lease
             part = view.part if view and is_open else Slice.reopen(self._socket, cursor.lease)
             layout = json.loads(self._layout.get().padded.rstrip(b"\0"))
-            view = View(
-                part, cursor.start, self._ranks, self._tail, self._batches, layout and Layout(*layout)
-            )
+            kept = layout and Layout(*layout)
+            view = View(part, cursor.start, self._ranks, self._tail, self._batches, kept, self._has_rounds)
             self._changes.note(part)
             self._last_view, self._viewed_at = view, cursor.generation
         if (view.ranks, view.batches) != (self._ranks, self._batches):
@@ -520,6 +519,7 @@ class Dataset(WorkerDataset[T]):
         # Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end.
         may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
         done = 0
+        view.announce_fillers(positions)
         for pairs in view.part._read_in_runs(positions):
             items += self._checked_items(pairs)
             first, done = done, done + max(len(pairs), 1)

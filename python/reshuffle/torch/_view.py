@@ -37,6 +37,7 @@ class View:
     batches: GlobalBatches | None
     kept_layout: Layout | None = None
     """That of the state which the epoch was resumed from."""
+    has_rounds: bool = False
 
     @cached_property
     def layout(self) -> Layout:
@@ -49,11 +50,14 @@ class View:
     def positions(self) -> RankPositions | EqualShare | UnevenShare | BatchShare | FilledBatchShare:
         part, table, ranks, length = self.part, self.part._table, self.ranks, None
         drops, filled_steps, _ = self.layout
+        if table and self.batches and filled_steps:
+            table = table.laid_out(drops, filled_steps)
+            return FilledBatchShare(table, ranks, self.batches, self.start, has_rounds=self.has_rounds)
         if table and self.batches:
-            share = FilledBatchShare if filled_steps else BatchShare
-            return share(table.laid_out(drops, filled_steps), ranks, self.batches, self.start)
+            return BatchShare(table.laid_out(drops, 0), ranks, self.batches, self.start)
         if table and (self.tail != "uneven" or filled_steps):
-            return EqualShare(table.laid_out(drops, filled_steps), ranks, self.tail, fills=filled_steps > 0)
+            table = table.laid_out(drops, filled_steps)
+            return EqualShare(table, ranks, self.tail, fills=filled_steps > 0, has_rounds=self.has_rounds)
         if table and table.drops:
             return UnevenShare(table, ranks, drops)
         if self.tail != "uneven":
@@ -105,6 +109,13 @@ class View:
             positions = [own.position(remaining[index]) for index in indices]
         has_gaps = isinstance(own, UnevenShare) and own.gaps
         return indices, [it for it in positions if it != NO_SAMPLE] if has_gaps else positions
+
+    def announce_fillers(self, positions: Sequence[int]) -> None:
+        """Call it before each read, since a worker that has restarted would have them wait for their round."""
+        if self.has_rounds and isinstance(own := self.positions, EqualShare | FilledBatchShare):
+            first = own.first_filler
+            if first is not None and max(positions, default=-1) >= first:
+                self.part._native.announce_fillers(first)
 
     def state(self, consumed: int | None) -> dict[str, Any]:
         """After so many samples of every rank. With a batch sampler, after the batch that ends there."""

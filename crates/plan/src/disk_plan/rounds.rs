@@ -16,7 +16,7 @@ impl DiskPlan {
     /// Whether all that is pinned would fit, with so many bytes more.
     pub fn has_room_to_pin(&self, bytes: u64) -> bool {
         self.totals().pinned_bytes().saturating_add(self.totals().validation_bytes()).saturating_add(bytes)
-            <= self.budget_bytes()
+            <= self.limit()
     }
 
     /// Lets go of discards, and then of the held samples that come `last_first`, until all that is pinned fits. They

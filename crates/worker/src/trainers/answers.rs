@@ -81,7 +81,11 @@ impl TrainerSessions {
                 };
                 open
             }
-            Request::Discard { .. } | Request::Holding(_) | Request::Identify | Request::Validation(_) => {
+            Request::Discard { .. }
+            | Request::Fillers { .. }
+            | Request::Holding(_)
+            | Request::Identify
+            | Request::Validation(_) => {
                 unreachable!("no such request waits here")
             }
         };
@@ -112,7 +116,7 @@ impl TrainerSessions {
         if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice())
             && !matches!(waiter.request, Request::Name { .. })
         {
-            match self.rounds.admit(position as usize, slice, &self.discards, cache) {
+            match self.rounds.admit(position as usize, slice, &mut self.discards, cache) {
                 Admission::Answer => {}
                 Admission::Wait => return None,
                 Admission::NoRoom if self.discards.has_queued() => return None,

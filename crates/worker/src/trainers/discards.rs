@@ -169,6 +169,16 @@ impl Discards {
         self.discarded_in.get(position).is_some_and(|&pass| pass > 0)
     }
 
+    /// Trainers miss this discarded position.
+    pub fn come_back_to(&mut self, position: usize) {
+        self.pass += u32::from(self.discarded_in[position] == self.pass);
+    }
+
+    /// Whether it was discarded before trainers last came back, and not since.
+    pub fn is_of_an_earlier_pass(&self, position: usize) -> bool {
+        self.discarded_in.get(position).is_some_and(|pass| (1..self.pass).contains(pass))
+    }
+
     /// Ignores positions outside the slice, and all of them once trainers have shown that they read at random.
     fn add(&mut self, position: usize, slice: &[SampleId], cache: &mut SampleCache) {
         if position < slice.len() && !self.reads_are_random() {
@@ -223,7 +233,7 @@ impl Discards {
     }
 
     fn note_miss(&mut self, position: usize) {
-        self.pass += u32::from(self.discarded_in[position] == self.pass);
+        self.come_back_to(position);
         // Loader processes read some way apart, but not a quarter of the slice.
         let is_far = |last: usize| last.abs_diff(position) > self.discarded_in.len() / 4;
         if self.last_miss.replace(position).is_some_and(is_far) && !self.reads_are_random() {

@@ -8,6 +8,7 @@
 //! | `barrier` | which epoch each local rank has asked for |
 //! | `discards` | which samples they have let go, and what to fetch if they come back to those |
 //! | `drops` | which samples of the slice have been dropped from the corpus |
+//! | `fillers` | the slice's last samples, where they fill holes before their round has come |
 //! | `holdings` | what they say that they were handed before the worker restarted |
 //! | `lease` | the file that says whether the released slice may still be read |
 //! | `listing` | the list of a slice, which trainers map |
@@ -25,6 +26,7 @@ mod answers;
 mod barrier;
 mod discards;
 mod drops;
+mod fillers;
 mod holdings;
 mod lease;
 mod listing;
@@ -191,6 +193,12 @@ impl TrainerSessions {
         out: &mut Outbox,
     ) {
         self.hung_up(link);
+        if let Request::Fillers { lease, first } = request {
+            if self.known_lease == Some(lease) {
+                self.rounds.fillers.begin_at(first as usize);
+            }
+            return;
+        }
         if let (Request::Epoch { rank, made_at, .. }, Some(ask)) = (&request, Ask::of(&request)) {
             if rank.index >= rank.of {
                 let line =
@@ -461,6 +469,7 @@ impl TrainerSessions {
         if mem::replace(&mut self.known_lease, state.leased().map(|(_, lease)| lease)) != self.known_lease {
             self.slice_use = SliceUse::NotBegun;
             self.missing_names = MissingNames::default();
+            self.rounds.forget_the_slice();
             self.listings.forget_released();
             self.served_ranks.clear();
             self.discards.forget_queued();

@@ -4,13 +4,14 @@
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
 //! It also is once a round's worth of other records has come, and another round than its own has begun.
+//! A sample that fills a hole never waits for its round.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{DiskPlan, SampleId};
 
-use super::discards::Discards;
+use super::{discards::Discards, fillers::Fillers};
 use crate::cache::SampleCache;
 
 /// A stream that has brought nothing for so long stands still. The pause between two legs is shorter.
@@ -20,6 +21,8 @@ const LEAST_WAIT: Duration = ms(250);
 /// How far ahead of a read samples are fetched. The stream may yet bring them, so this is little.
 const AHEAD_BYTES: u64 = 4 << 20;
 const AHEAD_ROUND_DIVISOR: usize = 8;
+/// What no stream will bring in time may take this part of a full disk from samples that are read later.
+const AHEAD_DISK_DIVISOR: u64 = 16;
 /// Ranks that take turns in a very short round are passed by this many records in the normal course.
 const LEAST_PASSING_RECORDS: u32 = 12;
 /// Where rounds are quick, a read that is some ahead has its sample from the stream soon enough.
@@ -46,6 +49,9 @@ pub struct Rounds {
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
     cramped_reads: BTreeSet<usize>,
+    pub fillers: Fillers,
+    /// How many samples to fetch when a discarded one is read. Padding wants only that one, so it starts small.
+    samples_again: usize,
 }
 
 /// Changes whenever the stream brings anything.
@@ -114,11 +120,17 @@ impl Rounds {
             if has_left {
                 return cache.unpin_all();
             }
-            let positions = (discards.first_heard()..slice.begun).chain(slice.early.iter().copied());
+            let positions = (discards.first_heard()..slice.begun)
+                .chain(slice.early.iter().copied())
+                .chain(self.fillers.fetched());
             cache.pin_only(
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
         }
+    }
+
+    pub fn forget_the_slice(&mut self) {
+        (self.fillers, self.samples_again) = (Fillers::default(), 0);
     }
 
     pub fn set_first_read(&mut self, position: Option<usize>) {
@@ -147,19 +159,19 @@ impl Rounds {
         &mut self,
         position: usize,
         slice: ArrivingSlice,
-        discards: &Discards,
+        discards: &mut Discards,
         cache: &mut SampleCache,
     ) -> Admission {
         let Some(&sample) = slice.samples.get(position).filter(|&&it| !cache.plan().holds(it)) else {
             return Admission::Answer;
         };
         if cache.plan().is_pinned(sample) {
-            return make_room_for(position, slice, discards, &mut self.cramped_reads, cache);
+            return self.make_room_for(position, slice, discards, cache);
         }
         let is_to_come = position >= slice.begun
             || cache.plan().is_on_its_way(sample)
             || slice.is_of_a_later_leg(position, discards, cache.plan());
-        if is_to_come {
+        if is_to_come && self.fillers.first_if_among(position).is_none() {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
@@ -168,25 +180,84 @@ impl Rounds {
             }
             self.fetches_ahead = true;
         }
+        self.fetch_from(position, is_to_come, slice, discards, cache);
+        self.progress = StreamProgress::of(cache);
+        self.make_room_for(position, slice, discards, cache)
+    }
+
+    /// Sends for this sample, and for some that will be read next.
+    fn fetch_from(
+        &mut self,
+        position: usize,
+        is_to_come: bool,
+        slice: ArrivingSlice,
+        discards: &mut Discards,
+        cache: &mut SampleCache,
+    ) {
+        let (first_filler, is_again) = (self.fillers.first_if_among(position), discards.contains(position));
+        let mut most = 1 + cache.plan().slice_progress().1 as usize / AHEAD_ROUND_DIVISOR;
+        if is_again {
+            discards.come_back_to(position);
+            self.samples_again = (2 * self.samples_again).clamp(1, slice.samples.len());
+            most = self.samples_again;
+        }
         let end = if is_to_come { slice.samples.len() } else { slice.begun };
-        let (most, mut bytes) = (1 + cache.plan().slice_progress().1 as usize / AHEAD_ROUND_DIVISOR, 0);
-        for ahead in (position..end).take(most).filter(|&it| it == position || !discards.contains(it)) {
+        let in_reading_order: &mut dyn Iterator<Item = usize> = match first_filler {
+            Some(first) => &mut (first..=position).rev(),
+            None => &mut (position..end),
+        };
+        let is_unread =
+            |&it: &usize| !discards.contains(it) || (is_again && discards.is_of_an_earlier_pass(it));
+        let may_come_in_time = is_to_come && first_filler.is_none();
+        let claimed_bytes = if may_come_in_time { 0 } else { cache.plan().limit() / AHEAD_DISK_DIVISOR };
+        let (mut bytes, mut pinned) = (0, Vec::new());
+        for ahead in in_reading_order.take(most).filter(is_unread) {
             let (next, plan) = (slice.samples[ahead], cache.plan());
             if !is_to_come && slice.is_of_a_later_leg(ahead, discards, plan) {
                 continue;
             }
             let size = cache.sizes().bounds(next).1;
             bytes += size;
-            if ahead > position && (bytes > AHEAD_BYTES || !plan.has_room_to_pin(size)) {
+            let has_room = bytes <= claimed_bytes || (!is_again && plan.has_room_to_pin(size));
+            if ahead != position && (bytes > AHEAD_BYTES || !has_room) {
                 break;
             }
             if is_to_come && !plan.holds(next) {
                 cache.stop_awaiting(next);
             }
             cache.pin(next);
+            pinned.push(ahead);
         }
-        self.progress = StreamProgress::of(cache);
-        make_room_for(position, slice, discards, &mut self.cramped_reads, cache)
+        if first_filler.is_some() {
+            let just_pinned = BTreeSet::from_iter(pinned.iter().map(|&it| slice.samples[it]));
+            let old = self.fillers.note_fetch(&pinned).into_iter().filter(|&it| it >= slice.begun);
+            old.map(|it| slice.samples[it])
+                .filter(|it| !just_pinned.contains(it))
+                .for_each(|it| cache.unpin(it));
+        }
+    }
+
+    /// Lets go of the samples that will be read last, until all that is pinned fits. They are fetched in their turn.
+    fn make_room_for(
+        &mut self,
+        position: usize,
+        slice: ArrivingSlice,
+        discards: &Discards,
+        cache: &mut SampleCache,
+    ) -> Admission {
+        let sample = slice.samples[position];
+        let never_discards = !discards.has_heard_any() && cache.plan().holds(slice.samples[0]);
+        if never_discards && !cache.plan().has_room_to_pin(0) {
+            self.cramped_reads.insert(position);
+        }
+        if never_discards && self.cramped_reads.len() > FIRST_BATCH_SAMPLES {
+            cache.unpin(sample);
+            return Admission::NoRoom;
+        }
+        let end = slice.samples.len();
+        let (in_turn, fillers) = slice.samples.split_at(self.fillers.first_if_among(end).unwrap_or(end));
+        cache.unpin_until_all_fits(in_turn.iter().rev().chain(fillers).copied().filter(|&it| it != sample));
+        Admission::Answer
     }
 }
 
@@ -200,30 +271,9 @@ impl StreamProgress {
     }
 }
 
-/// Lets go of the samples that will be read last, until all that is pinned fits. They are fetched in their turn.
-fn make_room_for(
-    position: usize,
-    slice: ArrivingSlice,
-    discards: &Discards,
-    cramped_reads: &mut BTreeSet<usize>,
-    cache: &mut SampleCache,
-) -> Admission {
-    let sample = slice.samples[position];
-    let never_discards = !discards.has_heard_any() && cache.plan().holds(slice.samples[0]);
-    if never_discards && !cache.plan().has_room_to_pin(0) {
-        cramped_reads.insert(position);
-    }
-    if never_discards && cramped_reads.len() > FIRST_BATCH_SAMPLES {
-        cache.unpin(sample);
-        return Admission::NoRoom;
-    }
-    cache.unpin_until_all_fits(slice.samples.iter().rev().copied().filter(|&other| other != sample));
-    Admission::Answer
-}
-
 #[cfg(test)]
 mod tests {
-    use reshuffle_plan::Share;
+    use reshuffle_plan::{Budget, Share, SizeProfile};
     use reshuffle_store::MemoryDisk;
 
     use super::*;
@@ -233,7 +283,7 @@ mod tests {
     fn a_read_of_a_later_round_is_fetched_once_a_rounds_worth_has_passed_it() {
         let (mut rig, samples) =
             (Rig::new(MemoryDisk::new(), 80, 100), Vec::from_iter((0..80).map(SampleId)));
-        let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
+        let (mut rounds, mut discards) = (Rounds::default(), Discards::restored(Default::default()));
         rounds.set_first_read(Some(70));
         for arrival in 0..=20 {
             let slice = ArrivingSlice {
@@ -250,7 +300,7 @@ mod tests {
             }
             rig.deliver(arrival, 0);
             rounds.follow(ms(1000 * arrival), slice, false, &discards, &mut rig.cache);
-            let waits = matches!(rounds.admit(70, slice, &discards, &mut rig.cache), Admission::Wait);
+            let waits = matches!(rounds.admit(70, slice, &mut discards, &mut rig.cache), Admission::Wait);
             assert_eq!(waits, arrival < 20);
         }
     }
@@ -260,8 +310,59 @@ mod tests {
         let (mut rig, samples) = (Rig::new(MemoryDisk::new(), 2, 100), [0, 1].map(SampleId));
         let mut rounds = Rounds { first_read: Some(1), passing_records: 1000, ..Rounds::default() };
         let slice = ArrivingSlice { samples: &samples, begun: 1, early: &[], open_round_start: None };
-        let admission = rounds.admit(1, slice, &Discards::restored(Default::default()), &mut rig.cache);
+        let admission = rounds.admit(1, slice, &mut Discards::restored(Default::default()), &mut rig.cache);
         assert!(matches!(admission, Admission::Wait));
+    }
+
+    /// A disk for 160 samples, which is full of positions 200 to 359 of 1000. Trainers have discarded those before.
+    fn full_disk(samples: &[SampleId]) -> (Rig, Discards) {
+        let mut rig = Rig::new(MemoryDisk::new(), 1000, 100);
+        rig.follow(Share { has_rounds: true, ..layout((280..360).map(|sample| (sample, 0))) }, 16_000, &[]);
+        rig.settle();
+        for sample in 200..360 {
+            rig.cache.pin(SampleId(sample));
+            rig.deliver(sample, 0);
+        }
+        let mut discards = Discards::default();
+        discards.follow(Default::default(), samples, Default::default());
+        discards.queue(&Vec::from_iter(0..200), samples.len());
+        discards.apply_queued(samples, &mut rig.cache);
+        (rig, discards)
+    }
+
+    #[test]
+    fn discarded_samples_that_are_read_again_come_in_runs() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 360, early: &[], open_round_start: None };
+        let ((mut rig, mut discards), mut rounds) = (full_disk(&samples), Rounds::default());
+        let misses = Vec::from_iter((100..130).filter(|&position| {
+            let is_miss = !rig.cache.plan().is_pinned(samples[position]);
+            rounds.admit(position, slice, &mut discards, &mut rig.cache);
+            is_miss
+        }));
+        assert_eq!(misses, [100, 101, 103, 107, 115, 125]);
+    }
+
+    #[test]
+    fn fillers_are_fetched_at_once_and_backwards() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 360, early: &[], open_round_start: None };
+        let ((mut rig, mut discards), mut rounds) = (full_disk(&samples), Rounds::default());
+        rounds.fillers.begin_at(900);
+        assert!(matches!(rounds.admit(999, slice, &mut discards, &mut rig.cache), Admission::Answer));
+        assert_eq!(rig.cache.plan().pinned(), [&samples[200..350], &samples[990..]].concat());
+    }
+
+    #[test]
+    fn a_read_gets_room_on_a_file_system_that_is_smaller_than_the_budget() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let (sizes, held) = (SizeProfile::of(1000, |_| 100), (0..10_u64).map(|it| (it.into(), 100)));
+        let (share, pinned) = (Share { has_rounds: true, ..Share::NONE }, (0..11).map(SampleId));
+        let mut plan = DiskPlan::new(share, &sizes, Budget::Fixed(16_000), held, pinned, 0);
+        plan.pin(samples[10]);
+        plan.set_capacity(1000);
+        plan.unpin_until_all_fits(samples.iter().rev().copied());
+        assert!(plan.make_room(samples[10], 100).is_some());
     }
 
     #[test]
@@ -271,11 +372,11 @@ mod tests {
         rig.settle();
         let slice =
             ArrivingSlice { samples: &[0, 1, 2].map(SampleId), begun: 3, early: &[], open_round_start: None };
-        let (mut rounds, discards) = (Rounds::default(), Discards::restored(Default::default()));
+        let (mut rounds, mut discards) = (Rounds::default(), Discards::restored(Default::default()));
         let mut wait_for = |positions: &[usize], rig: &mut Rig| {
             rig.cache.set_awaited_by_reads(positions.iter().map(|&it| slice.samples[it]).collect());
             for &position in positions {
-                rounds.admit(position, slice, &discards, &mut rig.cache);
+                rounds.admit(position, slice, &mut discards, &mut rig.cache);
             }
         };
         for arrival in [2, 1] {
