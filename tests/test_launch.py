@@ -507,15 +507,20 @@ def test_a_standby_does_not_add_a_newcomer_that_was_removed_before_its_command_b
     assert "w3" not in members_at(masters)
 
 
-def test_a_newcomer_that_was_removed_leaves_and_may_come_again(site, corpus):
+def test_a_newcomer_that_was_removed_leaves_and_comes_again_only_once_it_is_added(site, corpus):
     machines, newcomer, masters = remove_a_newcomer_unseen_by_a_standby(site, corpus)
     for machine in (machines[1], newcomer):
         machine.process.send_signal(signal.SIGCONT)
     # Its command may have begun just before the pause.
     wait_until(lambda: newcomer.process.poll() == 2 or "keep-command" in newcomer.nodes(), "it has left")
     newcomer.cut_power()
-    again = site.start("d", "--machines", "3:4", "--machine-rank", 3, "--masters", 2)
-    wait_until(lambda: "w3" in members_at(masters), "it is a member again")
+    line = ["d", "--machines", "3:4", "--machine-rank", 3, "--masters", 2]
+    rebooted = site.start(*line)
+    wait_until(lambda: rebooted.process.poll() or "w3" in members_at(masters), "it is turned away or added")
+    assert "w3" not in members_at(masters)
+    assert_refused_by_all([rebooted], "an operator has removed this machine")
+    subprocess.run(["reshuffle", "members", masters, "add", "w3"], check=True)
+    again = site.start(*line)
     train([*machines, again], 1, corpus)
 
 

@@ -109,7 +109,11 @@ fn exit_code() -> u8 {
 }
 
 fn parse() -> anyhow::Result<Cli> {
-    let argv = std::env::args_os().collect();
+    let argv = Vec::from_iter(std::env::args_os());
+    if argv.get(1).is_some_and(|verb| verb == "run") {
+        // SAFETY: no thread has been started yet.
+        unsafe { reshuffle_launch::inherited::forget_place() };
+    }
     let line = settings::CommandLine::complete(Cli::command(), argv, &|name| std::env::var_os(name))?;
     Cli::try_parse_from(&line.argv).map_err(|error| match line.origin_of(&error) {
         Some(origin) => flag_error(&error).context(origin.to_owned()),

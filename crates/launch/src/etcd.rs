@@ -11,7 +11,7 @@ use super::{
     Launch,
     earlier::{Earlier, GONE_AFTER},
     masters::{self, Asker, Reply},
-    rendezvous::protocol::{Job, LastLaunch, Preparation, Recorded, Start},
+    rendezvous::protocol::{Job, LastLaunch, Predecessor, Preparation, Recorded, Start},
 };
 
 impl Launch {
@@ -19,9 +19,9 @@ impl Launch {
     pub(super) fn look_in_etcd(
         &self,
         job: Job,
-        Preparation { machines, known_launches, earlier_jobs, .. }: &Preparation,
+        Preparation { known_launches, earlier_jobs, .. }: &Preparation,
         stranger: &mut Stranger,
-    ) -> Result<Result<Option<Recorded>, String>> {
+    ) -> Result<Result<Option<Decisions>, String>> {
         let (etcd, former_name) = (self.args.etcd_of(job.id)?, self.args.former_name_in_etcd(job.id));
         let former_keys = former_name.as_ref().map(|name| self.args.etcd_under(name)).transpose()?;
         let mut held = earlier_jobs.iter().filter(|it| it.job == job).peekable();
@@ -49,7 +49,7 @@ impl Launch {
             if let Some(awaited) = stranger.objection(self, etcd, writer, is_strange)? {
                 return Ok(Err(awaited));
             }
-            Ok(Ok(record.and_then(|it| Recorded::of(&it, *machines))))
+            Ok(Ok(record))
         };
         let found = look().unwrap_or_else(|line: String| Err(format!("etcd; {line}")));
         if would_lose_changes && !self.args.new_job {
@@ -144,8 +144,15 @@ pub fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
     Ok(etcd.at_any_member(Etcd::record)?.and_then(|saved| Some(saved.holder.record()?.payload.clone())))
 }
 
+impl Predecessor {
+    pub fn of(Decisions { roster, .. }: &Decisions) -> Self {
+        let workers = roster.members.names().iter().chain(&roster.removed).cloned().collect();
+        Self { launch: roster.launch.id, workers }
+    }
+}
+
 impl Recorded {
-    fn of(state: &Decisions, machines: usize) -> Option<Self> {
+    pub fn of(state: &Decisions, machines: usize) -> Option<Self> {
         let released = state.release.as_ref().map(|release| &release.members);
         let members =
             released.into_iter().chain([&state.roster.members]).find(|it| it.names().len() == machines)?;

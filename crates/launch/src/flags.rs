@@ -68,9 +68,9 @@ pub struct LaunchFlags {
     /// How many of the machines run a sender. With 0, start senders elsewhere
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub senders: u8,
-    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    pub relays: u8,
+    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as --masters]
+    #[arg(long, value_name = "N")]
+    pub relays: Option<u8>,
     /// How many run a master. One leads and the others stand by
     // With standbys the job outlives its master's machine: with three, the next epoch was read 4.2 s after
     // the head lost power, at --evict-after 2s (journal/one-line-on-every-machine.md). Off, since such a

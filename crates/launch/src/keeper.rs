@@ -112,6 +112,8 @@ pub struct Keeper {
     /// The process groups of `run`, and of the children that its process had before it was `run`.
     scripts_groups: Vec<Option<Pid>>,
     seen_awake_at: Instant,
+    /// The command's processes, each after its parent, while they are kept from running.
+    held: Vec<Pid>,
 }
 
 impl Keeper {
@@ -134,6 +136,7 @@ impl Keeper {
             mark: format!("{RUN_VARIABLE}={id}"),
             scripts_groups,
             seen_awake_at: Instant::now(),
+            held: Vec::new(),
         })
     }
 
@@ -142,7 +145,29 @@ impl Keeper {
         _ = (&self.signals).write_all(&[signal.as_raw() as u8]);
     }
 
+    /// Pauses all of the command's processes. To repeat it catches any that was being started, or has been woken.
+    pub fn hold(&mut self) {
+        let mut generation = vec![Pid::from_child(&self.process)];
+        self.held.clear();
+        // A parent that is paused reaps no child, so no id passes to another process.
+        while !generation.is_empty() {
+            generation = children_of(generation).collect();
+            generation.iter().for_each(|&process| _ = kill_process(process, Signal::STOP));
+            self.held.extend(&generation);
+        }
+    }
+
+    pub fn release(&mut self) {
+        self.signal_the_held(Signal::CONT);
+    }
+
+    fn signal_the_held(&mut self, signal: Signal) {
+        self.held.drain(..).rev().for_each(|process| _ = kill_process(process, signal));
+    }
+
     pub fn kill(&mut self) {
+        // The kernel would wake them as they lose their keeper.
+        self.signal_the_held(Signal::KILL);
         _ = self.process.kill();
     }
 
@@ -278,12 +303,15 @@ fn group_of(process: Pid) -> Option<Pid> {
 }
 
 fn children() -> impl Iterator<Item = Pid> {
-    let own = std::process::id().to_string();
+    children_of(vec![getpid()])
+}
+
+fn children_of(parents: Vec<Pid>) -> impl Iterator<Item = Pid> {
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
         let stat = fs::read(entry.path().join("stat")).ok()?;
         // After the name, which may hold anything, come the state and the parent.
-        let is_ours = String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(1)? == own;
-        is_ours.then_some(pid)
+        let parent = String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?;
+        parents.contains(&Pid::from_raw(parent)?).then_some(pid)
     })
 }

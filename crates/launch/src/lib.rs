@@ -3,11 +3,12 @@
 //! | module | its part |
 //! |---|---|
 //! | `flags` | what the user has asked for |
-//! | `place` | how many machines the launcher names, and where they meet |
+//! | `place`, `inherited` | how many machines the launcher names, and where they meet |
 //! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
+//! | `fence` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -19,8 +20,10 @@
 
 mod earlier;
 mod etcd;
+mod fence;
 mod flags;
 mod folder;
+pub mod inherited;
 mod job;
 pub mod keeper;
 mod last_launch;
@@ -62,10 +65,13 @@ use self::{
     meeting::Meeting,
     place::Place,
     rendezvous::protocol::{Job, LastLaunch, NodeKind, Origin, Stage, Start},
+    replace::REPLACED,
     session::Session,
 };
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
+/// A line with `--replace` that has joined a launch, and sees that replaced within this, was typed for the new one.
+const TYPED_TOGETHER_WITHIN: Duration = Duration::from_secs(120);
 
 pub struct Launch {
     args: LaunchFlags,
@@ -102,9 +108,11 @@ impl Launch {
     /// Returns the command's exit code.
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
-        let (mut signals, mut recorded, mut has_begun) = (None, None, false);
+        let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
+        let mut joined_at = None;
         let outcome = self.await_start(&mut meeting).and_then(|(start, clearing, unkept)| {
             meeting.share = None;
+            joined_at = Some(Instant::now());
             let record = self.record_of(&start);
             if start.is_head {
                 self.warn_of_lost_changes(&start);
@@ -132,10 +140,11 @@ impl Launch {
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
-            has_begun = session.has_begun();
+            (has_begun, was_signalled) = (session.has_begun(), session.was_signalled());
             self.name_the_offset(&start, |_, _| matches!(outcome, Ok(0)));
             outcome
         });
+        let ended_at = Instant::now();
         let Meeting { mut attendee, head, .. } = meeting;
         attendee.leave(
             outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
@@ -149,10 +158,24 @@ impl Launch {
         while head.as_ref().is_some_and(|head| !head.is_finished()) && Instant::now() < deadline {
             attendee.next();
         }
-        if outcome.is_err() && attendee.is_to_start_over() && !has_begun {
+        let has_joined_the_wrong_one = self.args.replace
+            && !was_signalled
+            && attendee.came_late()
+            && joined_at.is_none_or(|at| ended_at < at + TYPED_TOGETHER_WITHIN)
+            && !self.folder.is_asked_for();
+        let cause = match &outcome {
+            Err(_) if attendee.is_to_start_over() && !has_begun => {
+                Some("a machine was lost as the launch began; launching again with those that are left")
+            }
+            Err(error) if has_joined_the_wrong_one && error.to_string().ends_with(REPLACED) => Some(
+                "this machine had joined the launch that is being replaced; launching again with the new one",
+            ),
+            _ => None,
+        };
+        if let Some(cause) = cause {
             Signals::hand_over();
             let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
-            return stop.map_or_else(start_over, |signal| Ok(signal.exit_code()));
+            return stop.map_or_else(|| start_over(cause), |signal| Ok(signal.exit_code()));
         }
         outcome
     }
@@ -235,8 +258,8 @@ impl Launch {
 }
 
 /// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
-fn start_over() -> Result<u8> {
-    logging::warning("a machine was lost as the launch began; launching again with those that are left");
+fn start_over(cause: &str) -> Result<u8> {
+    logging::warning(cause);
     Err(Command::new(host::program()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
 }
 

@@ -424,8 +424,8 @@ impl Launch {
         Ok(())
     }
 
-    /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
-    pub(super) fn prepare_master_again(self: &Arc<Self>, start: &Start, number: usize) -> Result<()> {
+    /// For a machine that takes the place of a master's in a running launch.
+    pub(super) fn check_may_run_master(&self, start: &Start, number: usize) -> Result<()> {
         let port = start.masters.get(number).context("the head names no such master")?.port();
         ensure!(claim_port(port)? == port, "port {port} is in use");
         let dir = self.folder.node_dir(Role::Master);
@@ -435,6 +435,11 @@ impl Launch {
         if let Some(error) = FileLedger::read(&dir).err().filter(|it| it.kind() != ErrorKind::InvalidData) {
             bail!("cannot read the record in {}: {error}", dir.display());
         }
+        Ok(())
+    }
+
+    /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
+    pub(super) fn keep_manifest_late(self: &Arc<Self>, start: &Start) -> Result<()> {
         let job = self.args.job.resuming(Some(start.job.scheme));
         let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {

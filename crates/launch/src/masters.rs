@@ -52,13 +52,23 @@ pub struct Asker {
 /// Asks each master about a job's launch.
 pub fn call(
     masters: &[SocketAddr],
+    launch: (JobId, LaunchId),
+    asker: Asker,
+    security: &Security,
+) -> Vec<Reply> {
+    call_within(masters, launch, asker, security, ASK_WITHIN)
+}
+
+fn call_within(
+    masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
     Asker { worker, joining, has_ended }: Asker,
     security: &Security,
+    timeout: Duration,
 ) -> Vec<Reply> {
     let request = ToMaster::AskLaunch { launch, worker, joining, has_ended };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
-    let answers = operator::ask_all(&masters, &request, security, ASK_WITHIN);
+    let answers = operator::ask_all(&masters, &request, security, timeout);
     let replies = answers.into_iter().map(|answer| match answer {
         Ok(Order::Launch(report)) if report.launch == launch && report.job.is_none_or(|it| it == job) => {
             Reply::Report(report)
@@ -72,10 +82,14 @@ pub fn call(
     replies.collect()
 }
 
+/// The pause between two questions: the one that is `wanted`, or a longer one in a large launch.
+pub fn pause_among(machines: u32, wanted: Duration) -> Duration {
+    wanted.max(PAUSE_FOR_EACH_MACHINE * machines)
+}
+
 impl LastLaunch {
-    /// The pause between two questions: the one that is `wanted`, or a longer one in a large launch.
     pub fn pause(&self, wanted: Duration) -> Duration {
-        wanted.max(PAUSE_FOR_EACH_MACHINE * self.members.count())
+        pause_among(self.members.count(), wanted)
     }
 
     pub fn master_addresses(&self) -> Vec<String> {
@@ -95,6 +109,11 @@ impl LastLaunch {
     /// One reply for each master.
     pub fn call_masters(&self, security: &Security, asker: Asker) -> Vec<Reply> {
         call(&self.masters, (self.job.id, self.id), asker, security)
+    }
+
+    /// Likewise, in nobody's name.
+    pub fn probe_masters(&self, security: &Security, timeout: Duration) -> Vec<Reply> {
+        call_within(&self.masters, (self.job.id, self.id), Asker::default(), security, timeout)
     }
 
     /// Tells the others that the masters with these numbers are gone for good, which takes the operator's credentials.

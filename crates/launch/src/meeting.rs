@@ -175,7 +175,11 @@ impl Launch {
             machines: self.place.machines,
             masters: args.masters.into(),
             senders: args.senders.into(),
-            relays: if args.job.transport == Transport::Relay { args.relays.into() } else { 0 },
+            relays: if args.job.transport == Transport::Relay {
+                args.relays.unwrap_or(args.masters).into()
+            } else {
+                0
+            },
             members: self.members.clone(),
             job: [args.job_name.to_args(), corpus, self.corpus().selection.to_args(), args.job.to_args()]
                 .concat(),

@@ -35,7 +35,7 @@ impl Newcomers {
             !roll.ended.contains(name) && (status.members.contains(name) || places.next().is_some())
         };
 
-        let mut joining = Vec::new();
+        let (mut joining, mut returning) = (Vec::new(), Vec::new());
         for machine in
             roll.joined.iter().filter(|it| before.contains(&it.id) && !self.recorded.contains(&it.id))
         {
@@ -44,13 +44,22 @@ impl Newcomers {
             let is_due = status.members.contains(name)
                 || live.contains(name)
                 || machine.has_nodes && status.evicted.contains(name);
-            if is_due && fits(name) {
+            if machine.returns {
+                if is_due && status.evicted.contains(name) && fits(name) {
+                    returning.push(name.clone());
+                }
+            } else if is_due && fits(name) {
                 joining.push((name.clone(), machine.id));
             }
         }
-        let is_back = |name: &&String| live.contains(name) && joining.iter().all(|(joins, _)| joins != *name);
+        let is_back = |name: &&String| {
+            live.contains(name)
+                && !returning.contains(name)
+                && joining.iter().all(|(joins, _)| joins != *name)
+        };
         let evicted = status.evicted.iter().filter(|_| !self.count.is_fixed());
-        let returning: Vec<_> = evicted.filter(is_back).filter(|name| fits(name)).cloned().collect();
+        let woken = Vec::from_iter(evicted.filter(is_back).filter(|name| fits(name)).cloned());
+        returning.extend(woken);
         (!joining.is_empty() || !returning.is_empty()).then_some(ToMaster::TakeIn { joining, returning })
     }
 

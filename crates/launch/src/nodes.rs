@@ -39,6 +39,8 @@ struct Supervised {
     pause: Duration,
     /// When it last died other than by refusing its input.
     died_at: Option<Instant>,
+    /// The launch has been doing without it, so no refusal of its ends that.
+    is_dispensable: bool,
 }
 
 enum State {
@@ -67,7 +69,8 @@ impl Nodes {
                 ..Default::default()
             };
             let state = State::Down { until: Instant::now() };
-            let mut node = Supervised { entry, state, pause: FIRST_PAUSE, died_at: None };
+            let is_dispensable = start.is_late() && matches!(role, Role::Sender | Role::Relay);
+            let mut node = Supervised { entry, state, pause: FIRST_PAUSE, died_at: None, is_dispensable };
             if start.is_late() {
                 node.mark_as_rejoining();
             }
@@ -124,7 +127,11 @@ impl Supervised {
                 self.died_at = Some(now);
                 line
             }
-            Err(error) if self.died_at.is_some_and(|at| now < at + bear_refusals_for) => format!("{error:#}"),
+            Err(error)
+                if self.is_dispensable || self.died_at.is_some_and(|at| now < at + bear_refusals_for) =>
+            {
+                format!("{error:#}")
+            }
             Err(error) => return Err(error),
         };
         logging::warning(&format!("{line}; starting {} again", self.entry.name));

@@ -21,7 +21,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
-    masters::{ASK_WITHIN, Asker},
+    masters::{ASK_WITHIN, Asker, Reply},
     newcomers::Newcomers,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
 };
@@ -46,6 +46,8 @@ pub struct Situation {
 /// What the launch's masters have said.
 pub struct Look {
     pub reports: Vec<LaunchReport>,
+    /// The number of the one that leads.
+    pub leader: Option<usize>,
     /// Only a master's machine may read it.
     pub status: Option<Status>,
     /// They have been told that the command has ended.
@@ -63,7 +65,7 @@ impl Lookout {
         let mut operator =
             start.roles.has(NodeKind::Master).then(|| Operator::new(launch, start)).transpose()?;
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
-        let (situation, joining) = (shared.clone(), start.joining);
+        let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
         thread::spawn(move || {
             let (mut pause, mut has_told_of_end) = (FIRST_PAUSE, false);
             for turn in 0.. {
@@ -79,9 +81,11 @@ impl Lookout {
                 }
                 has_told_of_end = now.has_ended;
                 let asker = Asker { joining, has_ended: now.has_ended, ..record.asker() };
+                let replies = record.call_masters(&security, asker);
                 let look = Look {
                     has_told_of_end,
-                    reports: record.ask_masters(&security, asker),
+                    reports: replies.iter().filter_map(Reply::report).cloned().collect(),
+                    leader: replies.iter().position(|it| it.report().is_some_and(|report| report.leads)),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
                 if send.send(look).is_err() {

@@ -26,7 +26,10 @@ use super::{
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
         Attendee,
-        protocol::{EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recipe, Stage, Start},
+        protocol::{
+            EarlierJob, FromHead, Job, LastLaunch, NodeKind, Predecessor, Preparation, Recipe, Recorded,
+            Stage, Start,
+        },
     },
     wait::{ASK_AGAIN_AFTER, FIRST_NOTICE_AFTER, Wait},
 };
@@ -68,7 +71,10 @@ impl Launch {
     ) -> Result<(Start, Clearing, Option<Manifest>)> {
         let mut found = Findings::default();
         let mut start = self.await_the_others(meeting, &mut found)?;
-        let offered = start.roles.0.pop_if(|(kind, _)| start.joining.is_some() && *kind == NodeKind::Master);
+        // A machine that comes late has not read the corpus, and can do without the nodes that need that.
+        let is_late = start.is_late();
+        let offered =
+            Vec::from_iter(start.roles.0.extract_if(.., |(kind, _)| is_late && *kind != NodeKind::Relay));
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.request(), &start)?;
@@ -94,7 +100,7 @@ impl Launch {
                 || record.ask_masters(&self.security, record.asker()).iter().any(|it| !it.is_worker_silent);
             self.wait_while(&mut meeting.attendee, &record, || Ok(is_heard().then(|| awaited.clone())))?;
         }
-        if clearing != Clearing::Keep && !start.roles.has(NodeKind::Master) || offered.is_some() {
+        if clearing != Clearing::Keep && !start.roles.has(NodeKind::Master) || !offered.is_empty() {
             let awaited = format!("a master to answer, at {}", start.master_list());
             self.wait_while(&mut meeting.attendee, &record, || {
                 let mut reports =
@@ -108,15 +114,29 @@ impl Launch {
                 Ok(reports.is_empty().then(|| awaited.clone()))
             })?;
         }
-        if let Some((_, number)) = offered {
-            match self.prepare_master_again(&start, number) {
-                Ok(()) => start.roles.0.push((NodeKind::Master, number)),
-                Err(error) => {
-                    logging::warning(&format!("this machine's master is not started again: {error:#}"))
+        self.take_on(&offered, &mut start);
+        Ok((start, clearing, found.unkept))
+    }
+
+    /// Adds to the roles of a machine that has come late those of the `offered` ones that it can fill.
+    fn take_on(self: &Arc<Self>, offered: &[(NodeKind, usize)], start: &mut Start) {
+        let mut manifest = None;
+        for kind in [NodeKind::Master, NodeKind::Sender] {
+            let Some(&(_, number)) = offered.iter().find(|(it, _)| *it == kind) else { continue };
+            let outcome = match kind {
+                NodeKind::Master => self.check_may_run_master(start, number),
+                _ if number < self.settings().senders => Ok(()),
+                _ => continue,
+            };
+            let cause_of = |outcome: Result<()>| outcome.err().map(|error| format!("{error:#}"));
+            let lack = || manifest.get_or_insert_with(|| cause_of(self.keep_manifest_late(start))).clone();
+            match cause_of(outcome).or_else(lack) {
+                None => start.roles.0.push((kind, number)),
+                Some(cause) => {
+                    logging::warning(&format!("this machine's {} is not started again: {cause}", kind.role()))
                 }
             }
         }
-        Ok((start, clearing, found.unkept))
     }
 
     fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
@@ -292,7 +312,8 @@ impl Launch {
             job,
             master_port: found.master_port,
             round: *round,
-            recorded,
+            recorded: recorded.as_ref().and_then(|it| Recorded::of(it, *machines)),
+            predecessor: recorded.as_ref().map(Predecessor::of),
             recipe: Some(Recipe::of(manifest)),
             given_up,
         }))

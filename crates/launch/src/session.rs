@@ -18,6 +18,8 @@ use rustix::process::{Signal, geteuid};
 
 use super::{
     Launch,
+    fence::{self, Fence, Permit},
+    inherited,
     keeper::{Keeper, Signals},
     nodes::Nodes,
     operator::{Look, Lookout, Situation},
@@ -25,6 +27,7 @@ use super::{
         Attendee,
         protocol::{FromHead, LastLaunch, NodeKind, Stage, Start},
     },
+    replace::REPLACED,
     stall::Stalls,
     wait::Wait,
 };
@@ -36,6 +39,9 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
+/// How long a command that is paused, and is told to stop, waits for a permit before it is killed.
+const PERMIT_FOR_A_SAVE_WITHIN: Duration = Duration::from_secs(10);
+const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// The nodes are killed when it is dropped.
 pub struct Session<'a> {
@@ -48,6 +54,13 @@ pub struct Session<'a> {
     lookout: Lookout,
     situation: Situation,
     stalls: Stalls,
+    fence: Option<Fence>,
+    /// When the command was last paused, while it has no permit.
+    held_at: Option<Instant>,
+    /// When this process was last told to stop.
+    signalled_at: Option<Time>,
+    /// Its master leads, and the machine of the first is not there to write the report.
+    inherits_the_report: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
@@ -65,7 +78,10 @@ impl<'a> Session<'a> {
         attendee: &'a mut Attendee,
         signals: &'a mut Signals,
     ) -> Result<Self> {
-        attendee.report(Stage::Started { has_master: start.roles.has(NodeKind::Master) });
+        attendee.report(Stage::Started {
+            has_master: start.roles.has(NodeKind::Master),
+            has_sender: start.roles.has(NodeKind::Sender),
+        });
         let place = match start.machines {
             1 => format!("{}, the only worker", start.worker),
             workers => format!("{} of {workers} workers", start.worker),
@@ -87,6 +103,10 @@ impl<'a> Session<'a> {
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation::default(),
             stalls: Stalls::new(launch, start),
+            fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
+            held_at: None,
+            signalled_at: None,
+            inherits_the_report: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
             others_ran_at: Time::ZERO,
             have_all_ended: false,
@@ -99,28 +119,50 @@ impl<'a> Session<'a> {
         self.situation.has_begun
     }
 
-    /// Returns the command's exit code.
-    pub fn run(&mut self) -> Result<u8> {
+    pub fn was_signalled(&self) -> bool {
+        self.signalled_at.is_some()
+    }
+
+    /// Waits until the command may start. Returns an exit code if a signal comes first.
+    fn await_turn(&mut self) -> Result<Option<u8>> {
         // A command that started sooner could fail and take its worker away before the launch has taken effect, or
         // be told that it is no member.
         let mut wait = Wait::new(self.launch.args.launch_timeout);
-        while let Some(awaited) = &self.awaited {
-            wait.go_on(awaited)?;
+        let handover = self.start.takes_over_from.map_or(Duration::ZERO, fence::handover_time);
+        let (mut handover_wait, mut took_effect_at) = (Wait::new(Duration::MAX), None);
+        loop {
+            if let Some(awaited) = &self.awaited {
+                wait.go_on(awaited)?;
+            } else if took_effect_at.get_or_insert_with(Instant::now).elapsed() < handover {
+                wait = Wait::new(self.launch.args.launch_timeout);
+                handover_wait.go_on("any command that is left of an earlier launch to stand still")?;
+            } else if self.permit() != Permit::Valid {
+                wait.go_on("a master or etcd to confirm that this launch is the job's latest")?;
+            } else {
+                return Ok(None);
+            }
             self.tend()?;
             ensure!(!self.attendee.is_dismissed(), "the launch has ended before this machine could begin");
             if let Some(signal) = self.signals.pending().find(|signal| signal.is_to_stop()) {
-                return Ok(signal.exit_code());
+                return Ok(Some(signal.exit_code()));
             }
+        }
+    }
+
+    /// Returns the command's exit code.
+    pub fn run(&mut self) -> Result<u8> {
+        if let Some(code) = self.await_turn()? {
+            return Ok(code);
         }
         (self.situation.has_begun, self.situation.is_command_running) = (true, true);
         self.attendee.report(Stage::Running);
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         let outcome = match self.await_command(&mut keeper) {
-            Ok(Ending { code, was_signalled: false }) => {
+            Ok(code) if self.was_signalled() => Ok(code),
+            Ok(code) => {
                 self.serve_the_others(code);
                 Ok(code)
             }
-            Ok(Ending { code, was_signalled: true }) => Ok(code),
             Err(error) => {
                 self.attendee.report(Stage::Broken(format!("{error:#}")));
                 self.stop_command(keeper)?;
@@ -135,7 +177,11 @@ impl<'a> Session<'a> {
     }
 
     fn report_path(&self) -> Option<&'a Path> {
-        self.launch.args.report.as_deref().filter(|_| self.start.roles.has_first_master())
+        self.launch
+            .args
+            .report
+            .as_deref()
+            .filter(|_| self.start.roles.has_first_master() || self.inherits_the_report)
     }
 
     fn ask_for_status(&mut self) {
@@ -162,6 +208,9 @@ impl<'a> Session<'a> {
     fn variables(&self) -> Result<Vec<(&'static str, String)>> {
         let mut variables = self.launch.place.variables_for_torchrun();
         variables.retain(|(name, _)| env::var_os(name).is_none());
+        variables.push(("RESHUFFLE_MACHINES", self.start.machines.to_string()));
+        variables.push(("RESHUFFLE_MACHINE_RANK", self.start.rank.to_string()));
+        let mut variables = inherited::listed(variables);
         variables.push(("RESHUFFLE_SOCKET", path_text(&self.launch.folder.socket)?));
         // Lets ranks tell that they are of separate launches.
         variables.push(("RESHUFFLE_LAUNCH_ID", self.start.head.to_string()));
@@ -170,8 +219,6 @@ impl<'a> Session<'a> {
         // Ties a checkpoint to its job.
         variables.push(("RESHUFFLE_JOB_ID", self.start.job.id.to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
-        variables.push(("RESHUFFLE_MACHINES", self.start.machines.to_string()));
-        variables.push(("RESHUFFLE_MACHINE_RANK", self.start.rank.to_string()));
         Ok(variables)
     }
 
@@ -186,18 +233,29 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
+        ensure!(!self.fence.as_mut().is_some_and(Fence::has_a_successor), REPLACED);
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
         self.nodes.keep_running()?;
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
         let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
+        ensure!(!(look.reports.is_empty() && self.launch.folder.is_asked_for()), REPLACED);
         let verdict = self.stalls.verdict(self.attendee.now(), &look, &self.situation);
         self.take_look(look);
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
-    fn take_look(&mut self, Look { reports, status, has_told_of_end }: Look) {
+    fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
+        if let Some(report) = reports.iter().find(|report| report.leads) {
+            if self.start.is_head {
+                self.attendee.report_outsiders(report.outsiders.clone());
+            }
+            let is_first_away = self.situation.roll.lost_masters.contains(&0)
+                || self.start.beside_masters.first().is_some_and(|name| report.silent.contains(name));
+            self.inherits_the_report =
+                is_first_away && leader == self.start.roles.number_of(NodeKind::Master);
+        }
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
@@ -210,21 +268,58 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn await_command(&mut self, keeper: &mut Keeper) -> Result<Ending> {
-        let (mut was_signalled, mut failure) = (false, None);
+    fn permit(&mut self) -> Permit {
+        self.fence.as_mut().map_or(Permit::Valid, Fence::permit)
+    }
+
+    fn set_held(&mut self, keeper: &mut Keeper, is_held: bool) {
+        if is_held && self.held_at.is_none_or(|at| at.elapsed() >= HOLD_AGAIN_AFTER) {
+            keeper.hold();
+            if self.held_at.replace(Instant::now()).is_none() && self.permit() == Permit::Expired {
+                logging::warning(
+                    "the command is paused until a master or etcd answers, since a later launch may have begun",
+                );
+            }
+        } else if !is_held && self.held_at.take().is_some() {
+            keeper.release();
+            logging::notice("no later launch has begun, and the command goes on");
+        }
+    }
+
+    fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
+        let (mut was_stopping, mut failure) = (false, None);
         loop {
             if let Err(error) = self.tend() {
                 failure.get_or_insert((error, self.attendee.now()));
             }
             for received in self.signals.pending() {
                 keeper.signal(received.signal);
-                was_signalled |= received.is_to_stop();
+                if received.is_to_stop() {
+                    self.signalled_at = Some(self.attendee.now());
+                }
+            }
+            let told_ago = self.signalled_at.map(|at| self.attendee.now() - at);
+            let is_stopping = told_ago.is_some_and(|ago| ago < self.launch.args.launch_timeout);
+            if is_stopping != std::mem::replace(&mut was_stopping, is_stopping) {
+                self.attendee.report(if is_stopping { Stage::Stopping } else { Stage::Running });
+            }
+            // The masters may well leave before a last checkpoint is saved.
+            let may_save = is_stopping && self.held_at.is_none();
+            let permit = self.permit();
+            let is_held = permit == Permit::Revoked || permit == Permit::Expired && !may_save;
+            self.set_held(keeper, is_held);
+            if is_held && is_stopping && told_ago >= Some(PERMIT_FOR_A_SAVE_WITHIN) {
+                keeper.kill();
             }
             if let Some(code) = keeper.exit_code(self.nodes.pids())? {
-                return Ok(Ending { code, was_signalled });
+                return Ok(code);
             }
             // A command that has been told to stop may be saving a checkpoint. Or it has ignored that, long ago.
-            let grace = if was_signalled { self.launch.args.launch_timeout } else { Duration::ZERO };
+            let grace = if self.was_signalled() && !is_held {
+                self.launch.args.launch_timeout
+            } else {
+                Duration::ZERO
+            };
             if let Some((error, _)) = failure.take_if(|(_, since)| self.attendee.now() >= *since + grace) {
                 return Err(error);
             }
@@ -234,14 +329,19 @@ impl<'a> Session<'a> {
     /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
     /// to save as if the signal had come first.
     fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
-        keeper.signal(Signal::TERM);
+        if self.held_at.is_some() {
+            keeper.kill()
+        } else {
+            keeper.signal(Signal::TERM)
+        }
         let (began, mut patience) = (Instant::now(), STOP_WITHIN);
         while keeper.exit_code(self.nodes.pids())?.is_none() {
             self.attendee.next();
             if self.signals.pending().any(|signal| signal.is_to_stop()) {
+                self.signalled_at = Some(self.attendee.now());
                 patience = patience.max(self.launch.args.launch_timeout);
             }
-            if began.elapsed() >= patience {
+            if began.elapsed() >= patience || self.permit() == Permit::Revoked {
                 keeper.kill();
             }
         }
@@ -288,9 +388,4 @@ impl<'a> Session<'a> {
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience
     }
-}
-
-struct Ending {
-    code: u8,
-    was_signalled: bool,
 }

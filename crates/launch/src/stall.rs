@@ -13,6 +13,7 @@ use super::{
     Launch,
     operator::{Look, Situation},
     rendezvous::protocol::{Settings, Start},
+    replace::REPLACED,
 };
 
 /// A trainer that has only just asked may be about to give up by itself.
@@ -107,12 +108,12 @@ impl Stalls {
     /// Each with the time for which it must hold.
     fn reasons(&self, Look { reports, status, .. }: &Look, situation: &Situation) -> Vec<(String, Duration)> {
         if reports.iter().any(|report| report.is_replaced) {
-            return vec![("a later launch of this job has replaced this one".into(), Duration::ZERO)];
+            return vec![(REPLACED.into(), Duration::ZERO)];
         }
         // Any other wait for the command's start has a line of its own.
         if !situation.has_begun {
             let was_removed = reports.iter().any(|report| report.was_removed);
-            let line = "an operator has removed this machine from the job";
+            let line = "an operator has removed this machine from the job; `reshuffle members` can add its worker again";
             return was_removed.then(|| (line.into(), REMOVED_AFTER)).into_iter().collect();
         }
         if reports.is_empty() {
@@ -131,9 +132,20 @@ impl Stalls {
         };
         let mut reasons =
             status.as_ref().map(|status| self.why_trainers_wait(status, &ended, silent)).unwrap_or_default();
+        // Ranks that wait for it in a collective ask us for nothing.
+        let is_lost = |it: &&WorkerStatus| {
+            it.member
+                && it.presence != Presence::Live
+                && silent.contains(&it.name)
+                && !ended.contains(&&it.name)
+        };
+        for WorkerStatus { name, .. } in status.iter().flat_map(|it| &it.workers).filter(is_lost) {
+            reasons.push((format!("the machine of {name} is lost; {REMEDY}"), self.member_timeout));
+        }
         if situation.is_command_running && reports.iter().all(|report| report.is_worker_silent) {
             let line = "no master has heard this machine's worker for --launch-timeout; see its log";
-            reasons.push((line.into(), self.launch_timeout));
+            // Not before the others can have gone on without it.
+            reasons.push((line.into(), self.launch_timeout.max(self.member_timeout)));
         }
         // Only a master's machine sees what trainers wait for.
         if situation.is_head_silent && self.beside_masters.iter().all(|name| silent.contains(name)) {

@@ -144,6 +144,7 @@ impl Master {
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
             && joining.is_none_or(|id| roster.joinings.get(&worker) == Some(&id));
+        let leads = self.council.is_leading() && self.config.launch == Some(roster.launch.id);
         let changed =
             self.spec().filter(|it| joining.is_some() && !is_heard && it.has_changed_corpus()).cloned();
         let (job, notes) = (self.spec().map(|spec| spec.id()), &mut self.launch);
@@ -155,6 +156,8 @@ impl Master {
             job,
             launch: self.config.launch.unwrap_or_default(),
             awaited,
+            leads,
+            outsiders: roster.removed.clone(),
             is_worker_silent: !is_heard,
             silent: notes.survey.silent.clone(),
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),

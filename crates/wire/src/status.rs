@@ -99,6 +99,12 @@ pub struct LaunchReport {
     pub launch: LaunchId,
     /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
     pub awaited: Option<String>,
+    /// The launch has taken effect, and this master leads it.
+    #[serde(default)]
+    pub leads: bool,
+    /// Former members, however they have left.
+    #[serde(default)]
+    pub outsiders: Vec<String>,
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,

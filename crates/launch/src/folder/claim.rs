@@ -1,7 +1,7 @@
 //! Keeping other processes out of a machine's folder.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
     thread,
@@ -23,6 +23,9 @@ use crate::{
 pub const LOCK: &str = "run.lock";
 /// 0.1.0 takes only a folder that has this, and deletes its job if it reads the corpus otherwise.
 pub const OLD_LOCK: &str = "launch.lock";
+
+/// Asks the `run` whose socket it names to make way, if no master is left to ask that.
+pub const MAKE_WAY: &str = "make-way";
 
 /// A folder that neither another `run` nor any node holds, and what was in it.
 pub struct Claim {
@@ -61,7 +64,7 @@ impl Claim {
         );
         // A later note would be of a launch that has begun meanwhile.
         let earlier = read_last_launch(path);
-        let (mut wait, mut operator) = (Wait::new(args.launch_timeout), None);
+        let (mut wait, mut may_replace) = (Wait::new(args.launch_timeout), false);
         loop {
             let claim = Self::try_new(path)?;
             if claim.is_some() || !is_awaited() {
@@ -69,10 +72,16 @@ impl Claim {
             }
             wait.go_on(&awaited)?;
             if let Some(earlier) = &earlier {
-                if operator.is_none() {
-                    operator = args.operator_to_replace(earlier, &path.join(MANIFEST))?;
+                if !may_replace && args.may_replace(earlier, &path.join(MANIFEST))? {
+                    may_replace = true;
+                    _ = overwrite(
+                        &path.join(MAKE_WAY),
+                        earlier.socket.as_deref().unwrap_or_default().as_bytes(),
+                    );
                 }
-                operator.iter().for_each(|operator| earlier.ask_to_end(operator));
+                if may_replace && args.security.has(Role::Operator)? {
+                    earlier.ask_to_end(&args.security.load(&[Role::Operator])?);
+                }
             }
             thread::sleep(earlier.as_ref().map_or(ASK_AGAIN_AFTER, |it| it.pause(ASK_AGAIN_AFTER)));
         }
@@ -93,6 +102,7 @@ impl Claim {
                 |error| matches!(error, ClaimError::InUse),
             )?;
         }
+        _ = fs::remove_file(path.join(MAKE_WAY));
         Ok(Self { path: path.into(), contents: Contents::read(path), handle, _lock: lock })
     }
 }

@@ -41,7 +41,7 @@ use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
 
 pub use self::clearing::Clearing;
 use self::{
-    claim::{Claim, LOCK, OLD_LOCK},
+    claim::{Claim, LOCK, MAKE_WAY, OLD_LOCK},
     contents::{Contents, LAST_LAUNCH},
     unnamed::Choice,
 };
@@ -134,6 +134,11 @@ impl MachineFolder {
             self.path.display()
         );
         Ok(())
+    }
+
+    /// Whether a line with `--replace` waits for this folder.
+    pub fn is_asked_for(&self) -> bool {
+        fs::read_to_string(self.path.join(MAKE_WAY)).is_ok_and(|name| self.path.join(name) == self.socket)
     }
 
     pub fn last_launch(&self) -> Option<&LastLaunch> {

@@ -32,7 +32,7 @@ const LAST_REPORT_WITHIN: Duration = Duration::from_secs(1);
 pub struct Attendee {
     head: SocketAddr,
     probed_at: Instant,
-    stages: Sender<Stage>,
+    reports: Sender<ToHead>,
     news: Receiver<FromHead>,
     began_at: Instant,
     clock: AwakeClock,
@@ -43,11 +43,12 @@ pub struct Attendee {
     is_dismissed: bool,
     ends_everywhere: bool,
     is_to_start_over: bool,
+    came_late: bool,
 }
 
 impl Attendee {
     pub fn start(head: SocketAddr, arrival: Arrival, security: Security) -> Result<Self> {
-        let ((stages, new_stages), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
+        let ((reports, new_reports), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
         let mut network = Network::new(security)?;
         let mut link = HeadLink {
             head,
@@ -55,7 +56,8 @@ impl Attendee {
             launch: None,
             needs_the_head: true,
             stage: Stage::Waiting,
-            new_stages,
+            outsiders: None,
+            new_reports,
             pass_on,
             link: None,
             deadline: Time::ZERO,
@@ -69,7 +71,7 @@ impl Attendee {
         Ok(Self {
             head,
             probed_at: Instant::now(),
-            stages,
+            reports,
             news,
             began_at: Instant::now(),
             clock: AwakeClock::default(),
@@ -79,6 +81,7 @@ impl Attendee {
             is_dismissed: false,
             ends_everywhere: false,
             is_to_start_over: false,
+            came_late: false,
         })
     }
 
@@ -92,7 +95,12 @@ impl Attendee {
     }
 
     pub fn report(&self, stage: Stage) {
-        _ = self.stages.send(stage);
+        _ = self.reports.send(ToHead::Report(stage));
+    }
+
+    /// Only for the head's own machine.
+    pub fn report_outsiders(&self, workers: Vec<String>) {
+        _ = self.reports.send(ToHead::Outsiders(workers));
     }
 
     /// Waits a moment for the head's next word.
@@ -107,6 +115,7 @@ impl Attendee {
         if let FromHead::Roll(roll) = &news {
             self.roll.clone_from(roll);
         }
+        self.came_late |= matches!(&news, FromHead::Start(start) if start.is_late());
         self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
         self.ends_everywhere |= news == FromHead::EndsEverywhere;
         Some(news)
@@ -130,6 +139,11 @@ impl Attendee {
     /// Whether the last word was [`FromHead::StartOver`], which `next` gives as an abort.
     pub fn is_to_start_over(&self) -> bool {
         self.is_to_start_over
+    }
+
+    /// Whether the head has given this machine a place in a launch that had started.
+    pub fn came_late(&self) -> bool {
+        self.came_late
     }
 
     /// Reports a last stage, and gives the head a moment to hear of it.
@@ -167,7 +181,8 @@ struct HeadLink {
     /// If not, a stranger at the head's address counts as silence.
     needs_the_head: bool,
     stage: Stage,
-    new_stages: Receiver<Stage>,
+    outsiders: Option<Vec<String>>,
+    new_reports: Receiver<ToHead>,
     pass_on: Sender<FromHead>,
     link: Option<LinkId>,
     /// When to dial, and to give up the link if there is one.
@@ -217,10 +232,11 @@ impl Machine for HeadLink {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        match self.new_stages.try_recv() {
-            Ok(stage) => (self.stage, self.heartbeat_at) = (stage, now),
+        match self.new_reports.try_recv() {
+            Ok(ToHead::Report(stage)) => (self.stage, self.heartbeat_at) = (stage, now),
+            Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
             Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
-            Err(TryRecvError::Empty) => {}
+            Ok(ToHead::Arrive(..)) | Err(TryRecvError::Empty) => {}
         }
         if now >= self.deadline {
             let link = out.dial(Role::Worker, &self.head.to_string());
@@ -231,6 +247,9 @@ impl Machine for HeadLink {
             (self.deadline, self.heartbeat_at) = (now + SILENT_AFTER, now);
         }
         if let Some(link) = self.link.filter(|_| now >= self.heartbeat_at) {
+            if let Some(workers) = &self.outsiders {
+                out.send(link, &ToHead::Outsiders(workers.clone()));
+            }
             out.send(link, &ToHead::Report(self.stage.clone()));
             self.heartbeat_at = now + HEARTBEAT_EVERY;
         }

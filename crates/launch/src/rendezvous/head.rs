@@ -183,7 +183,7 @@ impl Head {
         }
         let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
         let participants = participants(now, &machines, &arrivals, roles, job)?;
-        Ok(Some(Running::new(self.own, self.settings.machines, self.patience, participants)))
+        Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }
 
     /// The machines of the launch, head first. Any that is one too many is told to wait.
@@ -248,13 +248,15 @@ fn participants(
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let has_first_master = roles.iter().position(Roles::has_first_master);
-    let (recorded, recipe, given_up) = match has_first_master.map(|at| &machines[at].1.stage) {
-        Some(Stage::Prepared { recorded, recipe, given_up, .. }) => {
-            (recorded.as_ref(), recipe.as_ref(), &given_up[..])
+    let (recorded, predecessor, recipe, given_up) = match has_first_master.map(|at| &machines[at].1.stage) {
+        Some(Stage::Prepared { recorded, predecessor, recipe, given_up, .. }) => {
+            (recorded.as_ref(), predecessor.as_ref(), recipe.as_ref(), &given_up[..])
         }
-        _ => (None, None, &[][..]),
+        _ => (None, None, None, &[][..]),
     };
     let given_up = succession::launches_given_up(arrivals, job.id, given_up);
+    let takes_over_from =
+        predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.workers.len() as u32);
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
@@ -296,6 +298,8 @@ fn participants(
             is_head: arrival.incarnation == head,
             joining: None,
             succeeds_another: false,
+            returns: false,
+            takes_over_from,
         };
         Participant::new(now, arrival, start)
     });
@@ -326,6 +330,11 @@ impl Machine for Head {
                 }
             }
             (Ok(ToHead::Report(stage)), Some(caller)) => (caller.stage, caller.heard_at) = (stage, now),
+            (Ok(ToHead::Outsiders(workers)), Some(caller)) if caller.arrival.incarnation == self.own => {
+                if let Phase::Running(running) = &mut self.phase {
+                    running.set_outsiders(workers);
+                }
+            }
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.
                 if let Err(DecodeError::OtherVersion(_)) = outcome {

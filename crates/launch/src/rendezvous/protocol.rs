@@ -25,6 +25,8 @@ pub enum ToHead {
     Arrive(Box<Arrival>, Option<LaunchId>),
     /// Also the heartbeat.
     Report(Stage),
+    /// From the head's own machine: the workers that are no longer members, by the master that leads.
+    Outsiders(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +139,13 @@ pub struct Recorded {
     pub members: Membership,
 }
 
+/// By etcd, the job's last launch, and the workers on whose machines its commands may still run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub launch: LaunchId,
+    pub workers: Vec<String>,
+}
+
 /// A machine's part in the ballots of its last launch, by its worker's record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vote {
@@ -219,17 +228,23 @@ pub enum Stage {
         round: u64,
         #[serde(default)]
         recorded: Option<Recorded>,
+        #[serde(default)]
+        predecessor: Option<Predecessor>,
         recipe: Option<Recipe>,
         /// Those of the machines' jobs that the line gives up.
         #[serde(default)]
         given_up: Vec<Job>,
     },
-    /// Its nodes run. A machine that came late may have been unable to start the master that it was given.
+    /// Its nodes run. A machine that came late may have been unable to start a master or sender that it was given.
     Started {
         has_master: bool,
+        #[serde(default)]
+        has_sender: bool,
     },
     /// Its command has started.
     Running,
+    /// Its command has been told to stop, and may be saving a checkpoint.
+    Stopping,
     /// Its command has ended with code 0.
     Succeeded,
     /// Its command has ended otherwise.
@@ -285,6 +300,12 @@ pub struct Start {
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
+    /// It has been a member in this elastic launch, so it stays out if an operator has removed it.
+    #[serde(default)]
+    pub returns: bool,
+    /// How many machines the launch before had, if its commands may still run, and etcd fences them.
+    #[serde(default)]
+    pub takes_over_from: Option<u32>,
 }
 
 impl Start {
@@ -299,6 +320,9 @@ pub struct Joining {
     pub id: JoiningId,
     pub worker: String,
     pub has_nodes: bool,
+    /// As in [`Start`].
+    #[serde(default)]
+    pub returns: bool,
 }
 
 /// What has become of the machines since the start, by their workers' names.

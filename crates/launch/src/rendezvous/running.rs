@@ -1,6 +1,9 @@
 //! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::control::{JoiningId, LaunchId};
@@ -8,7 +11,7 @@ use reshuffle_wire::control::{JoiningId, LaunchId};
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, Joining, NodeKind, Roles, Roll, Stage, Start},
+    protocol::{Arrival, FromHead, Joining, NodeKind, Roles, Roll, Settings, Stage, Start},
 };
 use crate::place::MachineCount;
 
@@ -35,6 +38,10 @@ pub struct Running {
     needed: Vec<NodeKind>,
     /// A machine that has a master has lost its place, and may be going on behind a cut.
     has_stray_master: bool,
+    /// How many senders and relays the line asks for.
+    wanted: [(NodeKind, usize); 2],
+    /// The workers without which the job has gone on.
+    outsiders: BTreeSet<String>,
 }
 
 pub struct Participant {
@@ -45,7 +52,9 @@ pub struct Participant {
     has_nodes: bool,
     /// Its command has started, so the launch has taken effect.
     has_begun: bool,
+    /// [`Stage::Stopping`] counts as [`Stage::Running`], and sets the flag.
     stage: Stage,
+    is_stopping: bool,
     heard_at: Time,
     /// When it last had a link, and that link if it still has.
     linked_at: Time,
@@ -62,10 +71,18 @@ impl Participant {
             has_nodes: false,
             has_begun: false,
             stage: Stage::Running,
+            is_stopping: false,
             heard_at: now,
             linked_at: now,
             link: None,
         }
+    }
+
+    /// Whether it had been taken into the job. Its `successor` has its folder.
+    fn was_a_member(&self, successor: &Arrival) -> bool {
+        let Start { worker, joining, returns, .. } = &self.start;
+        let recorded = successor.record.as_ref().and_then(|it| it.payload.roster.joinings.get(worker));
+        self.has_begun || *returns || joining.is_none() || recorded == joining.as_ref()
     }
 
     /// Its `reshuffle run` has ended, and so have its nodes. Silence does not show that.
@@ -79,11 +96,22 @@ impl Participant {
 }
 
 impl Running {
-    pub fn new(own: u64, count: MachineCount, patience: Patience, machines: Vec<Participant>) -> Self {
+    pub fn new(own: u64, settings: &Settings, patience: Patience, machines: Vec<Participant>) -> Self {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        Self { own, count, patience, machines, needed, has_stray_master: false }
+        let (count, outsiders) = (settings.machines, BTreeSet::new());
+        let wanted = [(NodeKind::Sender, settings.senders), (NodeKind::Relay, settings.relays)];
+        Self { own, count, patience, machines, needed, has_stray_master: false, wanted, outsiders }
+    }
+
+    pub fn set_outsiders(&mut self, workers: Vec<String>) {
+        self.outsiders = BTreeSet::from_iter(workers);
+    }
+
+    /// Those whose fate is the launch's. Whatever befalls one that was evicted or removed, the others go on.
+    fn members(&self) -> impl Iterator<Item = &Participant> {
+        self.machines.values().filter(|machine| !self.outsiders.contains(&machine.start.worker))
     }
 
     pub fn id(&self) -> LaunchId {
@@ -143,12 +171,15 @@ impl Running {
                 continue;
             };
             (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
-            machine.has_begun |= matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
+            machine.has_begun |=
+                matches!(caller.stage, Stage::Running | Stage::Stopping | Stage::Succeeded | Stage::Failed);
+            machine.is_stopping = caller.stage == Stage::Stopping;
             match caller.stage {
-                Stage::Waiting | Stage::Ready | Stage::Prepared { .. } => {}
-                Stage::Started { has_master } => {
+                Stage::Waiting | Stage::Ready | Stage::Prepared { .. } | Stage::Stopping => {}
+                Stage::Started { has_master, has_sender } => {
                     machine.has_nodes = true;
                     machine.start.roles.0.retain(|(kind, _)| has_master || *kind != NodeKind::Master);
+                    machine.start.roles.0.retain(|(kind, _)| has_sender || *kind != NodeKind::Sender);
                 }
                 _ => machine.stage = caller.stage.clone(),
             }
@@ -177,7 +208,12 @@ impl Running {
         let silent = self.machines.values().filter(|it| it.stage == Stage::Running && it.is_absent(now));
         let joined = self.machines.values().filter(|machine| !machine.has_begun && !machine.is_gone(now));
         let joining = |it: &Participant| {
-            Some(Joining { id: it.start.joining?, worker: it.start.worker.clone(), has_nodes: it.has_nodes })
+            Some(Joining {
+                id: it.start.joining?,
+                worker: it.start.worker.clone(),
+                has_nodes: it.has_nodes,
+                returns: it.start.returns,
+            })
         };
         let successors =
             self.machines.values().filter(|it| it.has_nodes && !it.start.roles.has(NodeKind::Master));
@@ -200,7 +236,7 @@ impl Running {
     fn last_word(&self, now: Time) -> Option<FromHead> {
         let machines = || self.machines.values();
         // After a failure the launcher is waiting to launch again, most likely without the silent machine.
-        let has_failed = machines().any(|machine| machine.stage == Stage::Failed);
+        let has_failed = self.members().any(|machine| machine.stage == Stage::Failed);
         let patience = if has_failed { SILENT_AFTER } else { self.patience.after_success.max(SILENT_AFTER) };
         let is_at_work = |machine: &Participant| {
             machine.stage == Stage::Running && !machine.is_gone(now) && now < machine.heard_at + patience
@@ -210,7 +246,7 @@ impl Running {
         }
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
-        for machine in machines().filter(|machine| machine.has_begun || !machine.start.is_late()) {
+        for machine in self.members().filter(|machine| machine.has_begun || !machine.start.is_late()) {
             let is_vital = needs_all || !machine.start.roles.is_empty();
             if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
@@ -239,9 +275,9 @@ impl Running {
         const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
         let arrival = &caller.arrival;
         let is_full = self.machines.len() >= self.count.max;
-        if self.head().stage != Stage::Running
-            || self.machines.values().any(|machine| self.has_ended(machine))
-        {
+        let ends_the_launch =
+            |it: &Participant| self.has_ended(it) || it.incarnation == self.own && it.stage != Stage::Running;
+        if self.head().is_stopping || self.members().any(ends_the_launch) {
             return Err(NEXT_LAUNCH);
         }
         // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.
@@ -258,12 +294,19 @@ impl Running {
             absent().filter(may_yield).max_by_key(|machine| machine.heard_at)
         });
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
+        let is_its_folder = |it: &&Participant| {
+            last.is_some_and(|last| last.id == self.id() && last.worker == it.start.worker)
+        };
+        let former_self = predecessor.filter(is_its_folder);
+        let (is_same_folder, returns) = (
+            former_self.is_some(),
+            !self.count.is_fixed() && former_self.is_some_and(|it| it.was_a_member(arrival)),
+        );
         let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
             Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
-                let is_same_folder = last.is_some_and(|last| last.id == self.id() && last.worker == worker);
                 self.has_stray_master |=
                     !is_same_folder && stage == Stage::Running && roles.has(NodeKind::Master);
-                // Its sender and relay are not started again, so the launch may end here.
+                // It may have had the last node of a kind.
                 if !roles.is_empty() && self.last_word(now).is_some() {
                     return Err(NEXT_LAUNCH);
                 }
@@ -287,6 +330,10 @@ impl Running {
             is_head: false,
             joining: Some(JoiningId(arrival.incarnation)),
             succeeds_another,
+            returns,
+            // Its port is not the one that the other senders know, so its sender has no share.
+            senders: Vec::new(),
+            takes_over_from: self.head().start.takes_over_from.filter(|_| !self.head().has_begun),
             ..self.head().start.clone()
         };
         // A head that began alone could only guess its own address.
@@ -300,6 +347,10 @@ impl Running {
             start.masters[number].ip() == arrival.address && arrival.may_run.contains(&NodeKind::Master)
         };
         start.roles.0.extend(number.filter(can_run).map(|number| (NodeKind::Master, number)));
+        for (kind, count) in self.wanted.into_iter().filter(|(kind, _)| arrival.may_run.contains(kind)) {
+            let is_vacant = |role: &_| self.machines.values().all(|it| !it.start.roles.0.contains(role));
+            start.roles.0.extend((0..count).map(|number| (kind, number)).find(is_vacant));
+        }
         self.machines.insert(arrival.incarnation, Participant::new(now, arrival, start));
         Ok(())
     }

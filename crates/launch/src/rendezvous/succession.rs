@@ -9,7 +9,7 @@ use reshuffle_agreement::{Seat, Voters};
 use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, Job, LastLaunch};
+use super::protocol::{Arrival, Job, LastLaunch, Predecessor};
 
 const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
 /// How far behind the head's clock is taken to be, on other machines' word. Any machine accepts an id with this lead.
@@ -59,6 +59,13 @@ pub fn launches_given_up(machines: &[&Arrival], job: JobId, now: &[Job]) -> Vec<
 
 fn latest<'a>(ids: impl Iterator<Item = &'a LaunchId>) -> Vec<LaunchId> {
     BTreeSet::from_iter(ids).into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
+}
+
+/// Whether all machines of that launch are here. Each holds the folder that it had, so its command has ended.
+pub fn have_all_left(machines: &[&Arrival], Predecessor { launch, workers }: &Predecessor) -> bool {
+    let lasts = machines.iter().filter_map(|it| it.last.as_ref().filter(|last| last.id == *launch));
+    let here = BTreeSet::from_iter(lasts.map(|last| &last.worker));
+    workers.iter().all(|worker| here.contains(worker))
 }
 
 /// Of the machines' last launches, those that could release epochs without them.

@@ -113,6 +113,7 @@ impl Meeting {
 /// For a launch of machines 0 to `last`.
 fn prepared(last: u64) -> Stage {
     Stage::Prepared {
+        predecessor: None,
         given_up: Vec::new(),
         job: JOB,
         master_port: Some(7400),

@@ -4,6 +4,8 @@ use std::{
     env,
     error::Error,
     fs,
+    io::ErrorKind,
+    net::TcpStream,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -79,6 +81,16 @@ impl Gateway {
 
     pub fn member_count(&self) -> usize {
         self.members.len()
+    }
+
+    /// Whether every member's machine answers that nothing listens there.
+    pub fn is_refused_by_all(&self) -> bool {
+        let refuses = |address| {
+            TcpStream::connect_timeout(&address, CONNECT_WITHIN)
+                .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+        };
+        let addresses = |member: &String| Url::parse(member).ok()?.socket_addrs(|| None).ok();
+        self.members.iter().all(|member| addresses(member).into_iter().flatten().any(refuses))
     }
 
     /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,

@@ -112,11 +112,23 @@ impl Etcd {
 
     /// Empty unless the last note is of this launch.
     pub fn masters_of(&self, launch: LaunchId) -> Result<Vec<SocketAddr>, String> {
+        Ok(self.noted_masters()?.filter(|(id, _)| *id == launch).map_or(Vec::new(), |(_, masters)| masters))
+    }
+
+    /// The later of the launch that leads, and the last that has noted its masters.
+    pub fn latest_launch(&self) -> Result<Option<LaunchId>, String> {
+        Ok(self.leading_launch()?.max(self.noted_masters()?.map(|(id, _)| id)))
+    }
+
+    /// Whether it is known not to run. Silence does not show that.
+    pub fn is_down(&self) -> bool {
+        self.gateway.is_refused_by_all()
+    }
+
+    fn noted_masters(&self) -> Result<Option<(LaunchId, Vec<SocketAddr>)>, String> {
         let request = json!({ "key": to_base64(&self.masters_key) });
         let answer = self.gateway.call("kv/range", &request, ANSWER_WITHIN)?;
-        let noted: Option<(LaunchId, _)> =
-            serde_json::from_slice(&from_base64(&answer["kvs"][0]["value"])).ok();
-        Ok(noted.filter(|(id, _)| *id == launch).map_or(Vec::new(), |(_, masters)| masters))
+        Ok(serde_json::from_slice(&from_base64(&answer["kvs"][0]["value"])).ok())
     }
 
     /// The id of the lease that holds the leader's key, if any does.
