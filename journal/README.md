@@ -402,6 +402,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
+- [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
@@ -416,6 +417,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
+- [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
@@ -447,7 +449,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
 - [Ordinary servers were refused](bug-ordinary-servers-were-refused.md)
 - [An outage ended the launch, depending on where it began](bug-outages-that-ended-a-launch.md)
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)

@@ -14,7 +14,7 @@ Reading the rigs showed two ways in which tests could still meet.
 
 **Cost.** None: only tests changed.
 
-**Later,** a `run` vanished once in `test_a_newcomer_that_was_removed_leaves_and_may_come_again`, and not again in 74 runs under load. The cause is unknown. The product signals only its own children, before it has reaped them.
+**Later,** a `run` vanished once in the test of a newcomer that is removed and comes again, and not again in 74 runs under load. The cause is unknown. The product signals only its own children, before it has reaped them.
 The search found another fault: `test_torchrun_trains_through_a_dead_master_and_leaves_a_report` failed if the id of the master that it had killed was in use again by its end. It now goes by the start time too.
 
 **Then we read every place that sends a signal.** The cause of that `run`'s end is still unknown, but these could reach a stranger:

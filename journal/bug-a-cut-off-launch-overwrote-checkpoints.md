@@ -1,0 +1,20 @@
+# With etcd, a launch that was cut off overwrote its successor's checkpoint
+
+Found by a tester of launches. The same line on new machines trained to the end, and the first launch's command then saved epoch 0 over that.
+
+**Cause.** etcd fenced releases, and not commands. A launch that is cut off looks like one whose machines have lost power.
+
+| option | why not |
+|---|---|
+| wait for `--replace`, or for the old `--launch-timeout` | every requeue after a crash needs a new flag, or 15 minutes |
+| end a command whose launch has lost etcd | every outage ends training, and SIGTERM itself makes a command save |
+| pause it, and kill it only once a successor is known | chosen |
+
+**Fix** (`launch/src/fence.rs`). A command runs under a permit of 12 s. Its machine renews that if the launch's leader answers, if etcd shows no later launch, or if all of etcd's members refuse connections, since no launch begins without them.
+A later launch's commands start 16 s after it has taken effect, unless it has all the machines of the last one. Its workers run meanwhile.
+
+**Cost.** Those 16 s. While etcd is silent or has no quorum, training stands still, where it used to finish the epoch. A command that is paused when its launch ends is killed, and saves nothing.
+
+**What is left.** Only the checkpoints' store could close these: a write that is under way; the 20 ms after a suspended machine wakes; a `run` that alone is paused; a firewall that rejects calls to etcd, as an etcd that is down does; and a command that the user has told to stop, which may save until a successor is known.
+
+**Tests.** `tests/test_launch_fence.py`.

@@ -1,0 +1,119 @@
+"""Machines leave a launch and come back, and one launch follows another."""
+
+import json
+import signal
+import sys
+
+import pytest
+
+from cluster import wait_until
+from launches import assert_refused_by_all, finish, train
+
+
+def await_command(machine):
+    wait_until(lambda: machine.process.poll() or "keep-command" in machine.nodes(), "it begins or gives up")
+    assert machine.process.poll() is None
+
+
+def test_a_relaunch_waits_for_a_head_that_still_saves(site, corpus, tmp_path):
+    saves = "echo saving; [ $NODE_RANK = 1 ] || until [ -e saved ]; do sleep 0.1; done; exit"
+    command = ["sh", "-c", f"trap '{saves}' TERM; echo ready; while :; do sleep 0.1; done"]
+    head, other = old = site.launch("ab", "--job", "j", command=command)
+    for machine in old:
+        machine.await_line("ready")
+    for machine in old:
+        machine.process.terminate()
+    head.await_line("saving")
+    assert other.exit_code() == 0
+    new = site.launch("ab", "--job", "j")
+    new[1].await_line("the launch that is running at the head to end")
+    (tmp_path / "saved").touch()
+    train(new, 0, corpus)
+
+
+def test_a_machine_that_gives_up_after_its_eviction_ends_alone(site, corpus):
+    flags = ["--masters", 2, "--evict-after", "5s", "--launch-timeout", "20s"]
+    *others, stuck = machines = site.launch("abc", *flags)
+    train(machines, 0, corpus)
+    stuck.nodes()["worker"].send_signal(signal.SIGSTOP)
+    train(others, 1, corpus)
+    assert_refused_by_all([stuck], "no master has heard this machine's worker")
+    train(others, 2, corpus)
+    finish(others)
+
+
+def test_a_machine_whose_command_has_failed_over_its_eviction_can_rejoin(site, corpus):
+    flags = ["--masters", 2, "--evict-after", "5s", "--launch-timeout", "30s"]
+    *others, away = machines = site.launch("abc", *flags)
+    train(machines, 0, corpus)
+    away.signal_all(signal.SIGSTOP)
+    train(others, 1, corpus)
+    away.signal_all(signal.SIGCONT)
+    away.tell(1)
+    assert away.exit_code() == 1
+    await_command(again := site.start("c", *flags, NNODES=3, NODE_RANK=2))
+    train([*others, again], 2, corpus)
+
+
+def test_replace_keeps_a_new_machine_that_came_before_the_others(site, corpus):
+    train(old := site.launch("ab", "--job", "j"), 0, corpus)
+    old[1].cut_power()
+    flags = ["--job", "j", "--replace", "--launch-timeout", "40s"]
+    await_command(early := site.start("c", *flags, NNODES=2, NODE_RANK=1))
+    await_command(head := site.start("a", *flags, NNODES=2, NODE_RANK=0))
+    assert train([head, early], 1, corpus) == ["w0", "w1"]
+
+
+def test_replace_stops_a_launch_whose_only_master_is_silent(network, corpus):
+    head, *others = old = network.launch("abc", "--job", "j")
+    train(old, 0, corpus)
+    network.lose(head)
+    new = network.launch("bc", "--job", "j", "--replace")
+    assert_refused_by_all(others, "has replaced this one")
+    assert train(new, 1, corpus) == ["w1", "w2"]
+
+
+def test_a_launch_ends_over_a_lost_machine_though_no_trainer_asks_for_anything(site, corpus):
+    train(machines := site.launch("ab", "--evict-after", "5s"), 0, corpus)
+    machines[1].signal_all(signal.SIGSTOP)
+    assert_refused_by_all(machines[:1], "the machine of w1 is lost")
+
+
+@pytest.mark.parametrize("back", ["b", "d"], ids=["rebooted", "emptied"])
+def test_a_machine_that_has_rejoined_can_do_all_that_the_head_did(site, corpus, back):
+    flags = ["--transport", "relay", "--spare", 0, "--masters", 2, "--senders", 2, "--evict-after", "8s"]
+    head, lost, third = machines = site.launch("abc", *flags)
+    train(machines, 0, corpus)
+    lost.cut_power()
+    await_command(again := site.start(back, *flags, NNODES=3, NODE_RANK=1))
+    train([head, again, third], 1, corpus)
+    assert {"master", "sender", "relay"} <= again.nodes().keys()
+    head.cut_power()
+    train([again, third], 2, corpus)
+
+
+def test_standbys_have_relays_and_write_the_report_in_the_heads_place(site, corpus, tmp_path):
+    flags = ["--transport", "relay", "--masters", 2, "--senders", 2, "--evict-after", "5s"]
+    head, *others = machines = site.launch("abc", *flags, "--report", "report.html")
+    train(machines, 0, corpus)
+    assert "relay" in others[0].nodes()
+    head.cut_power()
+    train(others, 1, corpus)
+    finish(others)
+    assert "<html" in (tmp_path / "report.html").read_text()
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_job_that_a_command_has_submitted_finds_its_own_place(site, tmp_path):
+    script = "import json, os; json.dump(dict(os.environ), open('variables-' + os.environ['NODE_RANK'], 'w'))"
+
+    def launch(hosts, exported):
+        command = [sys.executable, "-c", script]
+        machines = site.launch(hosts, "--launch-timeout", "30s", command=command, **exported)
+        assert [machine.exit_code() for machine in machines] == [0] * len(hosts)
+        return [json.loads((tmp_path / f"variables-{rank}").read_text()) for rank in range(len(hosts))]
+
+    first = launch("ab", {})[0]
+    second = launch("abc", {name: first[name] for name in first if name.startswith(("PET_", "RESHUFFLE_"))})
+    for name in ("PET_NODE_RANK", "RESHUFFLE_MACHINE_RANK"):
+        assert [variables[name] for variables in second] == ["0", "1", "2"]
