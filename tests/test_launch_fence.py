@@ -1,7 +1,6 @@
 """With etcd, the commands of two launches never run at once."""
 
 import signal
-import time
 from urllib.parse import urlsplit
 
 import pytest
