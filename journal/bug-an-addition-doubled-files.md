@@ -1,0 +1,17 @@
+# An addition doubled files, and brought dropped ones back
+
+**Found by** testers of corpus changes, of formats and of promises, and one who played a user.
+
+**How it showed.** `corpus add` exited with 0 and took files that the job had: from a folder inside or around a source, after a move to a copy, under a master with no `--corpus`, after a file was gzipped or rotated, and when two commands overlapped. A shard that it had once seen empty was never added.
+
+**Cause.** It compared paths alone, and only with sources of the same name or the very same place. The master let an addition of another name overtake it.
+
+**Fix.** `corpus/src/index/overlap.rs` compares the place with every source. A file is known by its place, through links; by its path and samples, in a folder where most namesakes agree; and by its samples alone, if it is a shard or was dropped. A needed file that has changed or gone refuses the addition, since its rows may have been merged into new files. Any addition overtakes another, whose command then begins again.
+
+Two simpler rules fail. Contents alone would leave out label files that are alike by chance. Places alone miss a job that runs on a copy, since no record says where it began.
+
+Not noticed: rows that were rewritten into other shards while the originals stay, and a copy of a loose file under another name, unless it was dropped. Additions of 0.3.0 are made again by their old rule, and the digest decides.
+
+**Test.** `test_no_file_comes_twice_and_no_dropped_one_returns`, the three after it, and `test_an_addition_that_another_overtakes_is_worked_out_again`, in `tests/test_additions.py`.
+
+**Cost.** `add` resolves the path of each of the job's files. An exact copy of a source can no longer be added; two tests did that by an accident of their seeds, and now have other bytes.
