@@ -111,7 +111,7 @@ class View:
         return indices, [it for it in positions if it != NO_SAMPLE] if has_gaps else positions
 
     def announce_fillers(self, positions: Sequence[int]) -> None:
-        """Call it before each read, since a worker that has restarted would have them wait for their round."""
+        """Call it before each read, since a worker forgets them when it restarts."""
         if self.has_rounds and isinstance(own := self.positions, EqualShare | FilledBatchShare):
             first = own.first_filler
             if first is not None and max(positions, default=-1) >= first:
