@@ -444,6 +444,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
+- [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
+- [Dropped samples stayed in staging folders](bug-dropped-samples-stayed-staged.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)

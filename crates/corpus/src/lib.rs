@@ -63,4 +63,5 @@ pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
 pub use sharing::{Duplex, Guard, ShareServer, Sharing};
 pub use source::{Patience, store_bytes, store_requests};
+pub use staging::Erasure;
 pub use synthetic::Synthetic;

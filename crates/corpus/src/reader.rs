@@ -23,7 +23,7 @@ use crate::{
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
     source::{File, Source, Stamp},
-    staging::{LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, restore},
+    staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
 };
 
 /// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
@@ -36,6 +36,7 @@ pub struct FileCorpus {
     manifest: Manifest,
     files: Files,
     staging: StagingFolder,
+    aside: Aside,
     open_files: OpenFiles,
     has_mirrors: bool,
 }
@@ -55,7 +56,8 @@ pub struct FileSample<'a> {
 impl FileCorpus {
     pub fn new(source: Box<dyn Source>, manifest: Manifest, files: Files, staging: &Path) -> Self {
         let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
-        Self { source, files, staging, open_files, manifest, has_mirrors: false }.with_any_mirrors()
+        Self { source, files, staging, aside: Aside::default(), open_files, manifest, has_mirrors: false }
+            .with_any_mirrors()
     }
 
     /// Reads from mirrors if nearly all samples have one. Otherwise it is better to read ahead from the store.
@@ -105,6 +107,7 @@ impl FileCorpus {
             shown(&path)
         );
         restore(&*self.source, &self.files, vec![staged], &locked, &meter)?;
+        self.aside.erase_dropped(&staged.file.path, &path)?;
         read().map_err(|cause| CorpusError::reading(&path, cause))
     }
 
@@ -209,6 +212,40 @@ impl FileSample<'_> {
         };
         let outcome = file.read_exact_at(into, self.range.start + offset);
         outcome.inspect_err(|_| self.corpus.open_files.forget(&self.file.path)).is_ok()
+            && self.undo_erasure(offset, into).is_ok()
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.corpus.aside.is_dropped(self.path(), &self.range)
+    }
+
+    /// Puts right what was `read` from a copy, if the sample is erased there and this job has not dropped it.
+    fn undo_erasure(&self, offset: u64, read: &mut [u8]) -> Result<(), CorpusError> {
+        if read.is_empty() || !is_zeros(read) || self.is_dropped() || !self.is_kept_erased() {
+            return Ok(());
+        }
+        let FileCorpus { source, files, staging, aside, .. } = self.corpus;
+        let Some(staged) = self.staged() else {
+            return source.read_at(&self.file, self.range.start + offset, read).map(drop);
+        };
+        let mut read_aside = || aside.read(self.path(), &self.range, offset, read);
+        if !read_aside() {
+            aside.unpack(&**source, files, staged, staging, &mut read_aside)?;
+            // If the copy has been made anew meanwhile, the zeros stay, and fail their hash.
+            read_aside();
+        }
+        Ok(())
+    }
+
+    /// Whether its copy has nothing but zeros in place of other bytes, in a folder that a job keeps erased.
+    fn is_kept_erased(&self) -> bool {
+        let may_have_a_copy = self.is_staged() || self.corpus.is_in_a_store();
+        let Some(copy) = may_have_a_copy.then(|| self.open_on_disk(true)).flatten() else { return false };
+        let zeros = |offset, into: &mut [u8]| {
+            copy.read_exact_at(into, self.range.start + offset).is_ok() && is_zeros(into)
+        };
+        let is_wrong = |hash| self.corpus.manifest.label(self.sample).is_ok_and(|label| label.hash != hash);
+        self.corpus.staging.is_kept_erased() && self.hash_by(zeros).is_some_and(is_wrong)
     }
 
     /// A mirror is made only while mirrors have room.
@@ -224,11 +261,12 @@ impl FileSample<'_> {
             download_mirror(Input::new(&**source, &self.as_indexed(), meter), &locked)?;
         }
         open_files.forget(&self.file.path);
-        Ok(())
+        self.corpus.aside.erase_dropped(self.path(), &self.copy_path())
     }
 
     pub fn delete_copy(&self) {
         _ = fs::remove_file(self.copy_path());
+        self.corpus.aside.forget(self.path());
         self.corpus.open_files.forget(&self.file.path);
     }
 
@@ -271,7 +309,9 @@ impl FileSample<'_> {
         let Self { corpus, file, range, .. } = self;
         self.check_range(offset, into.len())?;
         match corpus.files.staged_file(&file.path) {
-            Some(staged) => corpus.read_staged(staged, range.start + offset, into),
+            Some(staged) => corpus
+                .read_staged(staged, range.start + offset, into)
+                .and_then(|()| self.undo_erasure(offset, into)),
             None => corpus.source.read_at(file, range.start + offset, into).map(drop),
         }
     }
@@ -281,7 +321,7 @@ impl SampleReader for FileSample<'_> {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         self.check_range(offset, into.len())?;
         if self.on_disk().is_some_and(|file| file.read_exact_at(into, self.range.start + offset).is_ok()) {
-            return Ok(());
+            return Ok(self.undo_erasure(offset, into)?);
         }
         self.corpus.open_files.forget(&self.file.path);
         Ok(self.read_by_name(offset, into)?)
@@ -351,13 +391,17 @@ impl Corpus for FileCorpus {
         };
         let copy = self.staging.path_of(&staged.copy);
         _ = fs::remove_file(&copy);
+        self.aside.forget(path);
         let problem = format!("is damaged, and is being staged again from {}", self.source.name(path));
         CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often").into()
     }
 
-    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
-        let (_, found) = self.find(sample)?;
-        Ok(StagingFolder::erase(&found.copy_path(), found.range)?)
+    fn note_dropped(&self, sample: SampleId) {
+        if let Ok((_, found)) = self.find(sample)
+            && (found.is_staged() || self.is_in_a_store())
+        {
+            self.aside.note_dropped(&found.file.path, found.range);
+        }
     }
 
     fn useful_concurrency(&self) -> usize {

@@ -144,6 +144,7 @@ impl Launch {
         let masters = flag("--master", start.master_list());
         let launch = flag("--launch", start.launch.to_string());
         let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
+        let may_have_staged = kept.is_ok() && !start.roles.has(NodeKind::Sender);
         let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
         let corpus =
             [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
@@ -184,7 +185,13 @@ impl Launch {
             let role = kind.role();
             nodes.push((role, format!("{}{number}", &role.name()[..1]), flags.concat()));
         }
-        let worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
+        let mut worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
+        if may_have_staged && args.job.grid.key().is_some() {
+            worker.extend(flag("--erase-by", path_text(&folder.manifest())?));
+            if let Some(root) = self.corpus().staging_root {
+                worker.extend(flag("--erase-under", path_text(&std::path::absolute(root)?)?));
+            }
+        }
         nodes.push((Role::Worker, start.worker.clone(), worker));
         Ok(nodes)
     }

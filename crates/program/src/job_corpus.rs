@@ -87,6 +87,16 @@ impl JobManifests {
         Ok(())
     }
 
+    /// An added source's manifest, if that takes neither a store nor indexing.
+    pub fn on_this_machine(&self, addition: &Addition) -> Option<Manifest> {
+        let cached = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest));
+        let kept = self.places_of(addition.digest).filter_map(|place| match place {
+            ManifestPlace::Path(path) => Some(path),
+            ManifestPlace::Url(_) => None,
+        });
+        kept.chain(cached).flat_map(|path| Manifest::open(&path)).find(|it| it.digest() == addition.digest)
+    }
+
     /// A path may mean another file on this machine than on the master's.
     pub fn is_at(&self, place: &ManifestPlace) -> bool {
         matches!(place, ManifestPlace::Url(_))

@@ -25,10 +25,8 @@ pub trait Corpus: Send + Sync {
     /// Reports that a sample failed its hash. Returns the error, which names the file or object.
     fn changed(&self, label: &Label) -> ReadError;
 
-    /// Overwrites any copy of the sample that this machine has staged.
-    fn erase_copy(&self, _sample: SampleId) -> Result<(), ReadError> {
-        Ok(())
-    }
+    /// From now on, zeros in this machine's copy of the sample are no damage, and a new copy gets them too.
+    fn note_dropped(&self, _sample: SampleId) {}
 
     /// How many threads are worth keeping in [`read_at`](Self::read_at).
     fn useful_concurrency(&self) -> usize;

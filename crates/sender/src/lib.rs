@@ -46,6 +46,7 @@ use reshuffle_plan::{JobSpec, SizeProfile, Stream};
 use reshuffle_samples::Recovery;
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
+    erasure::{self, Eraser, ErasureReport},
     frame::Incarnation,
     record::JobName,
     status::{CorpusPaths, StoreTraffic},
@@ -108,6 +109,9 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     on_goal: OnGoal,
+    eraser: Eraser,
+    /// Of the release that the last goal leads up to.
+    goal_serial: u64,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
     /// The job imitates no loss of frames.
@@ -146,6 +150,8 @@ impl Sender {
             spec: None,
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
+            eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
+            goal_serial: 0,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
@@ -166,6 +172,11 @@ impl Sender {
 
     pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
         Self { store_traffic, ..self }
+    }
+
+    /// For a sender that may have staged copies.
+    pub fn erasing(self, eraser: Eraser) -> Self {
+        Self { eraser, ..self }
     }
 
     /// For a corpus that must follow the job's changes.
@@ -238,6 +249,7 @@ impl Sender {
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 (self.on_goal)(spec, Some(serial));
+                self.goal_serial = serial;
                 self.read_errors.set_dropped(spec.grid.iter().flat_map(|grid| grid.dropped()));
                 let spec = &*spec.as_of(serial);
                 let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
@@ -407,6 +419,8 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
+            erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
+                .map(|spec| (self.eraser)(spec, self.goal_serial)),
         };
         // These change all the time, so they wait for a heartbeat.
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);

@@ -103,6 +103,7 @@ impl Store {
             data_bytes: self.space.end(),
             index_bytes,
             to_give_up: Vec::new(),
+            overwrites_the_tail: false,
         })
     }
 

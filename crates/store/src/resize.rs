@@ -90,6 +90,7 @@ impl Store {
             data_bytes,
             index_bytes,
             to_give_up,
+            overwrites_the_tail: false,
         })
     }
 

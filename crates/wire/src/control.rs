@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ballot::{FromHolder, LedgerReport, Standing, ToHolder},
+    erasure::ErasureReport,
     frame::Incarnation,
     message::{DecodeError, Message, read_control, write_control},
     patch::Patch,
@@ -258,6 +259,9 @@ pub struct WorkerReport {
     /// What this process has received from them since the release.
     #[serde(default)]
     pub peer_bytes: u64,
+    /// Present if one is due, and it stands in for a sender that its machine once ran.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erasure: Option<ErasureReport>,
 }
 
 impl WorkerReport {
@@ -334,6 +338,9 @@ pub struct SenderReport {
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
+    /// Present once it knows that one is due.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erasure: Option<ErasureReport>,
 }
 
 /// What the master tells a relay, or a sender that workers dial.

@@ -14,6 +14,7 @@ pub mod ballot;
 pub mod block;
 pub mod cadence;
 pub mod control;
+pub mod erasure;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;

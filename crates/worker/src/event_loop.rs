@@ -18,6 +18,7 @@ use reshuffle_wire::{
         BallotNumber, Course, Directive, GoalId, LaunchId, Order, RoleInfo, ToMaster, WorkerInfo,
         WorkerReport,
     },
+    erasure::Eraser,
     local::{JobSummary, Refusal, Request, Response},
     message,
     pool::Buffer,
@@ -87,9 +88,15 @@ pub struct Worker {
     checkpoint_sent: Option<CheckpointId>,
     /// Whom the master is waiting for, to pass on to trainers.
     waiting_for: String,
+    eraser: Option<Eraser>,
 }
 
 impl Worker {
+    /// For a machine that has run a sender, and runs none now.
+    pub fn erase_staged_copies(&mut self, eraser: Eraser) {
+        self.eraser = Some(eraser);
+    }
+
     /// Reads the worker's own small record from `disk`. All other work on it goes to `pool`.
     pub fn new(config: WorkerConfig, disk: &dyn Disk, pool: Box<dyn DiskPool>) -> Result<Self, OpenError> {
         let WorkerConfig { identity, masters, disk: limit, memory, fresh_store_identity, .. } = config;
@@ -138,6 +145,7 @@ impl Worker {
             last_report: WorkerReport::default(),
             checkpoint_sent: None,
             waiting_for: String::new(),
+            eraser: None,
             name,
         })
     }

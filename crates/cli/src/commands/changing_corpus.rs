@@ -1,5 +1,5 @@
-//! A sender's corpus as its job changes it. A thread opens the sources that are added, and erases the staged copies of
-//! samples that are dropped.
+//! A sender's corpus as its job changes it. One thread opens the sources that are added, and another erases the staged
+//! copies of samples that are dropped.
 
 use std::{
     path::PathBuf,
@@ -15,8 +15,9 @@ use std::{
 use anyhow::Result;
 use reshuffle_corpus::{Joined, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
-use reshuffle_program::job_corpus::JobManifests;
+use reshuffle_program::{eraser, job_corpus::JobManifests};
 use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
+use reshuffle_wire::erasure::Eraser;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -40,13 +41,14 @@ struct State {
 }
 
 impl State {
+    fn tell_the_corpus_of_drops(&self) {
+        self.erased.iter().filter(|it| it.0 < self.samples).for_each(|&it| self.corpus.note_dropped(it));
+    }
+
     fn is_open(&self, sample: SampleId) -> bool {
         !(self.samples..VALIDATION_IDS_WITH_READERS).contains(&sample.0)
     }
 }
-
-/// The job's settings, and the serial of the release that the link works towards.
-type Goal = (JobSpec, u64);
 
 impl ChangingCorpus {
     /// Also returns what to call with the job's settings before any read, and again with each new goal.
@@ -54,12 +56,18 @@ impl ChangingCorpus {
         first: Arc<dyn Corpus>,
         manifests: JobManifests,
         staging_root: Option<PathBuf>,
-    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, Option<u64>)) {
+    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, Option<u64>), Eraser) {
         let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
         let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
         let state = State { corpus: Arc::new(corpus), samples, problem: None, erased: Vec::new() };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
+        let of_the_eraser = JobManifests::new(manifests.first().clone(), manifests.pinned().cloned());
+        let corpus = shared.clone();
+        let eraser = eraser::start(of_the_eraser, staging_root.clone(), move |erased| {
+            corpus.update(|state| state.erased = erased.into());
+            corpus.state().tell_the_corpus_of_drops();
+        });
         let follower = Follower { shared: shared.clone(), manifests, staging_root, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
@@ -67,12 +75,12 @@ impl ChangingCorpus {
         let on_goal = move |spec: &JobSpec, serial: Option<u64>| {
             if spec.has_changed_corpus() || corpus.has_changed.load(Ordering::Acquire) {
                 corpus.has_changed.store(true, Ordering::Release);
-                if let Some(serial) = serial {
-                    _ = tell.send((spec.clone(), serial));
+                if serial.is_some() {
+                    _ = tell.send(spec.clone());
                 }
             }
         };
-        (shared, on_goal)
+        (shared, on_goal, eraser)
     }
 
     /// Fails unless the sample can be read now.
@@ -183,7 +191,7 @@ struct Follower {
 }
 
 impl Follower {
-    fn run(mut self, goals: &Receiver<Goal>) {
+    fn run(mut self, goals: &Receiver<JobSpec>) {
         let (mut goal, mut pause) = (None, Duration::MAX);
         loop {
             match goals.recv_timeout(pause) {
@@ -191,8 +199,8 @@ impl Follower {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            let (Some((spec, serial)), began) = (&goal, Instant::now()) else { continue };
-            let outcome = self.open_additions(spec).and(self.erase_dropped(spec, *serial));
+            let (Some(spec), began) = (&goal, Instant::now()) else { continue };
+            let outcome = self.open_additions(spec);
             let problem = outcome.err().map(|error| format!("{error:#}"));
             if let Some(line) = problem.as_ref().filter(|_| problem != self.shared.state().problem) {
                 tracing::warn!("{line}");
@@ -219,6 +227,7 @@ impl Follower {
         let samples = members.iter().map(|member| member.sizes.samples()).sum();
         let corpus = Arc::new(Joined::new(first.digest(), members));
         self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
+        self.shared.state().tell_the_corpus_of_drops();
         self.open = wanted;
         let places = [self.manifests.own_place()].into_iter().chain(self.manifests.pinned().cloned());
         for error in places.filter_map(|place| self.manifests.keep_beside(&place, None).err()) {
@@ -227,16 +236,5 @@ impl Follower {
             );
         }
         Ok(())
-    }
-
-    /// Those that the last release was made without. It is done for each goal, since a copy may have been staged again.
-    fn erase_dropped(&self, spec: &JobSpec, serial: u64) -> Result<()> {
-        let released = spec.as_of(serial.saturating_sub(1));
-        let mut erased = Vec::from_iter(released.grid.iter().flat_map(|grid| grid.dropped()));
-        erased.sort_unstable();
-        self.shared.update(|state| state.erased = erased);
-        let state = self.shared.state();
-        let mut open = state.erased.iter().filter(|&&sample| sample.0 < state.samples);
-        Ok(open.try_for_each(|&sample| state.corpus.erase_copy(sample))?)
     }
 }

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
     let sizes = manifest.sizes().clone();
     let reader = shared.map_or_else(open, Ok)?;
     let manifests = JobManifests::new(manifest, args.corpus.pinned()?);
-    let (reader, on_goal) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
+    let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
     let secret = network.security().voucher_secret();
@@ -95,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
     let encoder = Encoder::new(reader, config.identity.incarnation).sending_through(network.outlet());
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
+        .erasing(eraser)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(Box::new(on_goal));
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {

@@ -9,11 +9,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::Manifest;
 use reshuffle_folder::no_follow;
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
+    eraser,
     flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
+    job_corpus::JobManifests,
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
@@ -54,6 +57,13 @@ pub struct Args {
     /// That launch has started this worker before. `reshuffle run` gives this
     #[arg(long, requires = "launch", hide = true)]
     rejoins: bool,
+    /// Erase dropped samples from what an earlier sender on this machine has staged by this manifest. `reshuffle run`
+    /// gives this
+    #[arg(long, value_name = "PATH", hide = true)]
+    erase_by: Option<PathBuf>,
+    /// That sender's --staging. `reshuffle run` gives this
+    #[arg(long, value_name = "DIR", requires = "erase_by", hide = true)]
+    erase_under: Option<PathBuf>,
     #[command(flatten)]
     node: node::FollowerFlags,
 }
@@ -140,7 +150,19 @@ pub fn run(args: Args) -> Result<()> {
     // A record that stays unreadable is lost, as with an empty disk.
     let record_from: &dyn Disk = if header_becomes_readable(&disk) { &*disk } else { &MemoryDisk::new() };
     check_name(&config, record_from)?;
-    let worker = Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    let mut worker =
+        Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    match args.erase_by.as_deref().map(Manifest::open) {
+        Some(Ok(manifest)) => worker.erase_staged_copies(eraser::start(
+            JobManifests::new(manifest, None),
+            args.erase_under,
+            |_| (),
+        )),
+        Some(Err(error)) => {
+            tracing::warn!("dropped samples will stay in this machine's staging folder: {error}")
+        }
+        None => {}
+    }
     node::serve(network, &mut Watched::new(worker, watched))
 }
 

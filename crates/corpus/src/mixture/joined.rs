@@ -81,9 +81,10 @@ impl Corpus for Joined {
         self.unjoin(label).map_or_else(|error| error, |(corpus, label)| corpus.changed(&label))
     }
 
-    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
-        let (member, own_id) = self.locate(sample)?;
-        self.members[member].corpus.erase_copy(own_id)
+    fn note_dropped(&self, sample: SampleId) {
+        if let Ok((member, own_id)) = self.locate(sample) {
+            self.members[member].corpus.note_dropped(own_id);
+        }
     }
 
     fn useful_concurrency(&self) -> usize {

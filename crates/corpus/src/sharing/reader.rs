@@ -253,8 +253,8 @@ impl Corpus for SharedCorpus {
         self.shelf.corpus.changed(label)
     }
 
-    fn erase_copy(&self, sample: SampleId) -> Result<(), ReadError> {
-        self.shelf.erase(sample)
+    fn note_dropped(&self, sample: SampleId) {
+        self.shelf.corpus.note_dropped(sample);
     }
 
     fn useful_concurrency(&self) -> usize {

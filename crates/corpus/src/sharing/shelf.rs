@@ -8,8 +8,8 @@ use std::{
 };
 
 use reshuffle_plan::SampleId;
-use reshuffle_samples::{Corpus, ReadError};
-use rustc_hash::{FxHashMap, FxHashSet};
+use reshuffle_samples::ReadError;
+use rustc_hash::FxHashMap;
 
 use super::{
     activity::{Activity, STUCK_AFTER},
@@ -37,8 +37,6 @@ pub struct Shelf {
     answering: Activity,
     work: Mutex<Work>,
     has_work: Condvar,
-    /// The dropped samples of each file, which no new copy may keep.
-    erased: Mutex<FxHashMap<Vec<u8>, FxHashSet<SampleId>>>,
 }
 
 struct Work {
@@ -66,7 +64,6 @@ impl Shelf {
             answering: Activity::default(),
             work,
             has_work: Condvar::new(),
-            erased: Mutex::default(),
         });
         for shelf in std::iter::repeat_n(shelf.clone(), FILES_AT_ONCE) {
             thread::spawn(move || shelf.make_copies());
@@ -144,19 +141,13 @@ impl Shelf {
     /// Deletes the copy that holds this sample, if it has the wrong hash there.
     pub fn check(&self, sample: SampleId) {
         if let Ok((label, found)) = self.corpus.find(sample)
-            && !self.erased.lock().unwrap().get(found.path()).is_some_and(|erased| erased.contains(&sample))
+            && !found.is_dropped()
             && found
                 .hash_by(|offset, into| found.read_copy(offset, into))
                 .is_some_and(|hash| hash != label.hash)
         {
             found.delete_copy();
         }
-    }
-
-    pub fn erase(&self, sample: SampleId) -> Result<(), ReadError> {
-        let path = self.corpus.find(sample)?.1.path().to_vec();
-        self.erased.lock().unwrap().entry(path).or_default().insert(sample);
-        self.corpus.erase_copy(sample)
     }
 
     fn is_stuck(&self) -> bool {
@@ -193,8 +184,6 @@ impl Shelf {
         }
         let note_progress = |_| self.work.lock().unwrap().progress_at = Instant::now();
         sample.make_copy(&ProgressMeter::new(&note_progress))?;
-        let erased = self.erased.lock().unwrap().get(sample.path()).cloned().unwrap_or_default();
-        erased.into_iter().try_for_each(|sample| self.corpus.erase_copy(sample))?;
         if !sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             let cause = "its copy in the staging folder cannot be read".into();
             return Err(CorpusError::Unavailable { name: sample.name(), cause }.into());

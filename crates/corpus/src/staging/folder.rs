@@ -4,11 +4,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     mem,
-    ops::Range,
-    os::{
-        fd::AsRawFd,
-        unix::fs::{FileExt, MetadataExt},
-    },
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::SystemTime,
@@ -86,21 +82,9 @@ impl StagingFolder {
         copy.bytes == 0 || fs::metadata(self.path_of(copy)).is_ok_and(|metadata| metadata.len() == copy.bytes)
     }
 
-    /// Durably overwrites part of a copy with zeros, unless the copy is missing or that has been done.
-    pub fn erase(path: &Path, range: Range<u64>) -> Result<(), CorpusError> {
-        let zeros = vec![0; (range.end - range.start).min(1 << 20) as usize];
-        let erase = || {
-            let (file, mut found) = (no_follow().read(true).write(true).open(path)?, zeros.clone());
-            for offset in range.clone().step_by(zeros.len().max(1)) {
-                let bytes = zeros.len().min((range.end - offset) as usize);
-                if file.read_exact_at(&mut found[..bytes], offset).is_ok() && found[..bytes] != zeros[..bytes]
-                {
-                    file.write_all_at(&zeros[..bytes], offset).and_then(|()| file.sync_data())?;
-                }
-            }
-            io::Result::Ok(())
-        };
-        if path.exists() { erase().map_err(CorpusError::writing(path)) } else { Ok(()) }
+    /// Whether zeros in its copies may be a running job's dropped samples, rather than damage.
+    pub fn is_kept_erased(&self) -> bool {
+        super::erasure::is_kept_erased(&self.path)
     }
 
     /// Keeps other users from the samples, which earlier versions left open to them.
@@ -144,6 +128,15 @@ impl LockedFolder<'_> {
     /// A new place at which to write a copy, until it is whole.
     pub fn unfinished_path(&self) -> PathBuf {
         self.folder.path.join(format!("{:016x}.{UNFINISHED_EXTENSION}", unique_number()))
+    }
+
+    /// Gives a copy its name, unless that could put erased samples back.
+    pub fn put_in_place(&self, unfinished: &Path, path: &Path) -> io::Result<()> {
+        let bytes = |path| fs::metadata(path).ok().map(|it| it.len());
+        if bytes(path) == bytes(unfinished) && self.folder.is_kept_erased() {
+            return fs::remove_file(unfinished);
+        }
+        fs::rename(unfinished, path)
     }
 
     /// Frees the room of copies that were made of an earlier state of the corpus.
@@ -198,7 +191,7 @@ impl LockedFolder<'_> {
     }
 }
 
-fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 

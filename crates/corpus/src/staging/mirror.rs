@@ -68,7 +68,7 @@ pub fn mirroring<T>(
     let is_kept = outcome.is_ok()
         && is_whole.into_inner()
         && (reserved.is_ok() || folder.folder.may_keep(&mirror))
-        && fs::rename(&unfinished, folder.folder.mirror_of(input.file)).is_ok();
+        && folder.put_in_place(&unfinished, &folder.folder.mirror_of(input.file)).is_ok();
     if !is_kept {
         _ = fs::remove_file(&unfinished);
     }

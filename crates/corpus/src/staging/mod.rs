@@ -1,13 +1,17 @@
 //! Staged copies of the files that cannot be read sample by sample, on the sender's own disk.
 //!
 //! A copy follows from its file, and is named by its hash. So the folder is only a cache: whatever is missing or
-//! damaged there is made again, and nothing needs a sync.
+//! damaged there is made again, and only an erasure needs a sync.
 
+mod aside;
+mod erasure;
 mod folder;
 mod mirror;
 mod restore;
 mod writer;
 
+pub use aside::Aside;
+pub use erasure::{Erasure, is_zeros};
 pub use folder::{LockedFolder, StagingFolder};
 pub use mirror::{
     LEAST_FILE_BYTES, LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors,

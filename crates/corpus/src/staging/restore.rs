@@ -41,6 +41,10 @@ pub fn restore(
     let context = files.context(&partitioning);
     on_threads(FILES_AT_ONCE, missing, |StagedFile { file, copy }| {
         let file = File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) };
+        // One that cannot be read would otherwise stay.
+        if locked.folder.is_kept_erased() {
+            _ = fs::remove_file(locked.folder.path_of(copy));
+        }
         let made = stage_file(
             Input::new(source, &file, meter),
             context,
@@ -55,7 +59,7 @@ pub fn restore(
     Ok(())
 }
 
-fn mismatch(source: &dyn Source, files: &Files, path: &[u8]) -> CorpusError {
+pub(super) fn mismatch(source: &dyn Source, files: &Files, path: &[u8]) -> CorpusError {
     let ours = reshuffle_compression::compressor();
     if files.compressor == ours {
         return source.changed(path, Change::Modified);

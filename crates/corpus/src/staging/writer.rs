@@ -48,7 +48,7 @@ pub fn stage_file(
             write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed), on_sample)?;
         if is_wanted(&staged.copy) {
             file.flush()
-                .and_then(|()| fs::rename(&unfinished, folder.folder.path_of(&staged.copy)))
+                .and_then(|()| folder.put_in_place(&unfinished, &folder.folder.path_of(&staged.copy)))
                 .map_err(failed)?;
         }
         Ok(staged)
@@ -60,7 +60,8 @@ pub fn stage_file(
 
 type Output<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), CorpusError>;
 
-fn write_copy<'a>(
+/// The `output` gets one whole sample at a time.
+pub(super) fn write_copy<'a>(
     input: Input<'a>,
     context: Context,
     output: Output<'a>,

@@ -36,6 +36,9 @@ impl Director {
         if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.kept_for.is_none()) {
             return None;
         }
+        if !self.still_erasing().is_empty() {
+            return None;
+        }
         let all_are_ready = self.members().all(|(_, slot)| slot.is_ready(goal.id));
         let is_early = !all_are_ready || self.next_leg().is_some();
         let (Portion { epoch, checkpoint }, members) =

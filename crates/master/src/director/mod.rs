@@ -18,6 +18,7 @@ mod barrier;
 mod callers;
 mod delivery;
 mod early_start;
+mod erasure;
 mod eviction;
 mod exchange;
 mod legs;

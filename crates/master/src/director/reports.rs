@@ -12,6 +12,7 @@ use reshuffle_wire::{
 use super::{
     Director, Movement,
     callers::{Caller, NODE_GONE_AFTER, NodeKind, WorkerSlot, clipped},
+    erasure,
     orders::needs_to_send,
 };
 
@@ -154,6 +155,7 @@ impl Director {
     fn take_worker_report(&mut self, now: Time, name: &str, mut report: WorkerReport) {
         let Some(slot) = self.workers.get_mut(name) else { return };
         report.problem = report.problem.map(clipped);
+        report.erasure = erasure::clip(report.erasure);
         // An early release keeps its goal, so the goal's id does not show that a report is older than it.
         report.progress.take_if(|_| report.release_serial != self.state.serial());
         let last = slot.report.take().unwrap_or_default();
@@ -203,7 +205,8 @@ impl Director {
                         delivery.busy.note_progress();
                     }
                 }
-                *last = SenderReport { problem, address: report.address.map(clipped), ..report };
+                let erasure = erasure::clip(report.erasure);
+                *last = SenderReport { problem, erasure, address: report.address.map(clipped), ..report };
             }
             (ToMaster::NextPage, NodeKind::Sender(_)) => {
                 node.told.unsent_needs.page_was_taken();

@@ -12,6 +12,7 @@ use reshuffle_wire::{
 use super::{
     Director, Phase,
     callers::{NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    erasure::problem_of,
     namesakes::CONTESTED,
 };
 use crate::HEARTBEAT_EVERY;
@@ -60,7 +61,10 @@ impl Director {
                 disk_used_bytes: report.disk_used_bytes,
                 disk_tasks: report.disk_tasks,
                 damaged_samples: report.damaged_samples,
-                problem: (now < slot.contested_until).then(|| CONTESTED.into()).or(report.problem),
+                problem: (now < slot.contested_until)
+                    .then(|| CONTESTED.into())
+                    .or(report.problem)
+                    .or(problem_of(report.erasure.as_ref())),
                 unicast_cause: report.unicast_cause,
             });
         }
@@ -68,7 +72,7 @@ impl Director {
             role: node.kind.role().into(),
             name: node.name.clone(),
             presence: if now < node.heard_at + SILENT_AFTER { Presence::Live } else { Presence::Silent },
-            problem: node.kind.report().and_then(|report| report.problem.clone()),
+            problem: node.kind.report().and_then(|it| it.problem.clone().or(problem_of(it.erasure.as_ref()))),
             store: node.kind.report().map(|report| report.store).unwrap_or_default(),
         }));
         status.nodes.extend(self.waiting_senders.problems(now).map(|(name, problem)| NodeStatus {
@@ -176,6 +180,10 @@ impl Director {
             name("to confirm the release", &|slot| {
                 !slot.has_confirmed || slot.link.is_some_and(&owes_a_vote)
             });
+        }
+        let erasing = self.still_erasing();
+        if !erasing.is_empty() {
+            reasons.push(format!("{} to erase dropped samples", some_of(erasing.into_iter())));
         }
         reasons
     }

@@ -89,6 +89,12 @@ impl<'a> View<'a> {
             let bytes = show_bytes(reads().map(|it| it.bytes).fold(0, u64::saturating_add));
             lines.push(format!("store   {bytes} in {requests} requests, by the senders that run now"));
         }
+        // One that holds nothing up is named nowhere else.
+        let is_awaited = |problem: &str| status.next.iter().any(|next| next.waiting_for.contains(problem));
+        lines.extend(status.nodes.iter().find_map(|node| {
+            let problem = node.problem.as_ref().filter(|it| !is_awaited(it))?;
+            Some(format!("{:8}{}: {problem}", node.role, node.name))
+        }));
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
             let cause = match self.has_launch_ended {

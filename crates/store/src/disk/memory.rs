@@ -34,6 +34,7 @@ struct State {
     /// Writes and syncs left before all of them fail.
     fuse: Option<u64>,
     dice: Dice,
+    has_cut_off_data: bool,
 }
 
 #[derive(Debug, Default)]
@@ -140,6 +141,11 @@ impl MemoryDisk {
     /// puts that crash in the middle of one of the store's calls.
     pub fn die_after(&self, operations: u64) {
         self.state().fuse = Some(operations);
+    }
+
+    /// Whether the data file has ever given back room that held anything but zeros.
+    pub fn has_cut_off_data(&self) -> bool {
+        self.state().has_cut_off_data
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -285,6 +291,8 @@ impl Disk for MemoryDisk {
         state.burn_fuse()?;
         let growth_bytes = (len as usize).saturating_sub(state.files[file as usize].visible.len());
         state.may_write(growth_bytes)?;
+        state.has_cut_off_data |= file == File::Data
+            && state.files[file as usize].durable.iter().skip(len as usize).any(|&byte| byte != 0);
         state.files[file as usize].change(Change::SetLen(len as usize));
         Ok(())
     }

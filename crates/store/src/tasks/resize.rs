@@ -69,6 +69,7 @@ pub struct ShrinkTask {
     pub(crate) index_bytes: u64,
     /// Holes whose room is given back in place of the cut, should the disk fail the writes that the cut takes.
     pub(crate) to_give_up: Vec<Range<u64>>,
+    pub(crate) overwrites_the_tail: bool,
 }
 
 /// A sample gets a second record, and loses its first only once the second is durable.
@@ -91,12 +92,14 @@ pub struct Shrunk {
 }
 
 impl ShrinkTask {
+    /// Has it zero what it cuts off the data file, since nobody can reach those blocks afterwards.
+    pub fn overwriting(self) -> Self {
+        Self { overwrites_the_tail: true, ..self }
+    }
+
     pub fn run(mut self, disk: &dyn Disk) -> Shrunk {
         let outcome = self.shrink(disk);
         // On a disk that is merely full, a neighbour would take the holes that samples must move into.
-        let is_full = |error: &io::Error| {
-            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-        };
         if outcome.as_ref().is_err_and(|error| !is_full(error)) {
             for hole in self.to_give_up.drain(..) {
                 disk.give_up(hole);
@@ -131,12 +134,28 @@ impl ShrinkTask {
             records.extend(record.map(moved));
         }
         index_file::write(disk, &self.to_erase, &records)?;
+        if self.overwrites_the_tail {
+            zero_from(disk, self.data_bytes)?;
+        }
         for (file, bytes) in [(File::Data, self.data_bytes), (File::Index, self.index_bytes)] {
             if disk.len(file)? > bytes {
                 disk.set_len(file, bytes)?;
             }
         }
         disk.sync_all()
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// If the disk takes no writes, the cut is still due: it may be what brings room.
+fn zero_from(disk: &dyn Disk, offset: u64) -> io::Result<()> {
+    let bytes = disk.len(File::Data)?.saturating_sub(offset);
+    match index_file::zero(disk, File::Data, [(offset, bytes)].into_iter()) {
+        Ok(()) if bytes > 0 => disk.sync(File::Data),
+        _ => Ok(()),
     }
 }
 

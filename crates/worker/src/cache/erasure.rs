@@ -7,7 +7,7 @@ use reshuffle_plan::{
     JobSpec, RecordId, SampleId, VALIDATION_IDS_WITH_READERS,
     grid::{Addition, Removal},
 };
-use reshuffle_store::Store;
+use reshuffle_store::{Store, tasks::ShrinkTask};
 
 use super::SampleCache;
 
@@ -24,6 +24,8 @@ pub struct Erasure {
     known_removals: Vec<Removal>,
     /// Of their samples: from the first fetch that failed to the last.
     failed_fetches: BTreeMap<SampleId, Range<Time>>,
+    /// The job is known to have no readers.
+    cannot_drop: bool,
     is_due: bool,
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
@@ -32,6 +34,11 @@ pub struct Erasure {
 }
 
 impl Erasure {
+    /// Any sample in the room that a shrink gives back may be dropped later.
+    pub fn guard(&self, task: ShrinkTask) -> ShrinkTask {
+        if self.cannot_drop { task } else { task.overwriting() }
+    }
+
     /// Whether the next write is to overwrite all free room. No other may be under way.
     pub fn take_due(&mut self) -> bool {
         self.is_under_way = mem::take(&mut self.is_due);
@@ -93,6 +100,7 @@ impl SampleCache {
     /// was made without. If there is none yet, it goes by the first.
     pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
         self.contents.sizes.clone_from(&spec.sizes);
+        self.erasure.cannot_drop = spec.grid.is_none();
         self.erasure.known_removals = spec.removals().into();
         let spec = spec.as_of(readable_serial.unwrap_or(1));
         let Some(grid) = &spec.grid else { return };

@@ -115,7 +115,7 @@ impl SampleCache {
                 return None;
             }
             if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
-                return Some(Task::Shrink(task));
+                return Some(Task::Shrink(self.erasure.guard(task)));
             }
         }
         if self.erasure.take_due() {

@@ -5,6 +5,7 @@ use reshuffle_plan::{Portion, ReadingOrder};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{GoalProgress, ToMaster, WorkerReport},
+    erasure,
     local::Progress,
 };
 
@@ -19,7 +20,7 @@ impl Worker {
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             let ask = (report.asking, report.resuming, report.asks_early);
             let known = (report.release_serial, report.roster_version);
-            (known, ask, progress, report.address.is_some())
+            (known, ask, progress, report.address.is_some(), report.erasure.as_ref().map(|it| it.serial))
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -106,6 +107,10 @@ impl Worker {
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
             address: self.server.address(),
             peer_bytes: self.receiver.peers.received_bytes,
+            erasure: state.zip(self.eraser.as_ref()).and_then(|(state, eraser)| {
+                let serial = state.job.serial() + 1;
+                erasure::is_due_by(&state.spec, serial).then(|| eraser(&state.spec, serial))
+            }),
         }
     }
 

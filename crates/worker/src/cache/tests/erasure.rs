@@ -101,3 +101,13 @@ fn the_rest_of_an_epoch_keeps_no_xor_of_a_dropped_sample_and_nearly_all_others()
     let kept = xors.iter().filter(|it| useful.contains(it)).count();
     assert!(kept > 100 && kept + 8 > xors.len(), "{kept} of {}", xors.len());
 }
+
+#[test]
+fn the_room_that_a_shrink_gives_back_keeps_no_sample_that_may_be_dropped() {
+    let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
+    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.follow(slice_of(2), 4 << 20, &[]);
+    rig.wait(2);
+    assert!(rig.disk.file_len(File::Data) <= 4 << 20);
+    assert!(!rig.disk.has_cut_off_data());
+}

@@ -1,0 +1,161 @@
+//! Overwrites a job's dropped samples in every copy on this machine, whoever has made it.
+
+use std::{
+    ffi::OsString,
+    fs::{self, TryLockError},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use reshuffle_folder::{belongs_to_another_user, no_follow, refuse_planted};
+use reshuffle_plan::SampleId;
+use rustc_hash::FxHashMap;
+
+use super::{StagingFolder, folder::entries};
+use crate::{CorpusError, Manifest, locate, manifest::Origin, source::File};
+
+/// Whoever keeps samples erased in a folder has a shared lock on this file there.
+const KEPT_ERASED: &str = "erased";
+const PIECE_BYTES: u64 = 1 << 20;
+/// File systems round times, so a folder may change again for so long and show the same one.
+const TIMES_SETTLE_IN: Duration = Duration::from_secs(2);
+
+/// Where some samples lie in their copies, and which copies are known to be rid of them.
+#[derive(Default)]
+pub struct Erasure {
+    /// By the name of the copy, which is the same in every folder.
+    ranges: FxHashMap<OsString, Vec<Range<u64>>>,
+    clean_folders: FxHashMap<PathBuf, SystemTime>,
+    clean_copies: FxHashMap<PathBuf, Version>,
+    locks: FxHashMap<PathBuf, fs::File>,
+}
+
+/// A file's inode, and the time of its last change.
+type Version = (u64, i64, i64);
+
+impl Erasure {
+    /// Forgets its samples, and keeps its locks.
+    pub fn clear(&mut self) {
+        (self.ranges, self.clean_folders, self.clean_copies) = Default::default();
+    }
+
+    /// For one that is new, or has just been cleared.
+    pub fn add(&mut self, manifest: &Manifest, sample: SampleId) -> Result<(), CorpusError> {
+        if let Some((part, own_id)) = locate(manifest.parts().iter().map(|it| it.manifest.sizes()), sample) {
+            return self.add(&manifest.parts()[part].manifest, own_id);
+        }
+        let Origin::Files(files) = manifest.origin() else { return Ok(()) };
+        let (entry, anywhere) = (manifest.entry(sample)?, StagingFolder::new(Path::new("")));
+        let place = entry.place.ok_or_else(|| manifest.damaged_at(sample))?;
+        let file = File { path: entry.key[..place.path_bytes].into(), stamp: place.stamp };
+        let name = match files.staged_file(&file.path) {
+            Some(staged) => anywhere.path_of(&staged.copy),
+            None => anywhere.mirror_of(&file),
+        };
+        let (ranges, end) = (self.ranges.entry(name.into()).or_default(), place.offset + entry.size);
+        match ranges.last_mut() {
+            Some(last) if last.end == place.offset => last.end = end,
+            _ => ranges.push(place.offset..end),
+        }
+        Ok(())
+    }
+
+    /// Goes through all staging folders under these roots, and returns what has failed. It costs next to nothing where
+    /// nothing has changed since the last time.
+    pub fn sweep(&mut self, roots: &[PathBuf], on_progress: &dyn Fn()) -> Vec<CorpusError> {
+        let mut errors = Vec::new();
+        for folder in roots.iter().flat_map(|root| entries(root)) {
+            if folder.is_dir()
+                && refuse_planted(&folder).is_ok()
+                && !belongs_to_another_user(&folder)
+                && let Err(cause) = unless_gone(self.sweep_folder(&folder, on_progress, &mut errors))
+            {
+                errors.push(CorpusError::reading(&folder, cause));
+            }
+        }
+        errors
+    }
+
+    fn sweep_folder(
+        &mut self,
+        folder: &Path,
+        on_progress: &dyn Fn(),
+        errors: &mut Vec<CorpusError>,
+    ) -> io::Result<()> {
+        // A copy gets its name only when it is whole, and that changes the folder's time.
+        let (changed_at, errors_before) = (fs::metadata(folder)?.modified()?, errors.len());
+        if self.clean_folders.get(folder) == Some(&changed_at) {
+            return Ok(());
+        }
+        let is_settled = changed_at.elapsed().is_ok_and(|it| it >= TIMES_SETTLE_IN);
+        let mut is_locked = false;
+        for entry in fs::read_dir(folder)? {
+            on_progress();
+            let name = entry?.file_name();
+            let Some(ranges) = self.ranges.get(&name) else { continue };
+            // Anew, since the folder may be a new one. Without the lock, other jobs only stage more often.
+            if !std::mem::replace(&mut is_locked, true)
+                && let Ok(lock) = open_lock(folder, true)
+                && lock.lock_shared().is_ok()
+            {
+                self.locks.insert(folder.into(), lock);
+            }
+            let path = folder.join(name);
+            let outcome = fs::metadata(&path).and_then(|found| {
+                let version = (found.ino(), found.ctime(), found.ctime_nsec());
+                if self.clean_copies.get(&path) != Some(&version) {
+                    erase(&path, ranges.iter().cloned(), on_progress)?;
+                    self.clean_copies.insert(path.clone(), version);
+                }
+                Ok(())
+            });
+            errors.extend(unless_gone(outcome).err().map(CorpusError::writing(&path)));
+        }
+        if is_settled && errors.len() == errors_before {
+            self.clean_folders.insert(folder.into(), changed_at);
+        }
+        Ok(())
+    }
+}
+
+/// Durably overwrites these parts of a copy with zeros.
+pub fn erase(
+    path: &Path,
+    ranges: impl Iterator<Item = Range<u64>>,
+    on_progress: &dyn Fn(),
+) -> io::Result<()> {
+    let (file, mut piece) = (no_follow().read(true).write(true).open(path)?, Vec::new());
+    let file_bytes = file.metadata()?.len();
+    for range in ranges {
+        let end = range.end.min(file_bytes);
+        for offset in (range.start..end).step_by(PIECE_BYTES as usize) {
+            piece.resize(PIECE_BYTES.min(end - offset) as usize, 0);
+            if file.read_exact_at(&mut piece, offset).is_err() || !is_zeros(&piece) {
+                piece.fill(0);
+                file.write_all_at(&piece, offset)?;
+            }
+            on_progress();
+        }
+    }
+    file.sync_data()
+}
+
+pub fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+/// Whether a running job keeps samples erased in this folder.
+pub(super) fn is_kept_erased(folder: &Path) -> bool {
+    open_lock(folder, false).is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
+fn open_lock(folder: &Path, create: bool) -> io::Result<fs::File> {
+    no_follow().read(true).write(true).create(create).truncate(false).open(folder.join(KEPT_ERASED))
+}
+
+fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,11 @@
+# Dropped samples stayed in blocks that a data file had given back
+
+Found by a tester of disks, who searched the device under three workers.
+
+**Cause.** A data file shrinks whenever slices get lighter. Its end was cut off as it was, and a later drop can overwrite only what is still in the file.
+
+**Fix.** In a job with readers, every shrink zeroes and syncs what it cuts off, since any of it may be dropped later. If that write fails, the cut is made all the same: it may be what brings room.
+
+**Test.** `the_room_that_a_shrink_gives_back_keeps_no_sample_that_may_be_dropped`.
+
+**Cost.** One write and sync of the bytes that are cut off.

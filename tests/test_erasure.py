@@ -1,0 +1,140 @@
+"""By the release after a drop's first, its samples have left the staging folders of all the job's machines."""
+
+import fcntl
+import gzip
+import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import Cluster, wait_until
+from launches import finish, train
+from recipes import command, read
+from test_bad_files import tar_of
+from test_corpus_changes import change, holders
+
+DROPPED = 5
+
+
+def write_shard(folder, name="all.tar.gz"):
+    """Returns the members of its samples."""
+    folder.mkdir(exist_ok=True)
+    members = [random.Random(f"{name}{number}").randbytes(3000) for number in range(20)]
+    shard = tar_of({f"{number}.bin": member for number, member in enumerate(members)})
+    (folder / name).write_bytes(gzip.compress(shard))
+    return members
+
+
+def keys_to_drop(tmp_path, shard="all.tar.gz"):
+    (tmp_path / "keys").write_text("".join(f"{shard}/{number}\n" for number in range(DROPPED)))
+    return "drop", "--keys", tmp_path / "keys"
+
+
+@pytest.fixture
+def staging(tmp_path):
+    return tmp_path / "staging"
+
+
+@pytest.fixture
+def gone(folder):
+    return write_shard(folder)[:DROPPED]
+
+
+@pytest.fixture
+def job(tmp_path, folder, staging, gone):
+    with Cluster(folder, tmp_path / "run", 2, "--readers", "2", "--staging", str(staging)) as job:
+        assert len(read(job, 0)) == 20
+        assert holders(staging, gone)
+        yield job
+
+
+def test_the_release_waits_for_a_slow_erasure_and_an_addition_does_not(tmp_path, job, staging, gone):
+    (own,) = staging.iterdir()
+    write_shard(tmp_path / "news", "new.tar.gz")
+
+    def lacks_nothing_else():
+        asking = [it for it in job.status()["workers"] if it["ready"] and it["asking"] == 2]
+        return sum(worker["slice_samples"] for worker in asking) == 35
+
+    with ThreadPoolExecutor() as pool, open(own / "erased", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        change(job, *keys_to_drop(tmp_path))
+        assert len(read(job, 1)) == 15
+        change(job, "add", f"news={tmp_path}/news")
+        epoch = pool.submit(read, job, 2)
+        wait_until(lambda: epoch.done() or lacks_nothing_else(), "the workers have the added samples")
+        with pytest.raises(TimeoutError):
+            epoch.result(1)
+        assert "s0 to erase dropped samples" in job.status()["next"]["waiting_for"]
+    assert len(epoch.result()) == 35
+    assert not holders(staging, gone)
+
+
+def test_a_copy_that_cannot_be_erased_is_named_and_shields_no_other(tmp_path, job, staging, gone):
+    (copy,) = holders(staging, gone)
+    for name in "0z":
+        shutil.copytree(copy.parent, staging / name)
+    (staging / "bad" / copy.name).mkdir(parents=True)
+    change(job, *keys_to_drop(tmp_path))
+    assert len(read(job, 1)) == len(read(job, 2)) == 15
+    assert not holders(staging, gone)
+    assert f"bad/{copy.name}" in job.command("status")
+    shutil.rmtree(staging / "bad")
+    wait_until(lambda: "cannot erase" not in job.command("status"), "the sender has tried again")
+
+
+def test_a_source_that_was_indexed_before_it_was_added_leaves_both_folders(tmp_path, job, staging):
+    gone = write_shard(tmp_path / "news", "new.tar.gz")[:DROPPED]
+    command("index", tmp_path / "news")
+    change(job, "add", f"news={tmp_path}/news")
+    assert len(read(job, 1)) == 40
+    assert holders(tmp_path / "cache", gone)
+    change(job, *keys_to_drop(tmp_path, "news/new.tar.gz"))
+    assert len(read(job, 2)) == len(read(job, 3)) == 35
+    assert not holders(tmp_path / "cache", gone) + holders(staging, gone)
+
+
+def test_another_job_reads_erased_samples_and_puts_none_back(tmp_path, folder, job, staging, gone):
+    whole = read(job, 0)
+    change(job, *keys_to_drop(tmp_path))
+    assert len(read(job, 1)) == len(read(job, 2)) == 15
+    with Cluster(folder, tmp_path / "trial", 2, "--staging", str(staging)) as trial:
+        assert read(trial, 0) == whole
+        assert not holders(staging, gone)
+
+
+def test_a_copy_that_is_made_again_is_erased_again(tmp_path, job, staging, gone):
+    (copy,) = holders(staging, gone)
+    shutil.copy(copy, tmp_path / "whole")
+    change(job, *keys_to_drop(tmp_path))
+    assert len(read(job, 1)) == len(read(job, 2)) == 15
+    wait_until(lambda: all(worker["ready"] for worker in job.status()["workers"]), "the job is idle")
+    (tmp_path / "whole").rename(copy)
+    wait_until(lambda: not holders(staging, gone), "the new copy is erased")
+
+
+def test_a_machine_that_no_longer_runs_the_sender_erases_its_copies(tmp_path, site, folder, job, gone):
+    def launch(hosts):
+        place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "RESHUFFLE_CORPUS": folder}
+        return [
+            site.start(
+                host, "--readers", 2, NODE_RANK=rank, XDG_CACHE_HOME=tmp_path / "caches" / host, **place
+            )
+            for rank, host in enumerate(hosts)
+        ]
+
+    samples = dict(read(job, 0))
+    machines = launch("ab")
+    train(machines, 0, samples)
+    finish(machines)
+    machines = launch("ba")
+    train(machines, 1, samples)
+    assert holders(tmp_path / "caches/a", gone)
+    command("corpus", f"127.0.0.1:{site.port}", *keys_to_drop(tmp_path))
+    for number in range(DROPPED):
+        del samples[f"all.tar.gz/{number}"]
+    for epoch in (2, 3):
+        train(machines, epoch, samples)
+    assert not holders(tmp_path / "caches", gone)
+    finish(machines)
