@@ -17,6 +17,7 @@ use reshuffle_corpus::{Joined, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
 use reshuffle_program::{eraser, job_corpus::JobManifests};
 use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
+use reshuffle_sender::OnGoal;
 use reshuffle_wire::erasure::Eraser;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -56,7 +57,7 @@ impl ChangingCorpus {
         first: Arc<dyn Corpus>,
         manifests: JobManifests,
         staging_root: Option<PathBuf>,
-    ) -> (Arc<dyn Corpus>, impl Fn(&JobSpec, Option<u64>), Eraser) {
+    ) -> (Arc<dyn Corpus>, OnGoal, Eraser) {
         let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
         let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
         let state = State { corpus: Arc::new(corpus), samples, problem: None, erased: Vec::new() };
@@ -80,7 +81,7 @@ impl ChangingCorpus {
                 }
             }
         };
-        (shared, on_goal, eraser)
+        (shared, Box::new(on_goal), eraser)
     }
 
     /// Fails unless the sample can be read now.

@@ -97,7 +97,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut sender = Sender::new(config, Box::new(pool))
         .erasing(eraser)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
-    sender.call_on_goal(Box::new(on_goal));
+    sender.call_on_goal(on_goal);
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
         Some(digest) => start_again_with(digest, &search, &error),
         None => error,
