@@ -402,6 +402,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
+- [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
@@ -418,6 +419,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
+- [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
 - [A relay's term ended recovery for good](bug-a-relays-term-ended-recovery.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
 - [With readers, a removed worker's trainer hung](bug-a-removed-workers-trainer-hung.md)
@@ -436,6 +438,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
+- [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
@@ -461,6 +465,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
+- [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
+- [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
 - [Links let held-out files into training](bug-links-let-held-out-files-in.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Old silence evicted a worker early](bug-old-silence-evicted-a-worker.md)
@@ -481,6 +489,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
+- [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

@@ -92,6 +92,8 @@ def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, f
 
 def test_between_peers_a_repeated_source_crosses_the_link_once(up, folder):
     sizes = [sum(map(len, write_corpus(folder / name, 480).values())) for name in "ab"]
+    for file in (folder / "b").rglob("*.bin"):
+        file.write_bytes(file.read_bytes()[::-1])
     job = up(4, "--source", f"a={folder}/a", "--repeat", "a=2.5", "--readers", 8, "--transport", "peers")
     read(job, 0)
     job.command("corpus", "add", f"b={folder}/b", "--repeat", "b=3")

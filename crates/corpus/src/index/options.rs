@@ -18,6 +18,8 @@ pub struct IndexOptions {
     pub has_begun: bool,
     pub waiver: Waiver,
     pub selection: Selection,
+    /// Those of its globs that were not typed for this corpus, and so need match nothing.
+    pub inherited: BTreeSet<String>,
     /// The names under which the user gave the corpus's folders. A list of splits may lie above a link in one.
     pub typed_paths: Vec<PathBuf>,
     /// Files that came after the job began, by their paths.
