@@ -63,7 +63,7 @@ impl ChangingCorpus {
         let state = State { corpus: Arc::new(corpus), samples, problem: None, erased: Vec::new() };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
-        let of_the_eraser = JobManifests::new(manifests.first().clone(), manifests.pinned().cloned());
+        let of_the_eraser = JobManifests::new(manifests.first().clone(), None, manifests.pinned().cloned());
         let corpus = shared.clone();
         let eraser = eraser::start(of_the_eraser, staging_root.clone(), move |erased| {
             corpus.update(|state| state.erased = erased.into());

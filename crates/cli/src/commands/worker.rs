@@ -154,7 +154,7 @@ pub fn run(args: Args) -> Result<()> {
         Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     match args.erase_by.as_deref().map(Manifest::open) {
         Some(Ok(manifest)) => worker.erase_staged_copies(eraser::start(
-            JobManifests::new(manifest, None),
+            JobManifests::new(manifest, None, None),
             args.erase_under,
             |_| (),
         )),
