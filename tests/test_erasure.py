@@ -1,4 +1,4 @@
-"""By the release after a drop's first, its samples have left the staging folders of all the job's machines."""
+"""By the release after a drop's first, its samples have left the staging folders of the job's machines."""
 
 import fcntl
 import gzip
