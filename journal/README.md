@@ -409,6 +409,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
 - [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)

@@ -183,6 +183,8 @@ def test_a_shard_is_held_to_the_count_that_img2dataset_has_written(folder):
     assert indexed(folder)[0] == 1
     write(folder, {"0_stats.json": {"count": 3, "successes": 2}})
     assert_refused(["index", folder], "0.tar", "1 of the 2")
+    assert_refused(["index", folder, "--exclude", "*.json"], "0.tar", "1 of the 2")
+    assert indexed(folder, "--exclude", "*_stats.json")[0] == 1
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):

@@ -142,6 +142,29 @@ def test_a_web_server_need_not_answer_a_head(store, status):
     assert indexed(f"{store.url}/bucket/a.jsonl")[0] == 10
 
 
+def test_a_length_of_0_in_answer_to_a_head_is_checked(store):
+    store.interfere = lambda request: (
+        (200, b"") if request.command == "HEAD" and "jsonl" in request.path else None
+    )
+    assert indexed(f"{store.url}/bucket/a.jsonl")[0] == 10
+
+
+def test_a_file_that_is_listed_and_then_not_found_is_not_left_out(monkeypatch, folder):
+    write(folder / "bucket", {"a.txt": b"a", "b.txt": b"b"})
+    with serving(folder) as server:  # Its listings have no ETags, so each file is asked for.
+        monkeypatch.setenv("AWS_ENDPOINT_URL", server.url)
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        server.interfere = lambda request: (404, b"") if request.path.endswith("b.txt") else None
+        assert "b.txt for now: it was just listed" in run_reshuffle("index", "s3://bucket").stderr
+        server.interfere = lambda _request: None
+        assert indexed("s3://bucket")[0] == 2
+
+
+def test_a_sites_page_for_any_path_is_no_damaged_list(store):
+    store.interfere = lambda request: None if "jsonl" in request.path else (200, b"<html>home</html>")
+    assert indexed(f"{store.url}/bucket/a.jsonl")[0] == 10
+
+
 @pytest.mark.parametrize(
     "headers",
     [

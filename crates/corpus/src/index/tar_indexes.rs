@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// img2dataset counts each shard's samples in such a file.
-const STATS_ENDING: &str = "_stats.json";
+pub const STATS_ENDING: &str = "_stats.json";
 /// What Energon, DALI, img2dataset and checksum tools add to a tar shard's name or stem.
 const ENDINGS: [&str; 5] = [".idx", ".index", STATS_ENDING, ".md5", ".sha256"];
 /// What open_clip and Spark leave in a folder of shards.

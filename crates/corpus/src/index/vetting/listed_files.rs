@@ -110,7 +110,9 @@ fn apply<'a>(
         let is_damaged = match documents {
             Some(documents) => documents.iter().any(|(_, text)| is_meant_as_a_list(kind, text, source)),
             // Another user's README may lie anywhere above the corpus.
-            None => kind != Sidecar::DatasetCard || way_down.is_empty(),
+            None => {
+                (kind != Sidecar::DatasetCard || way_down.is_empty()) && !has_a_page_for_any_path(source)?
+            }
         };
         return Ok(Some(Applied { record, folder, is_damaged, ..Applied::default() }));
     };
@@ -185,6 +187,15 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
     }
 }
 
+/// Such a page is made on the fly, and cannot be read by ranges as a real list can.
+fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError> {
+    Ok(is_web(source) && source.companion(b".nv-meta/no-such-list.json")?.is_some())
+}
+
+fn is_web(source: &dyn Source) -> bool {
+    matches!(source.location(), Location::Objects(url) if url.store.is_web())
+}
+
 /// For a text that cannot be parsed. Unrelated files have some of the lists' names too, and some web servers answer any
 /// path with a page of their own.
 fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
@@ -193,8 +204,7 @@ fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
     let is_json_with = |words| text.trim_start().starts_with('{') && has_any(words);
     match kind {
         Sidecar::EnergonSplits | Sidecar::EnergonCounts => {
-            !matches!(source.location(), Location::Objects(url) if url.store.is_web())
-                || has_any(&["split_parts", "exclude:", "shard_counts"])
+            !is_web(source) || has_any(&["split_parts", "exclude:", "shard_counts"])
         }
         Sidecar::DatasetCard => dataset_card::names_files(&text),
         Sidecar::ParquetSummary => text.starts_with("PAR1"),

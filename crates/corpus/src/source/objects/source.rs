@@ -38,6 +38,7 @@ const LISTING_HEADS: usize = 32;
 const FAILURES_OF_AN_ABSENT_FILE: u32 = 4;
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
+const JUST_LISTED: &str = "it was just listed, and is now not found";
 
 type Found<'a> = &'a (dyn Fn(File) + Sync);
 
@@ -110,13 +111,17 @@ impl Objects {
         }
         // Some stores list no ETags, and WebDAV may list others than it serves. And what is listed as `cat` may be
         // a folder's marker, which a request for that name shows.
-        Ok(self.head(path).await?.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
+        let file = self.head(path).await?;
+        // A marker with a body is listed under its folder's name, and may have no children.
+        if file.is_none() && listed.size > 0 && !has_children && !self.is_marker(path).await? {
+            return Err(CorpusError::Unavailable { name: self.name(path), cause: JUST_LISTED.into() });
+        }
+        Ok(file.filter(|file| file.stamp.bytes == listed.size || listed.size > 0))
     }
 
     pub(super) async fn head(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
         let object = self.object(path)?;
-        let options = GetOptions { head: true, ..Default::default() };
-        match self.retrier.ask(|| self.client.objects.get_opts(&object, options.clone())).await {
+        match self.ask_for_headers(&object).await {
             Ok(reply) if markers::are_of_a_folder(&reply.attributes) => Ok(None),
             Ok(reply) => {
                 self.known_object.get_or_init(|| object.clone());
@@ -125,6 +130,16 @@ impl Objects {
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
         }
+    }
+
+    async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
+        let options = GetOptions { head: true, ..Default::default() };
+        self.retrier.ask(|| self.client.objects.get_opts(object, options.clone())).await
+    }
+
+    async fn is_marker(&self, path: &[u8]) -> Result<bool, CorpusError> {
+        let reply = self.ask_for_headers(&self.object(path)?).await;
+        Ok(reply.is_ok_and(|reply| markers::are_of_a_folder(&reply.attributes)))
     }
 
     /// For a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not be
@@ -217,10 +232,7 @@ impl Objects {
                 && folder.as_ref() != self.root.trim_end_matches('/')
             {
                 let name = printable(format!("{}{folder}", self.url).as_bytes());
-                return Err(CorpusError::Unavailable {
-                    name,
-                    cause: "it was just listed, and is now not found".into(),
-                });
+                return Err(CorpusError::Unavailable { name, cause: JUST_LISTED.into() });
             }
             self.report(ParentFinder::default().add(listing.objects, true), filter, found).await?;
             folders.extend(listing.common_prefixes);

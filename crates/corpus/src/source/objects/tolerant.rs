@@ -44,10 +44,11 @@ impl HttpService for Tolerant<HttpClient> {
     }
 }
 
-/// A site may redirect to a URL that is signed for GET alone, and need not give a length.
+/// A site may redirect to a URL that is signed for GET alone, and need not give a length. A proxy may give that of
+/// the empty body.
 fn is_no_answer_to_a_head(reply: &HttpResponse) -> bool {
     match reply.status().as_u16() {
-        200 => !reply.headers().contains_key(CONTENT_LENGTH),
+        200 => reply.headers().get(CONTENT_LENGTH).is_none_or(|length| length == "0"),
         status => matches!(status, 403 | 405 | 501) && !reply.headers().contains_key(RETRY_AFTER),
     }
 }
@@ -59,6 +60,8 @@ async fn head_by_a_get(client: &HttpClient, mut request: HttpRequest) -> Result<
     let (mut head, _) = client.execute(request).await?.into_parts();
     let range = head.headers.remove(CONTENT_RANGE);
     let length = range.and_then(|range| range.to_str().ok()?.rsplit_once('/')?.1.parse::<u64>().ok());
+    // Only an empty file has no first byte.
+    let length = length.or((head.status == StatusCode::RANGE_NOT_SATISFIABLE).then_some(0));
     if let (206, Some(length)) | (416, Some(length @ 0)) = (head.status.as_u16(), length) {
         head.status = StatusCode::OK;
         head.headers.insert(CONTENT_LENGTH, length.into());
