@@ -427,6 +427,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
 - [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
+- [A save overtook another rank's word that it had lost count](bug-a-save-overtook-a-lost-count.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
@@ -482,6 +483,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [Resumes that lay just beside the fixed ones](bug-resumes-beside-the-fixed-ones.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)

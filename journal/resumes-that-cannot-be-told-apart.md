@@ -10,6 +10,8 @@ A tester of the known limits reproduced the first two. For each, a right program
 | A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
 | A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. |
 | A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |
+| `consumed` is a sum of lengths, after bad files have taken just one batch's worth | It is steps times batch size, with one batch read ahead | The count and the reads are the same. We take the guide's form, which can only repeat. |
+| A state of 0.3.0 from an epoch that was released again after a drop within it | One from the epoch's first release, after that drop | Both count the same changes. We take the first release, which can only repeat. |
 | Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
 
 A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.

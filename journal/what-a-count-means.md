@@ -17,7 +17,7 @@ Both are texts inside existing fields, since `torch.distributed.checkpoint` load
 
 | question | rejected | chosen |
 |---|---|---|
-| Has the job dropped the same samples? | A count takes any drop that is as large. The whole set may take 3 MB in each state. | A sum of hashes, which does not depend on how drops were grouped. If the job has dropped more in the same command, it must have up to 128 samples that the stamp names. Beyond 128 that is a spot check. |
+| Has the job dropped the same samples? | A count takes any drop that is as large. The whole set may take 3 MB in each state. | A sum of hashes, which does not depend on how drops were grouped. If the job has dropped more in the same command, it must have up to 128 samples that the stamp names. Beyond 128 it is refused. |
 | A resume from `"drop"` with a batch sampler | Refusing: another error advises that very change. | The sampler batches the filled steps, so the global batches stay the same. |
 | `"uneven"` after a drop, when ranks have lost different numbers | A count for each rank, which a StatefulDataLoader cannot gather. | The state lists how many samples each rank took after each drop. Every rank works out its own place. |
 | Ranks at different batches, and another global batch | Converting: their batches would overlap. | It raises. Ranks that loaded their own states first compare them, and go on if they were level. |

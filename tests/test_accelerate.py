@@ -6,6 +6,7 @@ import pickle
 import weakref
 from functools import partial
 from itertools import chain, islice
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -253,6 +254,16 @@ def prepared(dataset, **options):
 
     accelerator = Accelerator(cpu=True)
     return accelerator, prepare(accelerator, DataLoader(dataset, 8), **options)
+
+
+def test_a_rank_says_that_it_has_lost_count_before_it_joins_the_backward_pass(open_dataset):
+    """Another rank may save as soon as it has."""
+    (accelerator, loader), model, events = prepared(open_dataset()), Linear(), []
+    loader._lost_counts = SimpleNamespace(add=lambda: events.append("lost"))
+    model.weight.register_hook(lambda _: events.append("backward"))
+    for batch in islice(loader, 1, 2):
+        accelerator.backward(model(**batch)["loss"])
+    assert events == ["lost", "backward"]
 
 
 def test_gradients_may_wait_for_a_step_in_the_next_epoch(open_dataset, order):

@@ -91,7 +91,7 @@ def test_a_pass_that_owed_batches_lead_has_the_length_of_its_own_epoch(up, tmp_p
     assert len(lengths) > 1
 
 
-def rates_of_training(dataset, folder, at_first_step=lambda: None, **options):
+def rates_of_training(dataset, folder, at_first_step=lambda: None, checkpoint=None, subclass=None, **options):
     from transformers import TrainerCallback, TrainingArguments
 
     from reshuffle.transformers import Trainer
@@ -104,9 +104,9 @@ def rates_of_training(dataset, folder, at_first_step=lambda: None, **options):
                 at_first_step()
             rates.append(optimizer.param_groups[0]["lr"])
 
-    options |= {"per_device_train_batch_size": 24, "learning_rate": 1.0, "save_strategy": "no"}
+    options = {"per_device_train_batch_size": 24, "learning_rate": 1.0, "save_strategy": "no"} | options
     arguments = TrainingArguments(folder, use_cpu=True, **options)
-    Trainer(Linear(), arguments, train_dataset=dataset, callbacks=[Watch]).train()
+    (subclass or Trainer)(Linear(), arguments, train_dataset=dataset, callbacks=[Watch]).train(checkpoint)
     return rates
 
 
@@ -115,6 +115,25 @@ def test_the_trainer_fits_its_schedule_to_an_addition(up, tmp_path, epochs, step
     job = start(up, tmp_path)
     rates = rates_of_training(open_dataset(job), tmp_path, lambda: add(job), num_train_epochs=epochs)
     assert rates[10:] == pytest.approx([1 - it / steps for it in range(10, steps)])
+
+
+def test_a_resume_before_a_longer_epoch_has_the_rates_of_an_unbroken_run(up, tmp_path):
+    job = start(up, tmp_path)
+    rates = rates_of_training(open_dataset(job), tmp_path, lambda: add(job), save_strategy="epoch")
+    assert rates_of_training(open_dataset(job), tmp_path, checkpoint=tmp_path / "checkpoint-10") == rates[10:]
+
+
+def test_a_schedule_that_a_subclass_makes_with_its_optimizer_stays(up, tmp_path):
+    from reshuffle.transformers import Trainer
+
+    class Constant(Trainer):
+        def create_optimizer(self, *arguments):
+            optimizer = super().create_optimizer(*arguments)
+            self.lr_scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: 1.0)
+            return optimizer
+
+    job = start(up, tmp_path)
+    assert rates_of_training(open_dataset(job), tmp_path, lambda: add(job), subclass=Constant) == [1.0] * 50
 
 
 def test_the_trainer_reaches_max_steps_however_short_the_epochs_are(up, tmp_path):

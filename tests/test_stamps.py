@@ -14,6 +14,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import in_parallel, output_of, write_corpus
+from pages import ROOT, code_blocks
 from reshuffle.torch import Dataset, EpochLoader, Stream, load_loader_state
 from test_stream_ranks import on_ranks
 
@@ -159,6 +160,59 @@ def test_drops_between_resumes_move_no_other_sample(up, tmp_path, kind, tail, op
     assert_each_once(trained, range(40), padding=40 * (tail == "drop"))
 
 
+def test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one(up, tmp_path):
+    first, second = start(up, tmp_path), start(up, tmp_path)
+    drop(first, range(3))
+    first.epoch(0)
+    drop(first, range(3, 6))
+    state = read(first, "dataset", stop=9, tail="drop")[1]
+    drop(second, range(6))
+    try:
+        read(second, "dataset", state, tail="drop")
+    except reshuffle.StateMismatch as error:
+        raise AssertionError from error
+
+
+def test_a_state_is_refused_if_one_of_many_drops_was_not_repeated(up, tmp_path):
+    drop(first := start(up, tmp_path), range(200))
+    state = read(first, "dataset", stop=1)[1]
+    for forgotten in range(6):
+        drop(second := start(up, tmp_path), set(range(210)) - {forgotten})
+        with pytest.raises(reshuffle.StateMismatch, match="dropped"):
+            read(second, "dataset", state, 1)
+    second = start(up, tmp_path)
+    for numbers in range(100, 200), [205], range(100):
+        drop(second, numbers)
+    read(second, "dataset", state, 1)
+
+
+def test_a_state_of_0_3_0_from_after_a_drop_in_its_epoch_loses_nothing(up, tmp_path):
+    dropped = read(job := start(up, tmp_path), "dataset", stop=3, tail="drop")[0]
+    drop(job, dropped)
+    trained, state = read(job, "dataset", stop=15, tail="drop")
+    job.epoch(1)
+    old = state | {"tail": "drop in 30", "job": state["job"].partition("+")[0] + "+24"}
+    assert_each_once([*set(trained), *read(job, "dataset", old, tail="drop")[0]], dropped)
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 2}, {"num_workers": 2, "snapshot_every_n_steps": 7}])
+def test_a_shuffling_loaders_finished_pass_resumes_in_a_shorter_epoch(up, tmp_path, options):
+    state = read(job := start(up, tmp_path), "stateful", tail="drop", shuffle=True, **options)[1]
+    drop(job, range(30))
+    samples = read(job, "stateful", state, tail="drop", shuffle=True, epoch=1, **options)[0]
+    assert sorted(samples) == sorted(read(job, "dataset", tail="drop", epoch=1)[0])
+
+
+def test_the_guides_place_without_pytorch_holds_across_a_drop(up, tmp_path):
+    [code], guide = code_blocks(ROOT / "docs/readers.md", "python", "Without PyTorch"), {}
+    exec(code, guide)
+    part = (job := start(up, tmp_path)).epoch(0)["w0"]
+    keys, place = list(part.keys), guide["place_after"](part, 85)
+    drop(job, map(number_of, [*keys[:30], keys[81], keys[84], keys[85]]))
+    part = job.epoch(0)["w0"]
+    assert list(part.keys)[guide["start_at"](part, *place) :] == keys[86:]
+
+
 def test_a_drop_moves_no_sample_of_a_state_of_0_3_0(up, tmp_path):
     trained, state = read(job := start(up, tmp_path), "dataset", stop=15, tail="drop")
     job.epoch(1)
@@ -246,6 +300,18 @@ def test_a_count_holds_though_samples_were_dropped_while_their_reads_waited(
     )
 
 
+def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
+    write_corpus(tmp_path / "web", SAMPLES, 60_000)
+    job = start(up, tmp_path, "--rounds", 6, "--spare", 0.25)
+    bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))[202:206]
+    (dataset := open_dataset(job, "uneven")).set_epoch(0)
+    for key in bad:
+        (tmp_path / key).unlink()
+    drop(job, map(number_of, bad))
+    assert sum(map(len, islice(DataLoader(dataset, 4), 55))) == 54 * 4
+    assert dataset.state_dict(54 * 4)["trained"] == 54 * 4
+
+
 def test_with_rounds_trainers_with_no_group_resume_from_unequal_counts(up):
     job = up(2, "--readers", 4, "--rounds", 2)
 
@@ -308,6 +374,28 @@ def test_ranks_that_stood_apart_resume_exactly_or_raise(up, tmp_path):
         assert_each_once(chain(*samples))
     with pytest.raises(reshuffle.PositionUnknown, match="same number of machines and ranks"):
         open_apart(job.socket("w0"), 16, gathered)
+
+
+def gather_with_no_mark(rank, socket):
+    """Rank 0 saves. It has committed nothing, or ended its epoch in either way."""
+    epochs = []
+    for way in "nothing", "count", "end_epoch":
+        loader, trained = open_apart(socket, 16), []
+        loader.commit(0)
+        if rank:
+            trained = take(loader, 3)
+        elif way != "nothing":
+            trained = list(chain(*loader))
+            loader.commit(15) if way == "count" else loader.end_epoch()
+        loader.gather()
+        dist.broadcast_object_list(states := [loader.state_dict()])
+        epochs.append(trained + take(open_apart(socket, 16, states[0])))
+    return epochs
+
+
+def test_a_gathered_state_serves_all_though_its_rank_has_committed_no_mark(up, tmp_path):
+    for samples in zip(*on_ranks(start(up, tmp_path), ["w0"] * 2, gather_with_no_mark), strict=True):
+        assert_each_once(chain(*samples))
 
 
 def test_trainers_with_no_group_notice_that_each_machine_has_a_job_of_its_own(up, monkeypatch):

@@ -29,8 +29,9 @@ def test_a_stream_that_is_copied_or_divided_raises(up):
     from accelerate.data_loader import IterableDatasetShard
 
     wrapper = Wrapper(open_stream(up(1)))
-    with pytest.raises(reshuffle.EpochRepeated, match="give num_workers to the Stream"):
-        next(iter(DataLoader(wrapper, num_workers=2)))
+    for processes in 2, 1:
+        with pytest.raises(reshuffle.EpochRepeated, match="give num_workers to the Stream"):
+            next(iter(DataLoader(wrapper, num_workers=processes)))
     with pytest.raises(reshuffle.DividedTwice):
         next(iter(DataLoader(IterableDatasetShard(wrapper, num_processes=2))))
     assert next(iter(DataLoader(wrapper))).tolist() == [list(range(7))]

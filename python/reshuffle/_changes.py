@@ -7,13 +7,17 @@ crates/plan/src/grid/stamp.rs has its form. In a state of 0.3.0 it is the number
 
 import zlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from reshuffle._slice import Slice
 from reshuffle.errors import StateMismatch
+
+# Among a job's first so many drops, others may lie between those of a state.
+MOST_REORDERED_DROPS = 16
 
 
 class Addition(NamedTuple):
@@ -67,11 +71,16 @@ class ChangeWatch:
     def check(self, part: Slice) -> None:
         native = part._native
         saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
-        has_drops = (
-            not saved.dropped
-            or (saved.dropped, saved.digest) in native.drops
-            or (saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses)))
+        may_have_drops = saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses))
+        has_drops = _make_up(native.drops, saved) or (
+            may_have_drops and len(saved.witnesses) == saved.dropped
         )
+        if may_have_drops and not has_drops:
+            raise StateMismatch(
+                f"the state was saved after {saved.dropped} samples had been dropped. This job has dropped "
+                "some of those together with others, so it cannot show that it lacks none. Launch with one "
+                "of its earlier machines, or on empty disks repeat the state's drops before any others"
+            )
         if not (has_drops and saved.samples <= own.samples and saved.by_source() <= own.by_source()):
             known = own.samples if own.samples < saved.samples else "other changes"
             raise StateMismatch(
@@ -98,6 +107,21 @@ class ChangeWatch:
             if is_whole and Changes.parse(latest).samples > Changes.parse(self._of_slice).samples:
                 self._of_slice = latest  # a worker that restarts empties the file for a while
         return self._of_slice
+
+
+def _make_up(totals: Sequence[tuple[int, int]], saved: Changes) -> bool:
+    """Whether some of a job's drops are just the saved ones. `totals` has the count and digest after each."""
+    totals, wanted = [(0, 0), *totals], (saved.dropped, saved.digest)
+
+    def plus(one: tuple[int, int], other: tuple[int, int]) -> tuple[int, int]:
+        return one[0] + other[0], (one[1] + other[1]) % 2**64
+
+    if not set(totals).isdisjoint(plus(it, wanted) for it in totals):
+        return True
+    sums = {(0, 0)}
+    for before, after in islice(pairwise(totals), MOST_REORDERED_DROPS):
+        sums |= {plus(it, (after[0] - before[0], after[1] - before[1])) for it in sums}
+    return wanted in sums
 
 
 def stamped(state: Mapping[str, Any], stamp: str) -> dict[str, Any]:

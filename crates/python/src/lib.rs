@@ -286,6 +286,11 @@ impl Slice {
         blocking(py, None, |_| self.0.discard(positions))
     }
 
+    #[getter]
+    fn drop_epochs(&self) -> Vec<u64> {
+        self.0.changes().drop_epochs.clone()
+    }
+
     fn announce_fillers(&self, py: Python, first: usize) -> PyResult<()> {
         blocking(py, None, |_| self.0.announce_fillers(first))
     }

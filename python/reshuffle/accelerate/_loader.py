@@ -49,12 +49,16 @@ def on_device(accelerator: Accelerator, batches: Iterator[Any]) -> Generator[Any
         yield batch
 
 
-def _call_after(owner: Any, name: str, then: Callable[[Any], None]) -> None:
+def _call_after(
+    owner: Any, name: str, then: Callable[[Any], None], first: Callable[[], None] | None = None
+) -> None:
     """Wraps a method of one object. It stays a bound method, as schedulers and pickle need."""
     own = vars(owner).get(name)
 
     @wraps(getattr(owner, name))
     def method(self: Any, *arguments: Any, **options: Any) -> Any:
+        if first:
+            first()
         result = (own or MethodType(getattr(type(self), name), self))(*arguments, **options)
         then(self)
         return result
@@ -72,7 +76,7 @@ class Slots:
         self._unnamed: list[dict[str, Any]] = []
         accelerator.register_for_checkpointing(self)
         accelerator.register_load_state_pre_hook(self._before_load)
-        _call_after(accelerator, "backward", self._on_backward)
+        _call_after(accelerator, "backward", self._on_backward, first=self._check_counts)
 
     @classmethod
     def of(cls, accelerator: Accelerator) -> "Slots":
@@ -102,11 +106,17 @@ class Slots:
                 optimizer._reshuffle_slots = id(self)
                 _call_after(optimizer, "step", self._on_step)
 
-    def _on_backward(self, accelerator: Accelerator) -> None:
-        self.watch_optimizers()
+    def _check_counts(self) -> None:
+        """Also before a backward pass, since another rank may save as soon as this one has joined that."""
         has_new_batch = any(it._unworked() or it._strays for it in self.loaders.values())
         for loader in self.loaders.values():
-            loader.on_backward(has_new_batch=has_new_batch)
+            loader.check_count(has_new_batch=has_new_batch)
+
+    def _on_backward(self, accelerator: Accelerator) -> None:
+        self.watch_optimizers()
+        self._check_counts()
+        for loader in self.loaders.values():
+            loader.on_backward()
         if accelerator.distributed_type == DistributedType.DEEPSPEED:  # which steps within `backward`
             for optimizer in accelerator._optimizers:
                 self._on_step(optimizer)
@@ -217,20 +227,28 @@ class PreparedLoader(FrameworkLoader):
         if is_clean and has_failures and self._course.is_told and (end := self._course.end_mark()):
             self._commit(end)
 
-    def on_backward(self, *, has_new_batch: bool) -> None:
+    def check_count(self, *, has_new_batch: bool) -> None:
         if moved := self._unworked():
-            # Of several iterators over one pass, the others are peeks that are still open.
-            tally = self._tally if self._tally in moved else list(moved)[-1]
-            assert tally, "it is one of those that have moved"
-            if moved[tally] > 1 or len({it.first.epoch for it in moved if it.first}) > 1:
-                self._lose_count()
+            self._trainings_among(moved)
+        elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
+            self._lose_count()  # a batch has several steps, so the first does not cover it
+
+    def _trainings_among(self, moved: dict[Tally[Mark], int]) -> Tally[Mark]:
+        """The other iterators are peeks that are still open. Loses count unless it has moved by one batch."""
+        tally = self._tally if self._tally in moved else list(moved)[-1]
+        assert tally, "it is one of those that have moved"
+        if moved[tally] > 1 or len({it.first.epoch for it in moved if it.first}) > 1:
+            self._lose_count()
+        return tally
+
+    def on_backward(self) -> None:
+        if moved := self._unworked():
+            tally = self._trainings_among(moved)
             if self._is_step_due and not (self._has_stepped or self._program_commits):
                 self._doubt()
             self._tally, self._count, self._mark = tally, tally.count, tally.last
         elif self._strays:
             self._mark = None
-        elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
-            self._lose_count()  # a batch has several steps, so the first does not cover it
         if moved or self._strays:
             self._stepped, self._has_gradients = set(), True
             self._is_step_due = self._accelerator.sync_gradients

@@ -93,8 +93,10 @@ class EpochLoader:
             self._commit(at, is_own=True)
         elif count := operator.index(at):
             self._commit(self._course.mark_of(count, ahead=ahead))
-        else:
+        elif not self._course.is_told:
             self._course.is_told = True
+            if self._gathered and self._gathered.untold:
+                self._gathered = None
 
     def commit_current(self) -> None:
         """Commits the batch in hand. It is for a framework's hooks, where no loop of yours counts batches."""
@@ -267,10 +269,10 @@ class EpochLoader:
 
     def _commit(self, mark: Mark, *, is_own: bool = False) -> None:
         """Commits for all ranks, or if `is_own` for this one only."""
-        self._is_own = is_own
         before, last = self._course.commits.latest, self._course.current.furthest.last
-        if mark != before:
+        if mark != before or (self._is_own and not is_own):
             self._gathered = None
+        self._is_own = is_own
         self._course.commit(mark)
         if mark != before and self._is_checked:
             self._lengths.note_commit(before, mark, is_behind=not last or mark < last)
@@ -435,7 +437,10 @@ class EpochLoader:
 
     def _saved_for_ranks(self) -> Saved:
         saved, gathered = self._saved(), self._gathered
-        if saved.untold or self._is_alone or not (self._is_own or self._are_counts_apart(saved.position)):
+        if saved.untold or self._is_alone:
+            return saved
+        has_heard = gathered and (gathered.untold or gathered.by_rank().get(self._rank) == saved.position)
+        if not (has_heard or self._is_own or self._are_counts_apart(saved.position)):
             return saved
         if gathered is None:
             return saved.with_ranks({self._rank: saved.position})

@@ -7,6 +7,7 @@ import json
 import re
 from bisect import bisect_right
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from reshuffle import Slice, StateMismatch
@@ -94,7 +95,9 @@ def _old_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
     native, released = part._native, part._table.released
     added = sum(it.samples for it in Changes.parse(native.stamp).additions if it.epoch <= part.epoch)
     known = bisect_right([count for count, _ in native.drops], Changes.parse(stamp).samples - added)
-    drops = min(known, len(released.drops))
+    # A job that has gone back releases the epoch with those that were made within it too.
+    before_epoch = len(list(takewhile(lambda it: it <= part.epoch, native.drop_epochs)))
+    drops = min(known, len(released.drops), before_epoch)
     return Layout(drops, [*native.most_holes_before, released.most_holes][drops] * (meaning.kind == "drop"))
 
 

@@ -44,7 +44,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         cast(Any, dataset).load_state_dict(own)
         return
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
-        load(state)
+        load(_without_counts(state) if state and state["_iterator_finished"] else state)
         if state:
             _tell_datasets(loader, state)
         if state and not state["_iterator_finished"] and isinstance(loader.sampler, Sized):
@@ -58,6 +58,22 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         _tell_datasets(loader, state)
     else:
         dataset.load_state_dict(_counted(state, loader))
+
+
+def _without_counts(finished: Mapping[str, Any]) -> dict[str, Any]:
+    """The loader winds its sampler on by them before it drops that pass, and this epoch may be shorter."""
+    state = deepcopy(dict(finished))
+    main = _parts(state)[1]
+    of_batches = main["_sampler_iter_state"] or {}
+    for counts in state, main, of_batches, of_batches.get("sampler_iter_state") or {}:
+        names = counts.keys() & {
+            "_steps_since_snapshot",
+            "_sampler_iter_yielded",
+            "samples_yielded",
+            "yielded",
+        }
+        counts.update(dict.fromkeys(names, 0))
+    return state
 
 
 def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:

@@ -8,6 +8,7 @@ import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import wraps
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
@@ -191,8 +192,8 @@ class Trainer(transformers.Trainer):
             self._steps = self._latest_loader = None
 
     def _prepare_for_training(self, *args: Any, **options: Any) -> Any:
-        self._makes_schedule = self.lr_scheduler is None or self._created_lr_scheduler
-        prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
+        with self._noting_schedule():
+            prepared = super()._prepare_for_training(*args, **options)  # type: ignore[no-untyped-call]
         for callback in self.callback_handler.callbacks:
             if isinstance(callback, ReshufflePosition):
                 callback.loader_state = (
@@ -203,6 +204,25 @@ class Trainer(transformers.Trainer):
             self.callback_handler.callbacks.insert(0, self._steps)
             self._steps.loader.next_pass_length()
         return prepared
+
+    @contextmanager
+    def _noting_schedule(self) -> Iterator[None]:
+        """A subclass may make its schedule with its optimizer, where no refit can repeat that."""
+        self._makes_schedule = self.lr_scheduler is None or self._created_lr_scheduler
+        create, is_patched = self.create_optimizer, "create_optimizer" in vars(self)
+
+        def create_and_note(*args: Any, **options: Any) -> Any:
+            before, optimizer = self.lr_scheduler, create(*args, **options)
+            self._makes_schedule &= self.lr_scheduler is before
+            return optimizer
+
+        vars(self)["create_optimizer"] = wraps(create)(create_and_note)
+        try:
+            yield
+        finally:
+            vars(self)["create_optimizer"] = create
+            if not is_patched:
+                del vars(self)["create_optimizer"]
 
     def _run_epoch(self, model: Any, epoch: int, train_dataloader: Any, *args: Any, **options: Any) -> Any:
         if self._steps:
@@ -224,7 +244,8 @@ class Trainer(transformers.Trainer):
             state.num_train_epochs = epoch + math.ceil((state.max_steps - before) / max(steps, 1))
             return
         max_steps = before + math.ceil(self.args.num_train_epochs * steps) - epoch * steps
-        if max_steps != state.max_steps:
+        # A checkpoint from the last epoch's end has the rate of that epoch's curve.
+        if max_steps != state.max_steps or (self._resumed and epoch == self._start.epoch):
             state.max_steps = max_steps
             state.compute_steps(self.args, max_steps)
             self._refit_schedule(max_steps)

@@ -18,6 +18,8 @@ pub struct ChangeSummary {
     pub stamp: String,
     /// The count and the digest of the dropped samples after each removal. Neither depends on how they were grouped.
     pub drops: Vec<(u64, u64)>,
+    /// The epoch after the one in which each removal was made, as trainers count it.
+    pub drop_epochs: Vec<u64>,
     /// Each removal's [`SampleSet::code`]. Decoding takes far more memory, so it waits until somebody asks.
     codes: Vec<Vec<u8>>,
 }
@@ -48,6 +50,11 @@ impl ChangeSummary {
         Self {
             stamp: format!("{};{count}:{sum};{}", Vec::from_iter(additions).join(","), witnesses.join(",")),
             drops,
+            drop_epochs: grid
+                .removals
+                .iter()
+                .map(|it| it.from_epoch.saturating_sub(grid.epoch_offset))
+                .collect(),
             codes: grid.removals.iter().map(|it| it.samples.code().into()).collect(),
         }
     }

@@ -215,10 +215,8 @@ class ReadChecks:
         """
         reader = self._turn().latest
         if reader and reader.loader and (size := reader.loader.batch_size) and consumed % size == 0:
-            # It may have multiplied its steps by the batch size instead.
-            ends_a_batch = with_skipped % size == 0 or with_skipped == length
-            if consumed == reader.taken * size or not ends_a_batch:
-                with_skipped = consumed
+            # It has multiplied its steps by the batch size. See journal/resumes-that-cannot-be-told-apart.md.
+            with_skipped = consumed
         self._check_in_order(with_skipped, length)
         return with_skipped
 

@@ -286,10 +286,10 @@ def _check_arguments(
 
 def _check_reader() -> None:
     """Raises if a DataLoader around the stream would repeat its batches, or leave some to other ranks."""
-    if (process := get_worker_info()) and process.num_workers > 1:
+    if get_worker_info():
         raise EpochRepeated(
-            "each of the DataLoader's processes has a copy of this Stream, and all would yield the same "
-            f"samples. To fix it, give num_workers to the Stream, and none to the DataLoader. {OPT_OUT}"
+            "a DataLoader's process has only a copy of this Stream, whose samples other copies and a resume "
+            f"would repeat. To fix it, give num_workers to the Stream, and none to the DataLoader. {OPT_OUT}"
         )
     if (loader := current_loader()) and loader.divider:
         raise DividedTwice(
