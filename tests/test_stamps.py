@@ -382,6 +382,7 @@ def gather_with_no_mark(rank, socket):
     for way in "nothing", "count", "end_epoch":
         loader, trained = open_apart(socket, 16), []
         loader.commit(0)
+        loader.next_pass_length()
         if rank:
             trained = take(loader, 3)
         elif way != "nothing":
