@@ -455,6 +455,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A card's default came twice](bug-configurations-that-share-rows.md)
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
+- [Senders that lost the master overran the rate](bug-cut-off-senders-overran-the-rate.md)
 - [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
 - [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
@@ -463,9 +464,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Evictions left a minority, or nobody](bug-evictions-left-a-minority.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`fields` gave an entry with no extension](bug-fields-gave-an-entry-with-no-extension.md)
+- [A file that was added while senders indexed ended the launch](bug-file-added-while-senders-index.md)
+- [Hellos filled the master's memory](bug-hellos-filled-the-masters-memory.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -483,10 +487,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
+- [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)
 - [`status` understated progress](bug-status-understated-progress.md)
+- [Strangers held a sender's sharing port](bug-strangers-held-the-sharing-port.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)

@@ -8,6 +8,7 @@ import http.client
 import json
 import os
 import re
+import shlex
 import shutil
 import signal
 import socket
@@ -372,3 +373,70 @@ def test_a_workers_folder_is_closed_to_other_users_unless_opened_to_its_group(up
     cluster.restart("w0")
     cluster.epoch(2)
     assert set(kill_and_see_access().values()) == {0}
+
+
+def sharing_sender(folder, address, *flags):
+    (folder / "sample").write_bytes(b"sample")
+    shares = ["--senders-at", address, "--answer-at", address]
+    return running("sender", "--master", f"127.0.0.1:{free_port()}", "--corpus", folder, *shares, *flags)
+
+
+def listens(host, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((host, port)) == 0
+
+
+def test_a_sender_at_localhost_answers_only_there(folder):
+    port = free_port()
+    with sharing_sender(folder, f"localhost:{port}", "--insecure"):
+        wait_until(lambda: listens("127.0.0.1", port), "the sender listens")
+        assert not listens("127.0.0.2", port)
+
+
+def test_a_stranger_that_trickles_bytes_is_dropped_from_the_senders_sharing_port(folder, ours):
+    port = free_port()
+    with sharing_sender(folder, f"127.0.0.1:{port}", "--credentials", ours):
+        wait_until(lambda: listens("127.0.0.1", port), "the sender listens")
+        with socket.create_connection(("127.0.0.1", port), 1) as stranger:
+            stranger.sendall(b"\x16\x03\x01\x2e\x00")
+
+            def is_dropped():
+                try:
+                    stranger.sendall(b"\x01")
+                    return not stranger.recv(100)
+                except OSError as error:
+                    return isinstance(error, ConnectionError)
+
+            wait_until(is_dropped, "the sender hangs up")
+        assert listens("127.0.0.1", port)
+
+
+@pytest.mark.parametrize(
+    "url", ["az://c/train?sv=1&sig=", "s3://b/x?X-Amz-Signature=", "gs://b/x?access_token="]
+)
+def test_a_signed_url_is_refused_and_not_quoted(tmp_path, folder, url):
+    up = ["up", "--workers", 1, "--dir", tmp_path / "run"]
+    for line in [
+        ["index", url + SECRET],
+        [*up, "--readers", 1, "--source", f"a={url}{SECRET}"],
+        [*up, "--corpus", folder, "--manifest", url + SECRET],
+    ]:
+        said = refusal(*line)
+        assert "put credentials in the environment" in said
+        assert SECRET not in said
+
+
+def test_a_suggested_command_keeps_an_odd_path_as_one_word(tmp_path):
+    corpus, run = tmp_path / "a $(corpus)", tmp_path / "it's a; run"
+    corpus.mkdir()
+    (corpus / "0").write_bytes(b"sample")
+    line = ["up", "--workers", 1, "--corpus", corpus, "--dir", run]
+
+    def suggested(verb, said):
+        return shlex.split(re.search(f"`(reshuffle {verb} [^`]*)`", said)[1])
+
+    with running(*line) as job:
+        said = next(it for it in job.stderr if "reshuffle status" in it)
+        assert suggested("status", said) == ["reshuffle", "status", str(run)]
+    (corpus / "0").write_bytes(b"another sample")
+    assert suggested("index", refusal(*line)) == ["reshuffle", "index", str(corpus)]

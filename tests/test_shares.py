@@ -15,6 +15,7 @@ import pytest
 
 from cluster import Nodes, free_port, in_parallel, wait_until
 from launches import finish, train
+from memory_bucket import bucket
 from web_store import serving
 
 SHARDS = 12
@@ -230,6 +231,23 @@ def test_machines_that_share_a_home_folder_read_each_file_once(site, folder, sto
     train(machines, 0, samples)
     finish(machines)
     assert list(store.reads.values()) == [1] * SHARDS
+
+
+@pytest.mark.parametrize("flags", [("--job", "crawl"), ("--new-job",), ()])
+def test_machines_that_share_a_home_folder_begin_though_a_file_is_added_while_they_index(
+    site, folder, monkeypatch, flags
+):
+    samples = write_rows(folder)
+    objects = {path.name: path.read_bytes() for path in folder.iterdir()}
+
+    def add_a_file(request):
+        if request.path.endswith("/3.jsonl.gz"):
+            objects[f"{SHARDS}.jsonl.gz"] = gzip.compress(b'{"text": "late"}')
+
+    with bucket(monkeypatch, objects, interfere=add_a_file):
+        machines = launch(site, "s3://bucket", *flags, cache=lambda _: "cache-all")
+        train(machines, 0, samples)
+        finish(machines)
 
 
 def test_with_a_manifest_from_elsewhere_each_object_is_read_in_one_range(site, folder, store):

@@ -212,7 +212,7 @@ impl RunArgument {
     /// The arguments with which an operator's command reaches this job.
     fn as_typed(&self) -> String {
         let security = self.security.to_args(Role::Operator).unwrap_or_default();
-        [vec![self.run.clone()], security].concat().join(" ")
+        Vec::from_iter([&self.run].into_iter().chain(&security).map(reshuffle_folder::shell_word)).join(" ")
     }
 
     /// Whether the folder has since been in a later launch, which had its leader elsewhere or has yet to take effect.

@@ -28,8 +28,8 @@ pub enum CorpusError {
     Empty { corpus: String },
 
     #[error(
-        "{name} {change} after the corpus was indexed; {}, or run `reshuffle index {corpus}` with \
-         the job's settings and start a new job", change.remedy()
+        "{name} {change} after the corpus was indexed; {}, or run `reshuffle index {}` with \
+         the job's settings and start a new job", change.remedy(), reshuffle_folder::shell_word(corpus)
     )]
     Changed { name: String, change: Change, corpus: String },
 

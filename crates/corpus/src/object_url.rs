@@ -91,6 +91,14 @@ impl ObjectUrl {
     }
 }
 
+/// An object's name may have a `?`, so only a query that signs or logs in is taken for one.
+fn has_credentials(path: &str) -> bool {
+    let query = path.split_once('?').map(|(_, query)| query.to_ascii_lowercase()).unwrap_or_default();
+    let mut names = query.split(['&', '?']).filter_map(|it| Some(it.split_once('=')?.0));
+    let endings = ["sig", "signature", "credential", "token", "secret", "password", "key", "keyid"];
+    names.any(|name| !name.contains('/') && endings.iter().any(|it| name.ends_with(it)))
+}
+
 fn split_after_folder(path: &str) -> (&str, &str) {
     path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
 }
@@ -133,7 +141,7 @@ impl FromStr for ObjectUrl {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || allowed.contains(&byte);
         let is_plain = key::is_contained(bucket.as_bytes()) && bucket.bytes().all(is_allowed);
         let path = match store.is_web() {
-            false if is_plain => path.into(),
+            false if is_plain && !has_credentials(path) => path.into(),
             false => {
                 return Err(format!(
                     "write {scheme}://bucket/prefix, and put credentials in the environment"

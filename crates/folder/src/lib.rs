@@ -3,6 +3,7 @@
 mod claim;
 mod handle;
 mod owner;
+mod shell_word;
 mod swap;
 
 pub use self::{
@@ -12,5 +13,6 @@ pub use self::{
         belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_input,
         open_or_create, open_output, read_input, refuse_planted, refuse_taken_name, withhold, write_output,
     },
+    shell_word::shell_word,
     swap::overwrite,
 };

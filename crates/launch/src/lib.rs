@@ -32,6 +32,7 @@ mod masters;
 mod meeting;
 mod newcomers;
 mod nodes;
+mod one_listing;
 mod operator;
 mod place;
 mod prepare;

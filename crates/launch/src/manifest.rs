@@ -34,6 +34,7 @@ use super::{
     etcd::decisions_in,
     folder::link_or_copy,
     keeper::Signals,
+    one_listing::index_once,
     rendezvous::protocol::{EarlierJob, Job, NodeKind, Recipe, Roles, Start},
     wait::{ASK_AGAIN_AFTER, Wait},
 };
@@ -92,14 +93,20 @@ enum Resumed {
 
 impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
-    pub(super) fn index(&self, roles: &Roles, stored: &Stored, sharing: Option<Sharing>) -> Result<Indexed> {
+    pub(super) fn index(
+        &self,
+        roles: &Roles,
+        stored: &Stored,
+        sharing: Option<Sharing>,
+        round: Option<u64>,
+    ) -> Result<Indexed> {
         let (earlier_jobs, mut others, mut kept_scheme) = (&stored.jobs, Vec::new(), None);
         let mut corpus = CorpusSpec { sharing, ..self.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
         let manifest = if let Some(place) = &self.args.manifest {
-            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, &mut others))?;
+            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, round, &mut others))?;
             let has_readers = self.args.job.grid.key().is_some();
             let read = || KeptChanges::read(place, self.args.job_name.name());
             let kept =
@@ -127,7 +134,7 @@ impl Launch {
             }
             manifest
         } else {
-            self.own_manifest(&corpus, stored, &mut others)?
+            self.own_manifest(&corpus, stored, round, &mut others)?
         };
         if roles.has(NodeKind::Master) {
             let sizes = manifest.sizes();
@@ -143,7 +150,13 @@ impl Launch {
 
     /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` the stored jobs
     /// whose samples the line is shown not to select.
-    fn own_manifest(&self, corpus: &CorpusSpec, stored: &Stored, others: &mut Vec<Job>) -> Result<Manifest> {
+    fn own_manifest(
+        &self,
+        corpus: &CorpusSpec,
+        stored: &Stored,
+        round: Option<u64>,
+        others: &mut Vec<Job>,
+    ) -> Result<Manifest> {
         let (path, earlier_jobs) = (corpus.default_manifest_path(), &stored.jobs);
         let options = IndexOptions { refresh: true, ..corpus.index_options() };
         let index_anew = || indexing::index_again(&corpus.location, &path, &options);
@@ -156,19 +169,23 @@ impl Launch {
         let outcome = match self.resume_stored(corpus, stored, others)?.or_else(cached) {
             Some(Resumed::Yes(manifest)) => Ok(manifest),
             Some(Resumed::Failed(error)) if !self.args.new_job => Err(error),
-            _ if self.args.new_job => return Ok(index_anew()?),
+            _ if self.args.new_job => return Ok(index_once(round, corpus, index_anew)?),
             Some(Resumed::OtherSamples(kept)) => bail!(
                 "this job began with {}, and this line selects other samples; give the former, or another --job, or \
                  --new-job to delete it and begin anew",
                 kept.made_with()
             ),
-            _ => match indexing::index_after(&self.folder.last_manifest(), corpus, &path) {
-                // The name says that this job is new, so a manifest in the cache is some other job's.
-                Err(CorpusError::Changed { .. }) if self.args.job_name.name().is_some() && !means_a_job => {
-                    index_anew()
+            _ => index_once(round.filter(|_| !means_a_job), corpus, || {
+                match indexing::index_after(&self.folder.last_manifest(), corpus, &path) {
+                    // The name says that this job is new, so a manifest in the cache is some other job's.
+                    Err(CorpusError::Changed { .. })
+                        if self.args.job_name.name().is_some() && !means_a_job =>
+                    {
+                        index_anew()
+                    }
+                    outcome => outcome,
                 }
-                outcome => outcome,
-            },
+            }),
         };
         outcome.or_else(|error| match error {
             CorpusError::Changed { name, change, .. } => self.remake(corpus, &path, earlier_jobs)?.with_context(|| {
@@ -450,8 +467,9 @@ impl Launch {
             jobs: vec![self.record_of(start).as_earlier_job(1)],
             changed: Vec::from_iter(self.folder.changed_job().cloned()),
         };
-        let index =
-            move || _ = send.send(launch.index(&Roles::default(), &running, None).map(|it| it.manifest));
+        let index = move || {
+            _ = send.send(launch.index(&Roles::default(), &running, None, None).map(|it| it.manifest))
+        };
         Signals::kept_from_threads(|| thread::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;

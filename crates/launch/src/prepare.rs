@@ -251,7 +251,8 @@ impl Launch {
             }
             request.check_settings(&known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
-            let index = move || launch.index(&roles, &known, sharing);
+            let round = Some(*round);
+            let index = move || launch.index(&roles, &known, sharing, round);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
             (found.indexed, found.indexed_for) = (None, stored.clone());
             (found.has_tried_to_keep, found.unkept) = (false, None);

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::Stage;
+use common::{Job, Stage};
 use reshuffle_node::{Action, LinkId};
 use reshuffle_wire::control::{Order, ToMaster, WorkerReport};
 
@@ -48,4 +48,13 @@ fn a_workers_words_are_passed_on_without_control_characters() {
     let Some(Order::Status(status)) = stage.orders_to(LinkId(2)).last() else { panic!("no status") };
     assert_eq!(status.workers[0].problem.as_deref(), Some("a ]52 b c d"));
     assert!(status.events.iter().all(|event| !event.text.contains(char::is_control)));
+}
+
+#[test]
+fn a_guest_does_not_change_where_commands_look_for_masters() {
+    let mut job = Job::running(3, 2);
+    let guest = job.start_worker("guest");
+    job.workers[guest].info.masters = vec!["0".into(); 2];
+    job.run_for(1);
+    assert_eq!(job.status(0).masters, ["0", "1"]);
 }

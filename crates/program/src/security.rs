@@ -45,7 +45,7 @@ impl SecurityFlags {
     /// The flags as the user gave them, after a space, for a command that we suggest.
     pub fn as_typed(&self) -> String {
         match &self.credentials {
-            Some(dir) => format!(" --credentials {}", dir.display()),
+            Some(dir) => format!(" --credentials {}", reshuffle_folder::shell_word(dir.display())),
             None if self.insecure => " --insecure".into(),
             None => String::new(),
         }

@@ -3,12 +3,12 @@
 use std::{
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::{Duplex, Guard, ShareServer, Sharing, default_staging_root};
-use reshuffle_shell::security::Security;
+use reshuffle_shell::{Porter, security::Security};
 use reshuffle_wire::access::{READ_A_SHARE, Role};
 
 use crate::{corpus::CorpusSpec, flags, host};
@@ -42,7 +42,9 @@ impl SendersFlag {
         let resolved = address.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
         let mut own = resolved.with_context(|| format!("cannot resolve {address}; correct --answer-at"))?;
         // Many machines know their own name as a loopback address.
-        let is_local = address.parse() == Ok(own) || matches!(security, Security::Loopback);
+        let is_localhost =
+            address.rsplit_once(':').is_some_and(|(host, _)| host.eq_ignore_ascii_case("localhost"));
+        let is_local = is_localhost || address.parse() == Ok(own) || matches!(security, Security::Loopback);
         if !(own.ip().is_loopback() && is_local) {
             own.set_ip(if own.is_ipv4() {
                 IpAddr::from(Ipv4Addr::UNSPECIFIED)
@@ -64,14 +66,20 @@ pub fn serve(address: SocketAddr, corpus: &CorpusSpec, security: &Security) -> i
     // Every sender may open dozens of links at once.
     rustix::net::listen(&listener, i32::MAX)?;
     let root = corpus.staging_root.clone().unwrap_or_else(default_staging_root);
-    Ok(ShareServer::start(listener, Arc::new(Secured(security.clone())), &corpus.location, &root))
+    Ok(ShareServer::start(listener, Arc::new(Secured::new(security)), &corpus.location, &root))
 }
 
 pub fn among(senders: &[String], own: Option<(usize, &ShareServer)>, security: &Security) -> Sharing {
-    Sharing::new(senders, own, Arc::new(Secured(security.clone())))
+    Sharing::new(senders, own, Arc::new(Secured::new(security)))
 }
 
-struct Secured(Security);
+struct Secured(Security, LazyLock<Porter>);
+
+impl Secured {
+    fn new(security: &Security) -> Self {
+        Self(security.clone(), LazyLock::new(Porter::start))
+    }
+}
 
 impl Guard for Secured {
     fn permit(&self, address: SocketAddr) -> io::Result<()> {
@@ -82,7 +90,11 @@ impl Guard for Secured {
         Ok(Box::new(self.0.dialled_blocking(socket, address, Role::Sender)?))
     }
 
-    fn accepted(&self, socket: TcpStream) -> io::Result<Box<dyn Duplex>> {
-        Ok(Box::new(self.0.accepted_blocking(socket, READ_A_SHARE)?))
+    fn accepted(&self, socket: Arc<TcpStream>) -> io::Result<Box<dyn Duplex>> {
+        Ok(Box::new(self.1.watch(socket, |socket| self.0.accepted_blocking(socket, READ_A_SHARE))?))
+    }
+
+    fn make_room(&self) {
+        self.1.hang_up_on_the_oldest();
     }
 }

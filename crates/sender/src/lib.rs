@@ -112,6 +112,8 @@ pub struct Sender {
     eraser: Eraser,
     /// Of the release that the last goal leads up to.
     goal_serial: u64,
+    /// The master that has welcomed it has given it a part of `--rate`.
+    has_a_share: bool,
     transport: Box<dyn Transport>,
     transport_kind: TransportKind,
     /// The job imitates no loss of frames.
@@ -152,6 +154,7 @@ impl Sender {
             on_goal: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
             goal_serial: 0,
+            has_a_share: false,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             partial_needs: PartialNeeds::default(),
@@ -283,6 +286,10 @@ impl Sender {
             Order::SendSegments { segments, is_urgent, skips_unreadable } => {
                 self.read_errors.skips_unreadable = skips_unreadable;
                 self.stream.assign(segments, is_urgent);
+            }
+            Order::RelayAssignment(assignment) => {
+                self.has_a_share = assignment.bits_per_second.is_some();
+                self.transport.obey(order, out);
             }
             other => self.transport.obey(other, out),
         }
@@ -458,6 +465,11 @@ impl Machine for Sender {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         let wake = self.master.poll(now, out, || RoleInfo::Sender { corpus: self.corpus });
+        // The master gives that share, and the segments, to the others.
+        if !self.master.is_welcomed() && std::mem::take(&mut self.has_a_share) {
+            self.stream.abandon();
+            self.transport.withdraw_stream(out);
+        }
         if let Some(spec) = &self.spec {
             self.transport.poll(now, spec, out);
         }

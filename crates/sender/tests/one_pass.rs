@@ -310,3 +310,12 @@ fn a_block_whose_frames_were_never_in_memory_can_be_repaired() {
     rig.run_for(ms(5));
     assert_eq!(rig.queued_datagrams, 2);
 }
+
+#[test]
+fn a_sender_that_loses_its_master_gives_up_its_share_of_the_rate() {
+    let mut rig = Rig::at_full_speed(9000);
+    rig.sender.closed(rig.now, MASTER, &mut rig.out);
+    rig.run_for(ms(5));
+    rig.queued_datagrams = 0;
+    assert_eq!((rig.run_for(ms(20)), rig.queued_datagrams), (0, 0));
+}

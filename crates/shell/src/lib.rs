@@ -17,6 +17,7 @@ pub mod multicast;
 mod network;
 pub mod operator;
 mod outgoing;
+mod porter;
 mod reader;
 mod resolver;
 pub mod security;
@@ -28,6 +29,7 @@ mod unix_stream;
 
 pub use disk_threads::DiskThreads;
 pub use network::{InterfaceOptions, Network};
+pub use porter::Porter;
 pub use sender_threads::SenderThreads;
 
 /// A panic on any thread ends the node, so a poisoned lock needs no care.

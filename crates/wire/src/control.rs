@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ballot::{FromHolder, LedgerReport, Standing, ToHolder},
+    bounds,
     erasure::ErasureReport,
     frame::Incarnation,
-    message::{DecodeError, Message, read_control, write_control},
+    message::{DecodeError, Malformed, Message, read_control, write_control},
     patch::Patch,
     record::{HolderSummary, JobName, RecordLabel},
     status::{CorpusPaths, LaunchReport, Status},
@@ -486,7 +487,9 @@ impl Message for ToMaster {
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_control(body)
+        let (message, rest) = read_control(body)?;
+        let is_short = bounds::is_within_bounds(&message, body.len());
+        Ok(is_short.then_some((message, rest)).ok_or(Malformed("message: it is too long"))?)
     }
 }
 

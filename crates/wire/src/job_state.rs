@@ -91,6 +91,12 @@ pub struct Course {
     pub leg: Option<Leg>,
 }
 
+impl Course {
+    pub fn checkpoint(&self) -> Option<&reshuffle_plan::Checkpoint> {
+        self.jump.as_ref()?.checkpoint.as_ref()
+    }
+}
+
 /// Tells apart the times that machines have joined a launch under one name. `reshuffle run` chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JoiningId(pub u64);

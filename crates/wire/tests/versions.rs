@@ -153,3 +153,24 @@ fn a_frame_of_another_version_is_not_taken_for_a_damaged_one() {
     let outcomes: Vec<_> = frames(&bytes).collect();
     assert!(matches!(outcomes[..], [Err(DecodeError::OtherVersion(other))] if other.ours == version::FRAMES));
 }
+
+#[test]
+fn no_field_that_a_node_may_add_makes_a_hello_or_a_heartbeat_long() {
+    let role = RoleInfo::Worker(Default::default()).into();
+    let of_a_worker = ToMaster::Hello {
+        job: None,
+        term_seen: Term(3),
+        name: "w0".into(),
+        incarnation: Incarnation(7),
+        role,
+    };
+    for message in
+        [hello(), of_a_worker, ToMaster::Worker(Default::default()), ToMaster::Sender(Default::default())]
+    {
+        let is_read = |bytes| {
+            let body = rewritten(&message, &|fields| fields.push(("new".into(), "x".repeat(bytes).into())));
+            message::decode::<ToMaster>(&body).is_ok()
+        };
+        assert!(is_read(1000) && !is_read(100_000), "{message:?}");
+    }
+}

@@ -51,7 +51,8 @@ pub fn run(args: Args) -> Result<()> {
         show_bytes(sizes.bytes())
     ));
     logging::notice(&format!(
-        "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {dir}` shows progress; Ctrl-C stops"
+        "trainers connect to {dir}/workers/NAME/worker.sock; `reshuffle status {}` shows progress; Ctrl-C stops",
+        reshuffle_folder::shell_word(&dir)
     ));
     for address in cluster.nodes().filter_map(|node| node.metrics.as_ref()) {
         logging::notice(&format!("/metrics and /health are on {address}"));

@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufReader, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream, ToSocketAddrs},
+    sync::Arc,
     time::Duration,
 };
 
@@ -33,8 +34,11 @@ pub trait Guard: Send + Sync {
     /// Fails unless a sender of the job answers.
     fn dialled(&self, socket: TcpStream, address: &str) -> io::Result<Box<dyn Duplex>>;
 
-    /// Fails unless the caller may read the corpus.
-    fn accepted(&self, socket: TcpStream) -> io::Result<Box<dyn Duplex>>;
+    /// Fails unless the caller soon proves that it may read the corpus.
+    fn accepted(&self, socket: Arc<TcpStream>) -> io::Result<Box<dyn Duplex>>;
+
+    /// Hangs up on a caller that has proved nothing yet, if there is one.
+    fn make_room(&self);
 }
 
 /// The first message on a link. The answer is whether the sender takes it.
@@ -101,7 +105,8 @@ impl Link {
     /// The caller's hello has yet to be answered.
     pub fn accept(socket: TcpStream, guard: &dyn Guard) -> io::Result<(Self, Hello)> {
         prepare(&socket)?;
-        let mut link = Self(BufReader::new(guard.accepted(socket.try_clone()?)?));
+        let socket = Arc::new(socket);
+        let mut link = Self(BufReader::new(guard.accepted(socket.clone())?));
         let hello = link.receive()?;
         socket.set_read_timeout(Some(IDLE_FOR))?;
         socket.set_write_timeout(Some(IDLE_FOR))?;

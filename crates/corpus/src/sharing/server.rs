@@ -23,7 +23,7 @@ use crate::Location;
 
 /// Each of 255 senders may have 32.
 const MOST_LINKS: usize = 8192;
-const PAUSE_AFTER_AN_ERROR: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_AN_ERROR: Duration = Duration::from_millis(5);
 
 /// Frees its port when it is dropped.
 pub struct ShareServer {
@@ -93,7 +93,10 @@ fn accept(listener: &TcpListener, holder: &Arc<Holder>, guard: &Arc<dyn Guard>) 
             Ok(_) => {}
             // The listener has been shut down.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
-            Err(_) => thread::sleep(PAUSE_AFTER_AN_ERROR),
+            Err(_) => {
+                guard.make_room();
+                thread::sleep(PAUSE_AFTER_AN_ERROR);
+            }
         }
     }
 }

@@ -37,7 +37,7 @@ impl Director {
         info: WorkerInfo,
         out: &mut Outbox,
     ) {
-        let applicant = Applicant { name, incarnation, info, heard_at: now };
+        let mut applicant = Applicant { name, incarnation, info, heard_at: now };
         let Some(slot) = self.workers.get(&applicant.name) else {
             return self.admit(now, link, applicant, out);
         };
@@ -50,10 +50,22 @@ impl Director {
         if is_holder || comes_back || slot.link.is_none() {
             return self.admit(now, link, applicant, out);
         }
+        self.limit_course(&mut applicant.info);
         self.challenge(&applicant.name, link, out);
         self.callers.insert(link, Caller::Challenger);
         self.challengers.insert(link, applicant);
         self.on_challenger_message(now, link);
+    }
+
+    /// For a caller that has no member's slot. To forget a course only wastes what was sent for it.
+    fn limit_course(&self, info: &mut WorkerInfo) {
+        let Some(checkpoint) = info.course.jump.as_mut().and_then(|it| it.checkpoint.as_mut()) else {
+            return;
+        };
+        match self.guests_copy_of(checkpoint) {
+            Some(copy) => *checkpoint = copy,
+            None => info.course = Default::default(),
+        }
     }
 
     /// Asks the process that has the name to show that it lives.
@@ -74,7 +86,11 @@ impl Director {
     }
 
     fn admit(&mut self, now: Time, link: LinkId, applicant: Applicant, out: &mut Outbox) {
-        let Applicant { name, incarnation, info, heard_at } = applicant;
+        let Applicant { name, incarnation, mut info, heard_at } = applicant;
+        let is_member = self.workers.get(&name).is_some_and(|slot| slot.index.is_some());
+        if !is_member {
+            self.limit_course(&mut info);
+        }
         let WorkerInfo { folder_secret, disk, was_turned_away, .. } = info;
         // Members are missed only from now on at a master that no worker has been with, such as a standby.
         if !self.has_workers() {
@@ -82,7 +98,8 @@ impl Director {
                 slot.heard_at = now;
             }
         }
-        if info.masters.len() > 1 {
+        // Commands dial these, so a guest may not replace them.
+        if info.masters.len() > 1 && (is_member || self.log.masters.is_empty()) {
             self.log.masters = info.masters.iter().take(MOST_MASTERS).cloned().map(clipped).collect();
             self.log.masters.sort_unstable();
         }

@@ -21,6 +21,8 @@ const UNFED_FOR_WEIGHINGS: u32 = 3;
 #[derive(Default)]
 pub struct RelayRates {
     relays: BTreeMap<LinkId, Weight>,
+    /// Those that have left, but whose shares are not yet free.
+    held_until: BTreeMap<LinkId, Time>,
     weigh_at: Time,
 }
 
@@ -41,7 +43,14 @@ impl RelayRates {
     }
 
     pub fn leave(&mut self, relay: LinkId) {
-        self.relays.remove(&relay);
+        if !self.held_until.contains_key(&relay) {
+            self.relays.remove(&relay);
+        }
+    }
+
+    /// For one that is about to leave, and may go on sending until then.
+    pub fn hold(&mut self, relay: LinkId, until: Time) {
+        self.held_until.insert(relay, until);
     }
 
     /// Makes all shares equal again.
@@ -70,6 +79,9 @@ impl RelayRates {
             return;
         }
         self.weigh_at = now + WEIGH_EVERY;
+        for (relay, _) in self.held_until.extract_if(.., |_, until| now >= *until) {
+            self.relays.remove(&relay);
+        }
         for claim in self.relays.values_mut() {
             let was_hindered = std::mem::take(&mut claim.was_hindered);
             claim.unhindered_for = if was_hindered { 0 } else { claim.unhindered_for.saturating_add(1) };
@@ -114,6 +126,19 @@ mod tests {
             given.iter().zip(abilities).map(|(&given, ability)| given.min(ability)).sum::<u64>()
         };
         (0..200).map(step).collect::<Vec<_>>()[100..].iter().sum::<u64>() / 100
+    }
+
+    #[test]
+    fn a_share_that_is_held_goes_to_the_others_only_afterwards() {
+        let mut shares = RelayRates::default();
+        [0, 1].map(LinkId).into_iter().for_each(|link| shares.join(link));
+        shares.hold(LinkId(1), ms(1000));
+        shares.leave(LinkId(1));
+        let given = [900, 1000].map(|now| {
+            shares.weigh(ms(now));
+            shares.of(LinkId(0), CAP)
+        });
+        assert_eq!(given, [CAP / 2, CAP]);
     }
 
     #[test]

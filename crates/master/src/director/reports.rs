@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::{Checkpoint, Needs, Portion};
 use reshuffle_wire::{
+    cadence::Cadence,
     control::{GoalId, Order, SenderReport, ToMaster, WorkerReport},
     status::EventKind,
 };
@@ -131,20 +132,26 @@ impl Director {
     }
 
     /// Anybody with a worker's key can call under made-up names, so what those who are no members can make the master
-    /// keep is bounded. Honest ones all name the same checkpoint, and share one copy.
+    /// keep is bounded. Honest ones all name the same checkpoint, and share the copy that this returns.
+    pub(super) fn guests_copy_of(&self, checkpoint: &Checkpoint) -> Option<Checkpoint> {
+        let guests = self.workers.values().filter(|slot| slot.index.is_none());
+        let courses = (guests.clone().flat_map(|slot| &slot.course))
+            .chain(self.challengers.values().map(|it| &it.info.course));
+        let kept = guests.flat_map(|slot| &slot.checkpoint).chain(courses.filter_map(|it| it.checkpoint()));
+        let kept = BTreeMap::from_iter(kept.map(|it| (it.id(), it)));
+        let kept_bytes: usize = kept.values().map(|it| it.text_bytes()).sum();
+        match kept.get(&checkpoint.id()) {
+            Some(&same) => (same == checkpoint).then(|| same.clone()),
+            None => (kept_bytes < MAX_GUESTS_CHECKPOINT_BYTES).then(|| checkpoint.clone()),
+        }
+    }
+
     fn take_checkpoint(&mut self, now: Time, name: &str, mut checkpoint: Checkpoint, out: &mut Outbox) {
         if let Some(link) =
             self.workers.get(name).filter(|slot| slot.index.is_none()).and_then(|slot| slot.link)
         {
-            let guests = self.workers.values().filter(|slot| slot.index.is_none());
-            let kept: BTreeMap<_, _> =
-                guests.filter_map(|slot| slot.checkpoint.as_ref()).map(|it| (it.id(), it)).collect();
-            let kept_bytes: usize = kept.values().map(|it| it.text_bytes()).sum();
-            match kept.get(&checkpoint.id()) {
-                Some(&same) if *same == checkpoint => checkpoint = same.clone(),
-                None if kept_bytes < MAX_GUESTS_CHECKPOINT_BYTES => {}
-                _ => return self.hang_up(now, link, out),
-            }
+            let Some(copy) = self.guests_copy_of(&checkpoint) else { return self.hang_up(now, link, out) };
+            checkpoint = copy;
         }
         if let Some(slot) = self.workers.get_mut(name) {
             slot.checkpoint = Some(checkpoint);
@@ -243,6 +250,10 @@ impl Director {
     pub fn watch_for_silence(&mut self, now: Time, out: &mut Outbox) {
         let gone = self.nodes.iter().filter(|(_, node)| now >= node.heard_at + NODE_GONE_AFTER);
         for link in gone.map(|(&link, _)| link).collect::<Vec<_>>() {
+            if !self.log.link.uses_relays() {
+                // If it is only cut off, it stops once it gives the master up.
+                self.relay_rates.hold(link, now + Cadence::default().give_up_after(0) - NODE_GONE_AFTER);
+            }
             self.hang_up(now, link, out);
         }
         for (name, slot) in &mut self.workers {
