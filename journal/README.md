@@ -402,6 +402,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
+- [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
@@ -441,6 +442,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
 - [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
 - [An upgrade evicted live workers](bug-an-upgrade-evicted-live-workers.md)
+- [An upgrade waited for an evicted worker](bug-an-upgrade-waited-for-an-evicted-worker.md)
 - [A blank master and `slice` missed an upgraded job's manifest in the cache](bug-an-upgraded-jobs-manifest-was-not-found.md)
 - [A corpus in another place passed for the job's](bug-another-corpus-passed-for-the-jobs.md)
 - [A former head answered from its outdated record](bug-answers-from-a-former-heads-record.md)
@@ -456,6 +458,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Evictions left a minority, or nobody](bug-evictions-left-a-minority.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`fields` gave an entry with no extension](bug-fields-gave-an-entry-with-no-extension.md)
+- [Figures used up a master's room](bug-figures-filled-the-masters-disk.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
@@ -468,6 +471,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](bug-overlapping-indexing-lost-a-manifest.md)
 - [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
+- [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
@@ -486,6 +490,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [Which job is this?](which-job-is-this.md)

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, flag, run_reshuffle, wait_until
+from cluster import PATIENCE_S, Cluster, flag, in_parallel, run_reshuffle, wait_until, write_corpus
 from cluster.processes import output_of, status_at
+from grid_runs import read
 from test_two_masters import NAMED, describe_second_master, list_masters, restart, status_of
 
 
@@ -105,3 +106,13 @@ def test_a_restarted_master_counts_no_byte_that_had_crossed_before(up):
             re.search(r"^reshuffle_link_bytes_total\S* (\S+)", page.read().decode(), re.MULTILINE)[1]
         )
     assert counted <= cluster.status()["next"]["link_bytes"] - crossed / 2
+
+
+def test_what_no_peer_was_to_keep_is_no_repair(up, tmp_path):
+    write_corpus(tmp_path / "large", samples=1200, sample_bytes=10_000)
+    flags = ["--readers", 8, "--rounds", 8, "--spare", 0.25, "--transport", "peers"]
+    cluster = up(2, *flags, corpus=tmp_path / "large")
+    for epoch in range(3):
+        in_parallel(read, cluster.epoch(epoch).values())
+    first, second, *_ = cluster.status()["epochs"]
+    assert max(it["repair_bytes"] / it["link_bytes"] for it in (first, second)) < 0.25

@@ -1,5 +1,6 @@
 //! Folders that are held open: a job's, a master's and a worker's.
 
+mod bad_sectors;
 mod claim;
 mod handle;
 mod owner;
@@ -14,3 +15,4 @@ pub use self::{
     },
     swap::overwrite,
 };
+pub use bad_sectors::{avoiding_bad_sectors, is_bad_sector};

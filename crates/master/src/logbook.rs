@@ -69,6 +69,12 @@ impl Logbook {
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
     }
 
+    /// Of the figures and of the events. Returns whether there were any.
+    pub fn forget_older_half(&mut self) -> bool {
+        let epochs = self.epochs.drain(..self.epochs.len().div_ceil(2)).count();
+        epochs + self.events.drain(..self.events.len().div_ceil(2)).count() > 0
+    }
+
     /// Keeps the figures up to a release that was found in a record.
     pub(crate) fn align_with(&mut self, release: Option<&Release>) {
         self.epochs.retain(|figures| release.is_some_and(|it| figures.serial <= it.serial));

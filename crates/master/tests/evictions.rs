@@ -194,3 +194,13 @@ fn under_etcd_the_next_master_gives_the_last_ones_advice_until_a_missing_worker_
     job.run_for(1);
     assert_eq!(job.advice(0), "");
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped() {
+    let mut job = Job::under_etcd(5);
+    job.route(&[4], None);
+    job.wipe(&[2, 3]);
+    job.run_for(2 * EVICT_AFTER_S);
+    assert_eq!(job.members(0).len(), 4);
+}

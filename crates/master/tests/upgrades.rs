@@ -2,12 +2,14 @@
 
 mod common;
 
-use common::{Job, named};
+use std::sync::Arc;
+
+use common::{EVICT_AFTER_S, Job, named};
 use reshuffle_master::{MasterConfig, Sealer};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::Term,
-    record::{JobHolder, JobRecord},
+    record::{JobHolder, JobRecord, Seat},
 };
 
 fn with_credentials(masters: usize) -> Job {
@@ -62,4 +64,29 @@ fn damage_in_a_ledger_of_0_1_0_gives_way_to_a_workers_copy() {
     restart_all(&mut job);
     assert!(job.leads(0));
     assert_eq!(job.workers[0].release().unwrap().members.names(), ["w0", "w1", "w2"]);
+}
+
+/// A converted record has the evicted among its voters, as 0.2.0 had until the next release.
+#[test]
+fn an_upgrade_goes_on_without_an_evicted_worker_wherever_a_restart_could_evict_it() {
+    for workers in [4, 3] {
+        let mut job = Job::running(workers, 1);
+        job.route(&[workers - 1], None);
+        job.run_for(EVICT_AFTER_S + 1);
+        let convert = |record: &mut JobRecord| {
+            record.number.term = Term(0);
+            record.voters = Arc::new((0..workers).map(|it| (format!("w{it}"), Seat::UNRECORDED)).collect());
+        };
+        job.workers.iter_mut().for_each(|worker| edit(&mut worker.holder, convert));
+        edit_ledger(&job, convert);
+        job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol = None;
+        job.restart_master(0);
+        job.restart(&Vec::from_iter(0..workers - 1));
+        if workers == 3 {
+            job.run_for(10);
+            assert!(job.advice(0).contains("--force remove w2"), "{}", job.advice(0));
+            assert!(job.follows_the_advice(0));
+        }
+        assert!(job.leads(0) && job.releases(1));
+    }
 }

@@ -1,7 +1,10 @@
 //! The sender's part under `--transport peers`. Each sample has one receiver, so a relay would have nothing to copy.
 //! The sender paces itself to its share of the cap.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use reshuffle_node::{
@@ -41,18 +44,22 @@ pub struct UnicastTransport {
     /// When the cap last held anything back, if that was lately.
     held_back_at: Option<Time>,
     events: VecDeque<Event>,
+    /// For each open fetch, the share of it that is no repair.
+    planned_shares: BTreeMap<FetchId, f64>,
 }
 
 enum Waiting {
     Stream(ChunkId, Burst),
-    Answer(Purpose, Burst),
+    Fetched { planned_share: f64, burst: Burst },
+    Repair(Burst),
     Message(LinkId, Bytes),
 }
 
 impl Waiting {
     fn memory_bytes(&self) -> u64 {
         let (Self::Stream(_, Burst { frames: bytes, .. })
-        | Self::Answer(_, Burst { frames: bytes, .. })
+        | Self::Fetched { burst: Burst { frames: bytes, .. }, .. }
+        | Self::Repair(Burst { frames: bytes, .. })
         | Self::Message(_, bytes)) = self;
         (size_of::<Self>() + bytes.len()) as u64
     }
@@ -70,6 +77,7 @@ impl UnicastTransport {
             pacer: Pacer::default(),
             held_back_at: None,
             events: VecDeque::new(),
+            planned_shares: BTreeMap::new(),
         }
     }
 
@@ -112,12 +120,13 @@ impl UnicastTransport {
 
     /// Returns the bytes that crossed the link.
     fn send(&mut self, now: Time, waiting: Waiting, out: &mut Outbox) -> u64 {
-        let (purpose, burst) = match waiting {
+        let (purpose, planned_share, burst) = match waiting {
             Waiting::Stream(chunk, burst) => {
                 self.events.push_back(Event::Crossed(chunk));
-                (Purpose::Stream, burst)
+                (Purpose::Stream, 1.0, burst)
             }
-            Waiting::Answer(purpose, burst) => (purpose, burst),
+            Waiting::Fetched { planned_share, burst } => (Purpose::Fetch, planned_share, burst),
+            Waiting::Repair(burst) => (Purpose::Repair, 0.0, burst),
             Waiting::Message(link, message) => {
                 let bytes = message.len() as u64;
                 self.links.counters.tally().link_bytes += bytes;
@@ -132,8 +141,12 @@ impl UnicastTransport {
             self.links.workers.deliver(now, &burst.to, &burst.frames, out);
         // A source that is repeated has samples with several receivers, and each copy crosses the link.
         let copies = burst.to.listed().max(1);
+        let (payload_bytes, link_bytes) = (burst.payload_bytes, burst.frames.len() as u64);
+        let planned_payload = (f64::from(payload_bytes) * planned_share) as u32;
+        let planned_bytes = (link_bytes as f64 * planned_share) as u64;
         for _ in 0..copies {
-            self.links.counters.count(purpose, burst.payload_bytes, burst.frames.len() as u64);
+            self.links.counters.count(Purpose::Stream, planned_payload, planned_bytes);
+            self.links.counters.count(purpose, payload_bytes - planned_payload, link_bytes - planned_bytes);
         }
         (copies * burst.frames.len()) as u64
     }
@@ -159,6 +172,7 @@ impl Transport for UnicastTransport {
         match self.links.receive(now, link, body, self.waiting_bytes < MAX_WAITING_BYTES) {
             Heard::Hello { earlier, .. } => {
                 out.actions.extend(earlier.map(Action::Close));
+                self.planned_shares.retain(|fetch, _| Some(fetch.link) != earlier);
                 self.tell(link, &FromRelay::Probed { number: 0 }, out);
             }
             // Workers that ask without waiting for the answers could otherwise fill the queue.
@@ -166,19 +180,25 @@ impl Transport for UnicastTransport {
                 self.links.end_request(id);
                 self.tell(link, &FromRelay::LabelsChecked { number: id.ticket, verdict: None }, out);
             }
-            Heard::Request(event) => self.events.push_back(event),
+            Heard::Request(event) => {
+                if let Event::Fetch { id, wanted, .. } = &event {
+                    self.planned_shares.insert(*id, wanted.planned_share());
+                }
+                self.events.push_back(event);
+            }
             Heard::Probe(number) => self.tell(link, &FromRelay::Probed { number }, out),
             Heard::Answer(answer) => self.tell(link, &answer, out),
             Heard::Nothing => {}
             Heard::Malformed => {
                 out.close(link);
-                self.links.remove(link);
+                self.closed(now, link);
             }
         }
     }
 
     fn closed(&mut self, _: Time, link: LinkId) {
         self.links.remove(link);
+        self.planned_shares.retain(|fetch, _| fetch.link != link);
     }
 
     fn vouch_with(&mut self, key: &VoucherKey) {
@@ -268,12 +288,14 @@ impl Transport for UnicastTransport {
         }
     }
 
-    fn send_fetched(&mut self, _: Time, _: FetchId, burst: Burst, _: &mut Outbox) {
-        self.push(Waiting::Answer(Purpose::Fetch, burst));
+    fn send_fetched(&mut self, _: Time, fetch: FetchId, burst: Burst, _: &mut Outbox) {
+        let planned_share = self.planned_shares.get(&fetch).copied().unwrap_or(0.0);
+        self.push(Waiting::Fetched { planned_share, burst });
     }
 
     fn end_fetch(&mut self, fetch: FetchId, _: &mut Outbox) {
         self.links.end_request(fetch);
+        self.planned_shares.remove(&fetch);
         self.push(Waiting::Message(
             fetch.link,
             message::encode(&FromRelay::Fetched { number: fetch.ticket }),
@@ -288,7 +310,7 @@ impl Transport for UnicastTransport {
     }
 
     fn send_repair(&mut self, _: Asker, burst: Burst, _: &mut Outbox) {
-        self.push_repair(Waiting::Answer(Purpose::Repair, burst));
+        self.push_repair(Waiting::Repair(burst));
     }
 
     fn end_repair(&mut self, asker: Asker, block: BlockId, _: &mut Outbox) {

@@ -249,7 +249,8 @@ impl Rig {
 #[test]
 fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false };
+    let wanted =
+        FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false, planned: 0 };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     assert_eq!(bursts.len(), 2 * SAMPLES as usize);
     assert_eq!(rig.reads_to_repair(&bursts[1]), 1);
@@ -259,7 +260,8 @@ fn an_old_block_is_made_again_from_the_corpus_and_a_new_one_is_not() {
 #[test]
 fn every_request_for_repair_is_answered_behind_its_frames_if_it_has_any() {
     let mut rig = Rig::on_a_lossy_link();
-    let wanted = FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false };
+    let wanted =
+        FetchList { samples: (0..SAMPLES).map(SampleId).collect(), span: None, is_urgent: false, planned: 0 };
     rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     let (shed, whole, unknown) = (0, 2 * SAMPLES - 1, 1000);
     for (number, has_frames) in [(shed, true), (whole, true), (whole, false), (unknown, false)] {
@@ -322,7 +324,7 @@ fn a_long_plan_holds_up_no_heartbeat_fetch_or_new_goal() {
 
     rig.now += Duration::from_millis(300);
     assert!(matches!(rig.reports_after(Order::Alive)[..], [ToMaster::Sender(_)]));
-    let wanted = FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false };
+    let wanted = FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 };
     assert_eq!(rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted }).len(), 2);
 
     // The worker wants one sample under the next goal. That is sent, and nothing of the last goal's plan.
@@ -344,7 +346,7 @@ fn fetch(ticket: u64) -> FromRelay {
     FromRelay::Fetch {
         from: 7,
         ticket,
-        wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false },
+        wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 },
     }
 }
 
@@ -456,7 +458,8 @@ fn a_sender_withholds_every_large_sample_that_it_found_changed_until_that_one_is
         rig.wait(8);
         [0, 1, 2].map(|sample| {
             ticket += 1;
-            let wanted = FetchList { samples: vec![SampleId(sample)], span: None, is_urgent: false };
+            let wanted =
+                FetchList { samples: vec![SampleId(sample)], span: None, is_urgent: false, planned: 0 };
             let stripes = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
             rig.forwarded_bytes += window_bytes_of(&stripes).sum::<u64>();
             rig.wait(1);
@@ -484,6 +487,7 @@ fn busy_sender(hello_takes: Duration, window_bytes: u64) -> (Rig, Vec<Bytes>) {
         samples: (0..SAMPLES).map(SampleId).cycle().take(50).collect(),
         span: None,
         is_urgent: false,
+        planned: 0,
     };
     let bursts = rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket: 1, wanted });
     (rig, bursts)
@@ -494,7 +498,8 @@ fn earlier_fetches_end_at_once_when_an_early_start_is_asked_for() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, samples) in [(1, 0..1), (2, 1..SAMPLES), (3, 0..SAMPLES)] {
-        let wanted = FetchList { samples: samples.map(SampleId).collect(), span: None, is_urgent: false };
+        let wanted =
+            FetchList { samples: samples.map(SampleId).collect(), span: None, is_urgent: false, planned: 0 };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.order(pursue(GoalId(1), 5)), []);
@@ -511,7 +516,7 @@ fn an_urgent_fetch_overtakes_those_that_wait() {
     let mut rig = Rig::new(Duration::from_millis(1));
     rig.say(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: 1 });
     for (ticket, is_urgent) in [(1, false), (2, false), (3, true)] {
-        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent };
+        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent, planned: 0 };
         rig.say(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     let mut replies = rig.replies(RELAY, &FromRelay::Forwarded { bytes: 0, window_bytes: u64::MAX });
@@ -615,7 +620,7 @@ fn an_urgent_fetch_waits_out_no_ordinary_ones_turn_and_does_not_starve_the_strea
     rig.tell(RELAY, &fetch(1));
     rig.obey_all(pursue_early().into_iter().chain([send(0..SEGMENTS)]));
     for ticket in [2, 3] {
-        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent: true };
+        let wanted = FetchList { samples: vec![SampleId(ticket)], span: None, is_urgent: true, planned: 0 };
         rig.tell(RELAY, &FromRelay::Fetch { from: 7, ticket, wanted });
     }
     assert_eq!(rig.let_cross(&mut 0).0[..3], [Purpose::Fetch, Purpose::Fetch, Purpose::Stream]);

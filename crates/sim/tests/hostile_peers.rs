@@ -270,6 +270,7 @@ fn fetches_from_a_relay_that_takes_nothing_do_not_pile_up() {
                 samples: (0..samples).map(SampleId::from).collect(),
                 span: None,
                 is_urgent: false,
+                planned: 0,
             };
             sender.hear(RELAY, &FromRelay::Fetch { from: 0, ticket, wanted });
         }

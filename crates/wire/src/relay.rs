@@ -153,12 +153,19 @@ pub struct FetchList {
     /// A read waits for it, so it goes ahead of other fetches.
     #[serde(default)]
     pub is_urgent: bool,
+    /// So many of the samples are no repair, since no peer was to keep them.
+    #[serde(default)]
+    pub planned: u32,
 }
 
 impl FetchList {
     /// Asks for none of the samples' bytes.
     pub fn labels(samples: Vec<SampleId>) -> Self {
-        Self { samples, span: Some(0..0), is_urgent: true }
+        Self { samples, span: Some(0..0), is_urgent: true, planned: 0 }
+    }
+
+    pub fn planned_share(&self) -> f64 {
+        (f64::from(self.planned) / self.samples.len().max(1) as f64).min(1.0)
     }
 
     pub fn is_for_labels(&self) -> bool {

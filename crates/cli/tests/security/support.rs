@@ -264,7 +264,7 @@ pub fn burst(payload: &[u8]) -> Vec<u8> {
 pub fn fetch_a_sample() -> ToRelay {
     ToRelay::Fetch {
         number: 1,
-        wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false },
+        wanted: FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 },
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::{fs, io, path::Path};
 
-use reshuffle_folder::{Folder, overwrite};
+use reshuffle_folder::{Folder, is_bad_sector, overwrite};
 
 /// Enough for some fifty releases, or a hundred events.
 const HEADROOM_BYTES: usize = 16 << 10;
@@ -35,9 +35,12 @@ impl DoubleBuffer {
 }
 
 /// Reads the text without a lock. The file may become the spare and be overwritten meanwhile, so it is read
-/// until two reads agree.
+/// until two reads agree. A bad sector too must show twice.
 pub fn read(current: &Path) -> io::Result<Vec<u8>> {
-    read_until_stable(|| fs::read(current))
+    read_until_stable(|| match fs::read(current) {
+        Err(error) if is_bad_sector(&error) => fs::read(current),
+        outcome => outcome,
+    })
 }
 
 fn read_until_stable(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {

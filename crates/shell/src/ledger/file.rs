@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_folder::{ClaimError, Folder, overwrite};
+use reshuffle_folder::{ClaimError, Folder, avoiding_bad_sectors, is_bad_sector, overwrite};
 use reshuffle_master::Saved;
 use reshuffle_wire::frame::Incarnation;
 
@@ -67,11 +67,14 @@ impl FileLedger {
         }
     }
 
-    /// Reads the record without taking the lock. The error's kind is `InvalidData` if the record is damaged,
-    /// and `Unsupported` if it has another version.
+    /// Reads the record without taking the lock. The error's kind is `InvalidData` if the record is damaged
+    /// or on a bad sector, and `Unsupported` if it has another version.
     pub fn read(dir: &Path) -> io::Result<Option<Saved>> {
         let text = match double_buffer::read(&dir.join(RECORD)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if is_bad_sector(&error) => {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, error));
+            }
             text => text?,
         };
         format::decode(&text).and_then(Decoded::into_saved).map(Some).map_err(|error| match error {
@@ -88,8 +91,9 @@ impl FileLedger {
         let (address, folder) = (named.unwrap_or_else(|| address.to_string()), fs::metadata(&self.dir)?);
         let posted =
             format!("{address}\n{incarnation:08x}\n{} {} {}", folder.ino(), folder.dev(), host_name());
+        let path = self.dir.join(ADDRESS);
         // Synced only so that its block outlasts a power cut.
-        overwrite(&self.dir.join(ADDRESS), posted.as_bytes()).map(|file| _ = file.sync_data())
+        avoiding_bad_sectors(&path, || overwrite(&path, posted.as_bytes())).map(|file| _ = file.sync_data())
     }
 
     /// Absent in a copy of the folder, where that master does not run.
@@ -112,12 +116,21 @@ impl FileLedger {
             .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |is_at| !is_at)
     }
 
-    fn replace(&self, saved: &Saved) -> io::Result<()> {
+    /// On a full disk, the oldest figures and events make way for what was decided.
+    fn replace(&self, mut saved: Saved) -> io::Result<()> {
         // The lock is on the folder, not its name. If the name now leads elsewhere, another master may be there.
         if !self.files.folder.is_at(&self.dir)? {
             return Err(io::Error::other("the folder was replaced under this master"));
         }
-        self.files.replace(&format::json(&format::versioned(saved)))
+        let is_full =
+            |it: &io::Error| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        loop {
+            let text = format::json(&format::versioned(&saved));
+            match self.files.replace(&text) {
+                Err(error) if is_full(&error) && saved.logbook.forget_older_half() => {}
+                outcome => return outcome,
+            }
+        }
     }
 }
 
@@ -142,7 +155,7 @@ impl Storage for FileLedger {
     fn save(&mut self, saved: Saved) -> Result<(), String> {
         let failed =
             |error| format!("cannot save the job record in {}: {error}; check that disk", self.dir.display());
-        self.replace(&saved).map_err(failed)
+        self.replace(saved).map_err(failed)
     }
 }
 

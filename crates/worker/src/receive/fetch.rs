@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     backoff::FetchBackoff,
+    peers::PeerTransport,
     retries::RetryQueue,
     upstream::{RequestId, Upstream},
 };
@@ -141,12 +142,11 @@ impl Fetcher {
         }
     }
 
-    /// `copying_bytes` is the room that is promised to what peers are sending. Returns when to be polled again, if
-    /// nothing happens before.
+    /// Returns when to be polled again, if nothing happens before.
     pub fn poll(
         &mut self,
         now: Time,
-        copying_bytes: u64,
+        peers: &PeerTransport,
         reading: Reading,
         cache: &mut SampleCache,
         transport: &mut Upstream,
@@ -172,6 +172,7 @@ impl Fetcher {
             self.to_complete.contains_key(&it) || (cache.plan().wants(it) && !cache.plan().awaits(it))
         });
 
+        let copying_bytes = peers.reserved_bytes();
         while now >= self.fetch_at
             && transport.can_fetch()
             && let Some(wanted) =
@@ -193,7 +194,8 @@ impl Fetcher {
                 asked_at: now,
                 ended_at: None,
             };
-            self.fetches.insert(transport.fetch(wanted, out), fetch);
+            let planned = wanted.samples.iter().filter(|&&it| peers.is_unkept(it)).count() as u32;
+            self.fetches.insert(transport.fetch(FetchList { planned, ..wanted }, out), fetch);
         }
         self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.shortages());
@@ -270,7 +272,7 @@ impl Fetcher {
             .filter(|&it| is_left(it) && !awaits_turn(it))
             .take(MAX_FETCH_SAMPLES)
             .collect();
-        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: true })
+        (!samples.is_empty()).then_some(FetchList { samples, span: None, is_urgent: true, planned: 0 })
     }
 
     fn next_ordinary(
@@ -381,6 +383,7 @@ impl Batch {
             samples: self.samples,
             span: None,
             is_urgent: false,
+            planned: 0,
         })
     }
 }
@@ -394,7 +397,7 @@ fn is_lost(sample: SampleId, plan: &DiskPlan) -> bool {
 fn first_gap(sample: SampleId, cache: &SampleCache) -> Option<FetchList> {
     let gap = cache.store().first_gap(sample)?;
     let span = Some(gap.start..gap.end.min(gap.start + GAP_BYTES));
-    Some(FetchList { samples: vec![sample], span, is_urgent: false })
+    Some(FetchList { samples: vec![sample], span, is_urgent: false, planned: 0 })
 }
 
 fn most_bytes<'a>(samples: impl IntoIterator<Item = &'a SampleId>, cache: &SampleCache) -> u64 {

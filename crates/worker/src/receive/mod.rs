@@ -186,8 +186,7 @@ impl Receiver {
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
         }
-        let fetch_at =
-            self.fetcher.poll(now, self.peers.reserved_bytes(), reading, cache, &mut self.transport, out);
+        let fetch_at = self.fetcher.poll(now, &self.peers, reading, cache, &mut self.transport, out);
         fetch_at.into_iter().chain(ask_at).chain(self.transport.due_at()).min()
     }
 

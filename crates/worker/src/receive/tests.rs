@@ -67,7 +67,7 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
     let mut receiver = Receiver::connected(rig);
     receiver.end_is_announced();
     rig.deliver(0, 1);
-    let gap = FetchList { samples: vec![SampleId(0)], span: Some(0..5 << 19), is_urgent: false };
+    let gap = FetchList { samples: vec![SampleId(0)], span: Some(0..5 << 19), is_urgent: false, planned: 0 };
     assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if *wanted == gap));
     assert!(!rig.cache.is_ready());
 }
@@ -432,7 +432,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
             relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
         }
-        relays.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false }, out);
+        relays.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 }, out);
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
     };
     assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
@@ -458,7 +458,10 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
             senders.poll(Time::ZERO, || ToRelay::Ping, out);
         };
         let fetch = |senders: &mut Upstream, out: &mut Outbox| {
-            senders.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false }, out);
+            senders.fetch(
+                FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 },
+                out,
+            );
             let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
             link
         };

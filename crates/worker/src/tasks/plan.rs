@@ -120,6 +120,10 @@ pub struct ExchangePlan {
     pub sources: Vec<Source>,
     /// An earlier job's members, and which of them has a sample if its source lacks it.
     pub second_holders: Option<(Membership, FxHashMap<SampleId, WorkerIx>)>,
+    /// The coming samples that no worker was to keep, so that senders must give them. Sorted.
+    pub unkept: Vec<SampleId>,
+    /// Owners keep only what they have room for, so it is no fault if one lacks a sample.
+    pub owners_may_lack: bool,
 }
 
 impl ExchangePlan {
@@ -366,11 +370,15 @@ impl PlanTask {
 
         let mut by_owner = FxHashMap::<_, Source>::default();
         let mut second_holders = FxHashMap::default();
+        let mut unkept = Vec::new();
         let is_in_reading_order = *is_filling && spec.rounds() == 1;
         for (position, (&sample, holders)) in newcomers.iter().zip(holders_of(layout, newcomers)).enumerate()
         {
             let mut others = holders.first.into_iter().chain(holders.second).filter(|&it| it != us);
-            let Some(owner) = others.next() else { continue };
+            let Some(owner) = others.next() else {
+                unkept.extend((!is_plain || holders.first.or(holders.second).is_none()).then_some(sample));
+                continue;
+            };
             let round =
                 if is_in_reading_order { ExchangePlan::round_of(position, newcomers.len()) } else { 0 };
             by_owner.entry((round, owner)).or_default().samples.push(sample);
@@ -412,11 +420,14 @@ impl PlanTask {
         let named =
             postcard::to_stdvec(&(release, members, portion, leg)).expect("writing to a Vec cannot fail");
         let (workers, owners) = (members.names().len(), last_members.names().len());
+        unkept.sort_unstable();
         Some(ExchangePlan {
             id: ExchangeId(XxHash3_64::oneshot(&named)),
             workers,
             owners,
             sources,
+            unkept,
+            owners_may_lack: !is_plain,
             second_holders: heritage.map(|it| (it.release.members.clone(), second_holders)),
         })
     }

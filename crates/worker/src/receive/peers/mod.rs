@@ -30,6 +30,7 @@ use reshuffle_wire::{
     access::Role,
     peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
 };
+use rustc_hash::FxHashSet;
 
 use self::{
     owner::{Owner, Part},
@@ -85,6 +86,8 @@ struct Exchange {
     visits: BTreeMap<LinkId, Visit>,
     speeds: Speeds,
     quarantine: Quarantine,
+    /// What its owners have had no room to keep.
+    lacked: FxHashSet<SampleId>,
     /// Blocks before this came under an earlier plan, and take room that nobody has counted.
     begun_at: Mark,
     /// As of the last poll.
@@ -130,6 +133,13 @@ impl PeerTransport {
         }
     }
 
+    /// Whether it must come from a sender though no peer has failed.
+    pub fn is_unkept(&self, sample: SampleId) -> bool {
+        self.exchange
+            .as_ref()
+            .is_some_and(|it| it.lacked.contains(&sample) || it.plan.unkept.binary_search(&sample).is_ok())
+    }
+
     pub fn is_exchanging(&self) -> bool {
         self.exchange.is_some()
     }
@@ -163,6 +173,9 @@ impl PeerTransport {
                 let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
+                if exchange.plan.owners_may_lack {
+                    exchange.lacked.extend(&answer.lacked);
+                }
                 exchange.turn_to_second_holders(link, &mut answer, cache);
                 exchange.quarantine.push(answer);
             }
@@ -292,7 +305,7 @@ impl Exchange {
         {
             waiting.push_back(half);
         }
-        let (visits, speeds, quarantine) = Default::default();
+        let (visits, speeds, quarantine, lacked) = Default::default();
         Self {
             job,
             plan,
@@ -301,6 +314,7 @@ impl Exchange {
             visits,
             speeds,
             quarantine,
+            lacked,
             begun_at: cache.mark(),
             lacks_room: false,
             polled_at: now,

@@ -74,6 +74,8 @@ fn copy_despite(
         owners: OWNERS as usize,
         sources,
         second_holders: None,
+        unkept: Vec::new(),
+        owners_may_lack: false,
     });
     taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
@@ -195,8 +197,15 @@ fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
             doubles: Vec::new(),
             samples: all.clone(),
         };
-        let plan =
-            ExchangePlan { id: EXCHANGE, workers: 2, owners: 2, sources: vec![source], second_holders: None };
+        let plan = ExchangePlan {
+            id: EXCHANGE,
+            workers: 2,
+            owners: 2,
+            sources: vec![source],
+            second_holders: None,
+            unkept: Vec::new(),
+            owners_may_lack: false,
+        };
         let owners = Exchange::new(Time::ZERO, JobId([0; 16]), Arc::new(plan), &mut rig.cache).waiting;
         let mut asked = Vec::from_iter(owners.iter().flat_map(|owner| &owner.parts).map(|part| part.sample));
         asked.sort();
