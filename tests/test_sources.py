@@ -92,6 +92,8 @@ def test_sources_with_the_same_classes_share_labels_and_a_validation_split(up, f
 
 def test_between_peers_a_repeated_source_crosses_the_link_once(up, folder):
     sizes = [sum(map(len, write_corpus(folder / name, 480).values())) for name in "ab"]
+    for file in (folder / "b").rglob("*.bin"):
+        file.write_bytes(file.read_bytes()[::-1])
     job = up(4, "--source", f"a={folder}/a", "--repeat", "a=2.5", "--readers", 8, "--transport", "peers")
     read(job, 0)
     job.command("corpus", "add", f"b={folder}/b", "--repeat", "b=3")
@@ -110,6 +112,13 @@ def test_peers_that_cannot_keep_a_mixture_send_no_more_than_plan_says(folder):
     ]
     planned = json.loads(command("plan", *flags, "--epochs", 10).stdout)["payload_bytes"]
     assert sum(sent[4:]) / 10 < 1.1 * planned
+
+
+def test_the_advised_rounds_allow_for_uneven_sizes(tmp_path):
+    """In 10 rounds the mean one takes half of this disk, and the heaviest of an epoch often more than all."""
+    for sigma, rounds in (0, 10), (1, 125):
+        job = ["--corpus", f"synthetic:samples=1000,size=4000,sigma={sigma}", "--dir", tmp_path / str(sigma)]
+        assert f"--rounds {rounds} " in refusal("up", *job, "--workers", 8, "--disk", 100_000)
 
 
 def test_the_error_for_a_small_disk_names_flags_that_fit():

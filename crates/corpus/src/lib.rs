@@ -49,7 +49,8 @@ mod synthetic;
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    IndexOptions, Strays, check_files, index, index_new_files, index_the_oldest, remake, take_back,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, globs_for_own_files, index,
+    index_the_oldest, remake, take_back,
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
@@ -63,4 +64,5 @@ pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
 pub use sharing::{Duplex, Guard, ShareServer, Sharing};
 pub use source::{Patience, store_bytes, store_requests};
+pub use staging::Erasure;
 pub use synthetic::Synthetic;

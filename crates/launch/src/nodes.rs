@@ -39,6 +39,8 @@ struct Supervised {
     pause: Duration,
     /// When it last died other than by refusing its input.
     died_at: Option<Instant>,
+    /// The launch has been doing without it, so no refusal of its ends that.
+    is_dispensable: bool,
 }
 
 enum State {
@@ -67,7 +69,8 @@ impl Nodes {
                 ..Default::default()
             };
             let state = State::Down { until: Instant::now() };
-            let mut node = Supervised { entry, state, pause: FIRST_PAUSE, died_at: None };
+            let is_dispensable = start.is_late() && matches!(role, Role::Sender | Role::Relay);
+            let mut node = Supervised { entry, state, pause: FIRST_PAUSE, died_at: None, is_dispensable };
             if start.is_late() {
                 node.mark_as_rejoining();
             }
@@ -124,7 +127,11 @@ impl Supervised {
                 self.died_at = Some(now);
                 line
             }
-            Err(error) if self.died_at.is_some_and(|at| now < at + bear_refusals_for) => format!("{error:#}"),
+            Err(error)
+                if self.is_dispensable || self.died_at.is_some_and(|at| now < at + bear_refusals_for) =>
+            {
+                format!("{error:#}")
+            }
             Err(error) => return Err(error),
         };
         logging::warning(&format!("{line}; starting {} again", self.entry.name));
@@ -144,6 +151,7 @@ impl Launch {
         let masters = flag("--master", start.master_list());
         let launch = flag("--launch", start.launch.to_string());
         let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
+        let may_have_staged = kept.is_ok() && !start.roles.has(NodeKind::Sender);
         let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
         let corpus =
             [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
@@ -184,7 +192,13 @@ impl Launch {
             let role = kind.role();
             nodes.push((role, format!("{}{number}", &role.name()[..1]), flags.concat()));
         }
-        let worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
+        let mut worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
+        if may_have_staged && args.job.grid.key().is_some() {
+            worker.extend(flag("--erase-by", path_text(&folder.manifest())?));
+            if let Some(root) = self.corpus().staging_root {
+                worker.extend(flag("--erase-under", path_text(&std::path::absolute(root)?)?));
+            }
+        }
         nodes.push((Role::Worker, start.worker.clone(), worker));
         Ok(nodes)
     }

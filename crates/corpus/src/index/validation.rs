@@ -1,7 +1,8 @@
 //! Finds the files of the validation split.
 
+use super::options::IndexOptions;
 use crate::{
-    CorpusError, Location, Selection,
+    CorpusError, Location,
     doubt::{Doubt, DoubtKind},
     file_kind::folder_of,
     filter::Filter,
@@ -10,10 +11,10 @@ use crate::{
 };
 
 /// Refuses a glob that matches nothing, since a mistyped one would let the split into training.
-pub fn filter(corpus: &Location, selection: &Selection, files: &[File]) -> Result<Filter, CorpusError> {
-    let filter = Filter::new("--validation", &selection.validation)?;
+pub fn filter(corpus: &Location, options: &IndexOptions, files: &[File]) -> Result<Filter, CorpusError> {
+    let filter = Filter::new("--validation", &options.selection.validation)?;
     let matched = files.iter().filter(|file| filter.matches(&file.path)).count();
-    let unmatched = filter.unmatched().next().map(String::from);
+    let unmatched = filter.unmatched().find(|glob| !options.inherited.contains(*glob)).map(String::from);
     let (problem, remedy) = match unmatched {
         Some(glob) => (
             format!("has no file of samples that --validation '{}' matches", printable(glob.as_bytes())),
