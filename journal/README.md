@@ -476,6 +476,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
 - [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
 - [Links let held-out files into training](bug-links-let-held-out-files-in.md)
@@ -495,6 +496,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
+- [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)

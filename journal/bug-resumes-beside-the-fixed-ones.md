@@ -11,6 +11,7 @@
 | The JAX guide's resume skipped samples after a drop. | It saved a count. | It saves a step and its keys. |
 | A shuffling loader raised `StopIteration` in a shorter epoch. | torchdata winds on a finished pass. | Its counts are cleared, and its generator is kept. |
 | The Trainer replaced a subclass's schedule. | One from `create_optimizer` passed for the stock one. | That call is watched. |
+| A subclass's `create_scheduler` raised `TypeError`. | The refit passed an optimizer, which the stock Trainer does not. | It does only if the method takes one. |
 | A resume's first step had another rate. | The checkpoint's rate is of the last epoch's curve. | A resume always refits. |
 | A job that lacked one of many drops accepted a state. | Only 128 were checked. | Some of the job's drops must add up to the state's digest, unless the state names all of its own. |
 

@@ -136,6 +136,19 @@ def test_a_schedule_that_a_subclass_makes_with_its_optimizer_stays(up, tmp_path)
     assert rates_of_training(open_dataset(job), tmp_path, lambda: add(job), subclass=Constant) == [1.0] * 50
 
 
+def test_a_subclasss_create_scheduler_need_take_no_optimizer(up, tmp_path):
+    from reshuffle.transformers import Trainer
+
+    class Spread(Trainer):
+        def create_scheduler(self, num_training_steps):
+            self.lr_scheduler = torch.optim.lr_scheduler.LambdaLR(
+                self.optimizer, lambda _: 1 / num_training_steps
+            )
+
+    job = start(up, tmp_path)
+    assert rates_of_training(open_dataset(job), tmp_path, lambda: add(job), subclass=Spread)[-1] == 1 / 50
+
+
 def test_the_trainer_reaches_max_steps_however_short_the_epochs_are(up, tmp_path):
     drop(job := start(up, tmp_path), range(150))
     assert len(rates_of_training(open_dataset(job, "drop"), tmp_path, max_steps=20)) == 20

@@ -213,6 +213,33 @@ def test_the_guides_place_without_pytorch_holds_across_a_drop(up, tmp_path):
     assert list(part.keys)[guide["start_at"](part, *place) :] == keys[86:]
 
 
+@pytest.mark.parametrize(("which", "repeated"), [(0, 0), (1, 5), (2, 15)])
+def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token(up, tmp_path, which, repeated):
+    def up_to_the_third(pairs):
+        held = []
+        for tokens, mark in pairs:
+            held += tokens
+            if tokens[0] // 10 not in order[:2]:
+                yield held, mark
+                held = []
+
+    def tokens_of(number):
+        return list(range(10 * number, 10 * number + 10))
+
+    def open_stream():
+        dataset = Dataset(job.socket("w0"), tail="uneven", transform=lambda key, _: tokens_of(number_of(key)))
+        return Stream(dataset, up_to_the_third, reshuffle.pack(15, 1))
+
+    order = read(job := start(up, tmp_path), "dataset", stop=2)[0]
+    (stream := open_stream()).commit(next(stream.marked())[1])
+    state = stream.state_dict()
+    drop(job, [order[which]])
+    (stream := open_stream()).load_state_dict(state)
+    owed = [it for it in list(chain(*map(tokens_of, order)))[15:] if it // 10 != order[which]]
+    assert [it for batch in islice(stream, 4) for it in batch[0]][repeated:] == owed[: 60 - repeated]
+    stream.close()
+
+
 def test_a_drop_moves_no_sample_of_a_state_of_0_3_0(up, tmp_path):
     trained, state = read(job := start(up, tmp_path), "dataset", stop=15, tail="drop")
     job.epoch(1)

@@ -162,6 +162,26 @@ def skip_under_other_timings(rank, socket):
     return flat(batches), stream.skipped
 
 
+def prefetch_unequally(rank, socket):
+    laggards.IDLE_S = 0.5
+    expected, states = train(open_stream(socket, PACK, laggards="skip"), 60)
+    stream, held = open_stream(socket, PACK, laggards="skip"), []
+    pairs = stream.marked()
+    for step, tokens in enumerate(expected):
+        held += islice(pairs, max(1 + 3 * ((rank + step // 10) % 3) - len(held), 0))
+        batch, mark = held.pop(0)
+        assert tokens_of(batch) == tokens
+        stream.commit(mark)
+        stream.gather()
+        assert stream.state_dict() == states[step]
+    stream.close()
+    dist.barrier()
+
+
+def test_skipping_ranks_may_read_unequally_far_ahead(up, corpus):
+    on_ranks(up(2), ["w0", "w0", "w1"], prefetch_unequally)
+
+
 def jittered(batches, is_slow):
     for batch in batches:
         time.sleep(random.random() * 0.004 * is_slow)

@@ -127,15 +127,17 @@ class _Pack(_HoldingStage):
                     f"pack() takes 1-D arrays of numbers, but {mark._key} gave {type(item).__name__} of "
                     f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
                 )
+            # A drop has taken a sample out of a merged item, perhaps from before the cut.
+            if len(tokens) < mark._item_tokens:
+                used = max(used - mark._item_tokens + len(tokens), 0)
             while len(tokens) - used >= room:
                 pieces.append(tokens[used : used + room])
                 used += room
                 batch = _joined(pieces).reshape(self.batch_size, self.length)
                 pieces, room = [], batch_tokens
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
-                after = StreamMark(
-                    mark._issuer, mark._drawn, mark._key, 0, owed, cut, _is_merged=mark._is_merged
-                )
+                after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
+                after._is_merged, after._item_tokens = mark._is_merged, len(tokens) if cut else 0
                 yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)

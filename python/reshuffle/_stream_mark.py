@@ -25,12 +25,12 @@ class StreamMark:
     _skipped_to: int = field(default=0, repr=False)
     # Whether a stage may have made the last item out of several samples.
     _is_merged: bool = field(default=False, repr=False, compare=False)
+    # The length of the item that `_used_tokens` or `_resumed_tokens` were counted in, or 0 if it is unknown.
+    _item_tokens: int = field(default=0, repr=False, compare=False)
 
     def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
-        held = self._owed, self._used_tokens
-        return StreamMark(
-            self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to, self._is_merged
-        )
+        held, item = (self._owed, self._used_tokens), (self._is_merged, self._item_tokens)
+        return StreamMark(self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to, *item)
 
     def _follows(self, other: "StreamMark | None") -> bool:
         return other is None or self._progress() > other._progress()

@@ -1,5 +1,6 @@
 """Training with the Hugging Face Trainer: see docs/transformers.md. Needs the `transformers` extra."""
 
+import inspect
 import json
 import math
 import os
@@ -256,7 +257,10 @@ class Trainer(transformers.Trainer):
         if not (self._makes_schedule and isinstance(schedule, LambdaLR)):
             return
         in_use, self.lr_scheduler = self.lr_scheduler, None
-        self.create_scheduler(num_training_steps=max_steps, optimizer=schedule.optimizer)
+        # An override need take an optimizer only under DeepSpeed.
+        takes_optimizer = len(inspect.signature(self.create_scheduler).parameters) > 1
+        named = {"optimizer": schedule.optimizer} if takes_optimizer else {}
+        self.create_scheduler(num_training_steps=max_steps, **named)
         # Callbacks and DeepSpeed hold the first object, so that one takes the new curve.
         schedule.lr_lambdas, self.lr_scheduler = cast(LambdaLR, self.lr_scheduler).lr_lambdas, in_use
         schedule.last_epoch -= 1

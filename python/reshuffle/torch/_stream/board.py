@@ -73,6 +73,9 @@ class Board:
         """The first note on a topic stands."""
         self._store().compare_set(self._prefix + topic, "", json.dumps(note))
 
+    def overwrite(self, topic: str, note: object) -> None:
+        self._store().set(self._prefix + topic, json.dumps(note))
+
     def get(self, topic: str) -> Any:
         """None if there is no note yet."""
         store, key = self._store(), self._prefix + topic

@@ -8,7 +8,7 @@ import atexit
 import os
 import threading
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import count
@@ -63,6 +63,8 @@ class Epochs:
         """Those of the latest epoch."""
         self.digests = dict(start.position.members)
         """Of each epoch's members."""
+        self.on_idle: Callable[[], None] = lambda: None
+        """The thread calls it for as long as no rank needs another epoch."""
         self._dataset, self._start, self._board = dataset, start, board
         self._room = Room(spill_dir, start.rank, dataset._ranks.local_ranks)
         self._alarm = Alarm(board, self.pace) if board else None
@@ -232,6 +234,7 @@ class Epochs:
                 return self.pace.batches + 1
             if board and (batch := board.get(topic)):
                 return int(batch)
+            self.on_idle()
 
     def _leave(self, share: Share, batch: int) -> None:
         """Sets its rest aside or sounds the alarm, since some rank needs the next epoch for that batch."""

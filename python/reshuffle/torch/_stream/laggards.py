@@ -118,6 +118,7 @@ class Meetings:
         self._board, self._timeout_s = board, timeout_s
         self._batches_apart = min(max(share_samples // SAMPLES_PER_BATCH_APART, 1), MOST_BATCHES_APART)
         self._told = self._heard = -1
+        self._say_at = 0.0
         # (batches, epoch) for each rise of the leading epoch, since a new iterator repeats some meetings.
         self._leads = [(-1, 0)]
 
@@ -126,12 +127,16 @@ class Meetings:
             self._board.contribute(f"lead/{batches}", epoch, replaces=f"lead/{self._told}")
             self._told = batches
 
+    def is_awaited(self) -> bool:
+        """Whether some rank waits at a meeting that this one has not come to."""
+        return bool((self._board.get("awaited") or -1) > self._told)
+
     def leading_epoch(self, batches: int, check: Callback) -> int:
         """The furthest rank's after so many batches. It is 0 if they do not meet then."""
         if batches % self._batches_apart:
             return 0
         if batches > self._heard:
-            wait = Wait(self._timeout_s)
+            wait, self._say_at = Wait(self._timeout_s), time.monotonic() + self._board.look_every_s
             whom = (
                 f'every rank to take {batches} batches. Under laggards="skip" all must take equally many, so '
                 "give any filter to Stream as a stage"
@@ -140,6 +145,9 @@ class Meetings:
             def on_wait() -> None:
                 check()
                 wait.go_on(whom)
+                if time.monotonic() > self._say_at:  # again, since a late note may have overwritten it
+                    self._say_at = time.monotonic() + 100 * self._board.look_every_s
+                    self._board.overwrite("awaited", batches)
 
             _, lead = self._board.await_note(f"lead/{batches}", on_wait)
             self._heard = batches

@@ -47,7 +47,8 @@ class Source:
             used_tokens = share.used_tokens | self._start.used_tokens.get(epoch, {})
             for index, key, item in transforms(self._epochs.chunks(share, share.not_done(indices))):
                 self.drawn = draws[epoch, index] + 1
-                yield item, StreamMark(self.issuer, self.drawn, key, used_tokens.get(index, 0))
+                used, length = used_tokens.get(index, 0), self._start.cut_item_tokens
+                yield item, StreamMark(self.issuer, self.drawn, key, used, _item_tokens=length)
         while True:
             share = self._epochs.share(self.epoch)
             yield from self._rest_of(share, transforms)
@@ -78,7 +79,16 @@ class Source:
         digests = self._epochs.digests
         members = {it: digests[it] for it in {*owed, epoch} if it in digests and (it in owed or index)}
         counts, is_merged = (mark._batch, mark._skipped), mark._is_merged and mark._used_tokens > 0
-        position = Position(epoch, index, owed, used_tokens, members, *counts, cuts_merged_item=is_merged)
+        position = Position(
+            epoch,
+            index,
+            owed,
+            used_tokens,
+            members,
+            *counts,
+            cuts_merged_item=is_merged,
+            cut_item_tokens=mark._item_tokens,
+        )
         return self._epochs.with_steps(position)
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:

@@ -34,6 +34,8 @@ class Position:
     """In a job with readers, for the epochs of `members`: the step of the first sample that is needed."""
     cuts_merged_item: bool = False
     """Whether `used_tokens` counts in an item that was made of several samples."""
+    cut_item_tokens: int = 0
+    """The length of the item that `pack` has cut, if that is known."""
 
     @property
     def first_epoch(self) -> int:

@@ -5,7 +5,7 @@ import os
 import time
 import warnings
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import replace
 from typing import Any, Literal
 
@@ -25,6 +25,7 @@ from reshuffle.torch._stream.epochs import Epochs, Start
 from reshuffle.torch._stream.laggards import Meetings
 from reshuffle.torch._stream.ledger import TO_COMMIT, After, Ledger
 from reshuffle.torch._stream.source import Source, Transforms
+from reshuffle.torch._stream.stand_in import StandIn
 from reshuffle.torch._stream.state import Drawn, EpochOrder, Position, Rest, State, rank_name
 
 
@@ -90,8 +91,20 @@ class Stream:
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
         )
-        with closing(source.pairs(transforms)) as samples:
-            yield from self._batches(epochs, source, through(samples, stages))
+        with ExitStack() as stack:
+            samples = stack.enter_context(closing(source.pairs(transforms)))
+            batches: Iterator[tuple[Any, StreamMark]]
+            batches = stack.enter_context(closing(self._batches(epochs, source, through(samples, stages))))
+            if self._meetings:
+                batches = stack.enter_context(closing(stand_in := StandIn(batches, self._meetings)))
+                epochs.on_idle = stand_in.look
+            for batch, mark in batches:
+                if source is not self._ledger.source:
+                    raise _overtaken()
+                self._ledger.handed_out.add(After(source, mark))
+                if not self._ledger.is_told:
+                    self._gathered = None
+                yield batch, mark
 
     def commit(self, at: int | StreamMark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -238,14 +251,8 @@ class Stream:
             if meetings:
                 _check_none_ahead(source, mark)
                 meetings.tell(pace.batches, source.epoch)
-            mark = mark._leaving(pace.batches, source.skipped, source.skipped_to)
-            self._ledger.handed_out.add(After(source, mark))
-            if not self._ledger.is_told:
-                self._gathered = None
-            yield batch, mark
-        raise Error(
-            "this iterator has been overtaken by a later one, by a load or by close(); make a new one"
-        )
+            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to))
+        raise _overtaken()
 
     def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
         """With no process group, every member is taken to have as many ranks as this one."""
@@ -264,6 +271,10 @@ class Stream:
         if self._fingerprints and self._worker in dict(state.layout):
             drawn[self._rank] = self._fingerprints.drawn(state, self._worker, self.dataset._ranks.local_rank)
         return replace(state, rests=rests, drawn=drawn)
+
+
+def _overtaken() -> Error:
+    return Error("this iterator has been overtaken by a later one, by a load or by close(); make a new one")
 
 
 def _check_arguments(

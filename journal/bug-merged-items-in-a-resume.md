@@ -1,0 +1,24 @@
+# Merged items in a resume
+
+**Found by** a tester of the clients. A merger is the program's own code: we see which samples go in, and not where they end up.
+
+## A drop inside an item that `pack` has cut
+
+The state counted the used tokens from the item's start. With an earlier sample dropped, that count passed over tokens that had had no step.
+
+The state now has the item's length too, and a shorter item is cut as far from its end as before. That is exact if the dropped sample lay before the cut, and otherwise repeats tokens of that one item.
+Two mergers that join the same samples in opposite orders give the same lengths and need different cuts, so no rule is exact for all.
+
+**Test.** `test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token`.
+
+## Other batches after `bucket`: still open
+
+A resume gives the stages all waiting samples in one run, so a merger by length joins some that were no neighbours. Each sample still comes once. Three designs were worked out and none was built, since each trades that for worse:
+
+| design | what breaks |
+|---|---|
+| Run the stages on each waiting item alone. | A stream has no end, so a right merger need never yield what it holds. Those samples would be lost. |
+| Replay all since the oldest waiting sample, and leave out the items that are done. | After a drop or a skip, or with a merger that counts, one item has both done and waiting samples. |
+| Try that replay first, and fall back. | A stage that remembers what it has seen, as one against duplicates does, drops the waiting samples in the second run. |
+
+Saving the waiting items themselves would be exact, but puts the program's own objects, and dropped samples' bytes, into every state.
