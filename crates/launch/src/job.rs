@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_plan::{SchemeKind, grid::GridKey};
 use reshuffle_program::corpus::CorpusSpec;
@@ -65,6 +65,12 @@ impl EarlierJob {
             is_given_up: false,
         }
     }
+}
+
+/// The votes of a job whose changes etcd or the change files have. It outnumbers what only a few of the `machines` hold,
+/// which may be a trial, and ties with any other job, so that the user must choose.
+pub fn votes_for_confirmed_changes(held: &[EarlierJob], machines: usize) -> usize {
+    held.iter().map(|it| it.machines).fold(machines.div_ceil(2), usize::max)
 }
 
 impl Origin {
@@ -208,6 +214,12 @@ impl Request {
         let most = meant.iter().map(|earlier| earlier.machines).max();
         meant.retain(|earlier| Some(earlier.machines) == most);
         if meant.iter().any(|earlier| verdict_on(earlier) == Verdict::Unknown) {
+            ensure!(
+                !self.accepts_changes,
+                "the job has added or dropped samples, and without its manifest nothing shows whether this line still \
+                 gives it; give as --manifest the file `manifest` from the job's folder on a machine that ran its \
+                 master, or begin anew under another --job"
+            );
             bail!(
                 "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
                  give as --manifest the file `manifest` from the job's folder on a machine that ran its master, or \

@@ -90,6 +90,9 @@ pub struct LastLaunch {
     /// This machine joined it after its start.
     #[serde(default)]
     pub came_late: bool,
+    /// It gives the job its first name, and has yet to take effect. etcd may know only the former one.
+    #[serde(default)]
+    pub is_being_named: bool,
     /// It evicts, has a master on another machine, and is not known to have ended.
     #[serde(default)]
     pub may_go_on: bool,
@@ -126,6 +129,7 @@ impl LastLaunch {
             masters: Vec::new(),
             began_beside_another: false,
             came_late: false,
+            is_being_named: false,
             may_go_on: false,
             has_etcd: false,
             etcd_job: None,

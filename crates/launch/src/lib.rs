@@ -109,16 +109,17 @@ impl Launch {
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
-        let mut joined_at = None;
+        let (mut joined_at, mut is_being_named) = (None, false);
         let outcome = self.await_start(&mut meeting).and_then(|(start, clearing, unkept)| {
             meeting.share = None;
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);
+            is_being_named = start.was_unnamed && record.name().is_some();
             if start.is_head {
                 self.warn_of_lost_changes(&start);
             }
             self.folder.begin(
-                &record,
+                &LastLaunch { is_being_named, ..record.clone() },
                 clearing,
                 self.args.job.transport == Transport::Peers,
                 self.args.launch_timeout,
@@ -151,7 +152,11 @@ impl Launch {
         );
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
             // This only spares the next launch a doubt.
-            _ = self.folder.record(&LastLaunch { may_go_on: false, ..record });
+            _ = self.folder.record(&LastLaunch {
+                may_go_on: false,
+                is_being_named: is_being_named && !has_begun,
+                ..record
+            });
         }
         // The head's last word must reach the others.
         let deadline = Instant::now() + HEAD_ENDS_WITHIN;

@@ -20,6 +20,7 @@ use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
     indexing,
+    job_corpus::JobManifests,
     kept_changes::{self, KeptChanges},
     logging,
     pinning::{self, LostManifest, ManifestPlace},
@@ -33,6 +34,7 @@ use super::{
     Launch,
     etcd::decisions_in,
     folder::link_or_copy,
+    job::{Samples, Verdict},
     keeper::Signals,
     rendezvous::protocol::{EarlierJob, Job, NodeKind, Recipe, Roles, Start},
     wait::{ASK_AGAIN_AFTER, Wait},
@@ -62,10 +64,14 @@ impl Stored {
 
 pub struct Indexed {
     pub manifest: Manifest,
-    /// The stored jobs whose manifests show that the line selects other samples.
-    pub with_other_samples: Vec<Job>,
+    /// What was found of the stored jobs that it is not of. Any that is not listed is [`Samples::Unexplained`].
+    pub others: Vec<(Job, Samples)>,
     /// The scheme under which the job's changes are kept beside `--manifest`.
     pub kept_scheme: Option<SchemeKind>,
+    /// The job under that scheme, if it has any.
+    pub kept_job: Option<JobSpec>,
+    /// The files have none under this line's name, but have some of an unnamed job that it may mean.
+    pub may_be_the_unnamed_job: bool,
 }
 
 impl Recipe {
@@ -94,6 +100,7 @@ impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
     pub(super) fn index(&self, roles: &Roles, stored: &Stored, sharing: Option<Sharing>) -> Result<Indexed> {
         let (earlier_jobs, mut others, mut kept_scheme) = (&stored.jobs, Vec::new(), None);
+        let (mut kept_job, mut may_be_the_unnamed_job) = (None, false);
         let mut corpus = CorpusSpec { sharing, ..self.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
@@ -111,6 +118,12 @@ impl Launch {
                 Err(_) if is_resumed || self.args.new_job => None,
                 scheme => scheme?,
             };
+            let id_under = |scheme| self.args.job.resuming(Some(scheme)).spec(&manifest).id();
+            let kept_id = kept_scheme.map(id_under);
+            kept_job =
+                kept.own.iter().find(|it| Some(it.id()) == kept_id && it.has_changed_corpus()).cloned();
+            may_be_the_unnamed_job =
+                kept_id.is_none() && kept.unadopted.iter().any(|it| it.id() == id_under(it.scheme));
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
@@ -138,12 +151,16 @@ impl Launch {
                 show_bytes(sizes.bytes())
             ));
         }
-        Ok(Indexed { manifest, with_other_samples: others, kept_scheme })
+        Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job })
     }
 
-    /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` the stored jobs
-    /// whose samples the line is shown not to select.
-    fn own_manifest(&self, corpus: &CorpusSpec, stored: &Stored, others: &mut Vec<Job>) -> Result<Manifest> {
+    /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` as in [`Indexed`].
+    fn own_manifest(
+        &self,
+        corpus: &CorpusSpec,
+        stored: &Stored,
+        others: &mut Vec<(Job, Samples)>,
+    ) -> Result<Manifest> {
         let (path, earlier_jobs) = (corpus.default_manifest_path(), &stored.jobs);
         let options = IndexOptions { refresh: true, ..corpus.index_options() };
         let index_anew = || indexing::index_again(&corpus.location, &path, &options);
@@ -189,7 +206,7 @@ impl Launch {
         &self,
         corpus: &CorpusSpec,
         stored: &Stored,
-        others: &mut Vec<Job>,
+        others: &mut Vec<(Job, Samples)>,
     ) -> Result<Option<Resumed>> {
         let request = self.request();
         let shuffles_alike =
@@ -209,12 +226,13 @@ impl Launch {
             let may_grow = (is_named || self.args.manifest.is_some()) && !self.args.new_job;
             let lines = Vec::from_iter(stored.jobs.iter().filter(|it| it.job == earlier.job));
             let strays = if may_grow && !self.has_moved(&lines) { Strays::Ignore } else { Strays::Refuse };
-            match self
-                .manifest_of(corpus, earlier, stored)?
-                .map(|kept| self.resume_on(corpus, kept, stored, strays))
-            {
+            let kept = self.manifest_of(corpus, earlier, stored)?;
+            if kept.is_none() && stored.has_changed(earlier.job) {
+                others.push((earlier.job, Samples::Unchecked));
+            }
+            match kept.map(|kept| self.resume_on(corpus, kept, stored, strays)) {
                 Some(Resumed::Failed(error)) if error.is_transient() => return Err(error.into()),
-                Some(Resumed::OtherSamples(_)) if !is_named => others.push(earlier.job),
+                Some(Resumed::OtherSamples(_)) if !is_named => others.push((earlier.job, Samples::Other)),
                 Some(Resumed::Failed(_)) | None if !request.resembles(earlier) => {}
                 outcome => _ = first.get_or_insert(outcome),
             }
@@ -236,18 +254,38 @@ impl Launch {
             let selection = &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
             let may_grow = (request.names(earlier.origin.as_ref()) || self.args.manifest.is_some())
                 && !self.args.new_job;
+            let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
             // Otherwise the line gives that job only if plain indexing gives its manifest.
             if has_changed || request.resembles(earlier) && (may_grow || *selection != corpus.selection) {
-                let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
                 found = match lost.recover(corpus) {
                     Err(error) if error.is_transient() => return Err(error.into()),
-                    // The job's samples then stay unexplained, which gives nothing up.
                     outcome => outcome.unwrap_or_default(),
                 };
+            } else if request.resembles(earlier) {
+                found = lost.find_in_cache(corpus);
             }
         }
         // `--new-job` is how a job moves on to this version's rules of indexing.
         Ok(found.filter(|it| !(self.args.new_job && it.is_of_an_earlier_version()) || has_changed))
+    }
+
+    /// Whether this machine can neither find nor make again some manifest of a job that has changes. That is so once
+    /// the files of dropped samples are deleted.
+    pub(super) fn lacks_a_manifest(&self, stored: &Stored) -> bool {
+        let (request, corpus) = (self.request(), self.corpus());
+        let lacks = |earlier: &EarlierJob| {
+            let Ok(Some(first)) = self.manifest_of(&corpus, earlier, stored) else { return true };
+            let mut manifests = JobManifests::new(first, Some(corpus.location.clone()), None);
+            stored
+                .changed
+                .iter()
+                .any(|spec| spec.id() == earlier.job.id && manifests.catch_up_with(spec).is_err())
+        };
+        let is_meant = |it: &&EarlierJob| {
+            stored.has_changed(it.job) && request.judge(it, Samples::Unchecked) == Verdict::Unknown
+        };
+        self.args.manifest.is_none()
+            && stored.jobs.iter().filter(|it| !it.is_given_up).filter(is_meant).any(lacks)
     }
 
     fn resume_on(&self, corpus: &CorpusSpec, mut kept: Manifest, stored: &Stored, strays: Strays) -> Resumed {

@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Manifest, Sharing};
 use reshuffle_plan::{DiskLimit, Membership};
-use reshuffle_program::{advice::Adviser, host, logging, ports::claim_port, sharing};
+use reshuffle_program::{
+    advice::Adviser, host, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging, ports::claim_port, sharing,
+};
 use reshuffle_wire::{access::Role, record::JobRecord};
 
 use super::{
@@ -19,7 +21,7 @@ use super::{
     earlier::Earlier,
     etcd::{Stranger, decisions_in},
     folder::Clearing,
-    job::{Samples, Verdict},
+    job::{Samples, Verdict, votes_for_confirmed_changes},
     keeper::Signals,
     manifest::{Indexed, Stored},
     masters::Asker,
@@ -42,7 +44,8 @@ const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
 struct Findings {
     earlier: Earlier,
     stranger: Stranger,
-    indexing: Option<JoinHandle<Result<Indexed>>>,
+    /// It gives `None` if another machine must read the corpus.
+    indexing: Option<JoinHandle<Result<Option<Indexed>>>>,
     indexed: Option<Indexed>,
     /// What the machines held as the indexing began.
     indexed_for: Stored,
@@ -222,7 +225,15 @@ impl Launch {
         let add_job_in_etcd = |stored: &mut Stored, votes: Option<usize>| {
             match self.args.named_in_etcd()?.map_or(Ok(None), |(_, etcd)| decisions_in(&etcd)) {
                 Ok(record) => record.into_iter().for_each(|record| {
-                    stored.jobs.extend(votes.map(|votes| EarlierJob::of(&record, votes)));
+                    // A snapshot of etcd may bring back a job that was given up long ago.
+                    let counts = record.spec.has_changed_corpus()
+                        && !preparation.given_up.contains(&record.roster.launch.id);
+                    let votes =
+                        votes.or(counts.then(|| votes_for_confirmed_changes(&stored.jobs, *machines)));
+                    // A folder also says where the corpus was.
+                    let held = stored.jobs.iter().find(|it| counts && it.job.id == record.spec.id()).cloned();
+                    let job = held.unwrap_or_else(|| EarlierJob::of(&record, 0));
+                    stored.jobs.extend(votes.map(|machines| EarlierJob { machines, ..job }));
                     stored.note(&record.spec);
                 }),
                 Err(line) if roles.has_first_master() => return Ok(Some(format!("etcd; {line}"))),
@@ -251,29 +262,47 @@ impl Launch {
             }
             request.check_settings(&known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
-            let index = move || launch.index(&roles, &known, sharing);
+            let has_a_stand_in = preparation.has_a_stand_in;
+            let index = move || {
+                let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
+                (!must_yield).then(|| launch.index(&roles, &known, sharing)).transpose()
+            };
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
             (found.indexed, found.indexed_for) = (None, stored.clone());
             (found.has_tried_to_keep, found.unkept) = (false, None);
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
-            found.indexed = Some(indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?);
+            found.indexed = indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?;
+            if found.indexed.is_none() {
+                return Ok(Readiness::Reached(Stage::LacksManifest));
+            }
         }
-        let Some(Indexed { manifest, with_other_samples, kept_scheme }) =
+        let Some(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job }) =
             found.indexed.as_ref().filter(|_| found.indexed_for == stored)
         else {
             return Ok(Readiness::Indexing);
         };
-        let verdict_on = |earlier: &EarlierJob| match () {
-            () if self.resumes(earlier, manifest) => request.judge(earlier, Samples::Same),
-            () if with_other_samples.contains(&earlier.job) => request.judge(earlier, Samples::Other),
-            () => request.judge(earlier, Samples::Unexplained),
+        let verdict_on = |earlier: &EarlierJob| match others.iter().find(|(job, _)| *job == earlier.job) {
+            _ if self.resumes(earlier, manifest) => request.judge(earlier, Samples::Same),
+            found => request.judge(earlier, found.map_or(Samples::Unexplained, |(_, samples)| *samples)),
         };
         // New machines remember no scheme, and the default may have changed with the transport.
-        if stored.jobs.iter().all(|earlier| verdict_on(earlier) == Verdict::Another)
-            && let Some(awaited) = add_job_in_etcd(&mut stored, Some(*machines))?
+        let is_unknown = stored.jobs.iter().all(|earlier| verdict_on(earlier) == Verdict::Another);
+        if (is_unknown || request.origin.grid.is_some())
+            && let Some(awaited) = add_job_in_etcd(&mut stored, is_unknown.then_some(*machines))?
         {
             return Ok(Readiness::Awaits(awaited));
+        }
+        if let Some(spec) = kept_job {
+            let machines = votes_for_confirmed_changes(&stored.jobs, *machines);
+            let origin = Some(request.origin.clone());
+            stored.jobs.push(EarlierJob {
+                job: Job::of(spec),
+                origin,
+                recipe: None,
+                machines,
+                is_given_up: false,
+            });
         }
         let (earlier_jobs, new) =
             (&stored.jobs, Job::of(&self.args.job.resuming(*kept_scheme).spec(manifest)));
@@ -308,6 +337,11 @@ impl Launch {
                 Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }
         }
+        // The master would find this too, but only once the folders have taken the name.
+        let is_founded = roles.has_first_master()
+            && recorded.is_none()
+            && records.iter().all(|it| it.payload.spec.id() != job.id);
+        ensure!(!(is_founded && *may_be_the_unnamed_job) || self.args.new_job, MAY_BE_THE_UNNAMED_JOB);
         Ok(Readiness::Reached(Stage::Prepared {
             job,
             master_port: found.master_port,

@@ -156,6 +156,9 @@ impl<'a> Session<'a> {
         }
         (self.situation.has_begun, self.situation.is_command_running) = (true, true);
         self.attendee.report(Stage::Running);
+        if self.start.was_unnamed && self.record.name().is_some() {
+            _ = self.launch.folder.record(&self.record);
+        }
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         let outcome = match self.await_command(&mut keeper) {
             Ok(code) if self.was_signalled() => Ok(code),

@@ -17,6 +17,10 @@ use crate::{
 const TO_PART_TWINS: &str =
     "give each of the two jobs its own copy of the manifest, on machines that have run it";
 
+pub const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and these settings has added or dropped \
+    samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
+    For a job without those changes, give a copy of the manifest, or under `run` --new-job";
+
 pub struct KeptChanges {
     /// Beside each link on the way to the manifest, where 0.3.0 wrote, and last beside the manifest itself.
     places: Vec<ChangeFiles>,
@@ -68,13 +72,17 @@ impl KeptChanges {
         Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
     }
 
-    /// Notes that this job has taken its name over from one with other settings, if the files know of such.
+    /// Notes that this job has taken its name over from one with other settings, or is no unnamed one, if the files know of such.
     pub fn begin_anew(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         if name.is_some() && spec.grid.is_some() {
             kept.catch_up()?;
         }
-        while kept.entries_named(name).last().is_some_and(|(_, last)| !last.is_same_job(spec)) {
+        let is_needed = |kept: &Self| match kept.entries_named(name).last() {
+            Some((_, last)) => !last.is_same_job(spec),
+            None => kept.entries_named(None).next().is_some(),
+        };
+        while is_needed(&kept) {
             kept.append(name, spec.clone())?;
         }
         Ok(())

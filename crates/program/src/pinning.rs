@@ -230,8 +230,7 @@ pub struct LostManifest<'a> {
 }
 
 impl LostManifest<'_> {
-    /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.
-    pub fn recover(&self, corpus: &CorpusSpec) -> Result<Option<Manifest>, CorpusError> {
+    pub fn find_in_cache(&self, corpus: &CorpusSpec) -> Option<Manifest> {
         let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
         let usual = corpus.default_manifest_path();
         let cached =
@@ -239,9 +238,15 @@ impl LostManifest<'_> {
         let related = cached.filter(|path| path.file_prefix() == usual.file_prefix());
         let mut at_hand =
             related.chain(corpus.earlier_manifest_paths()).flat_map(|path| Manifest::open(&path));
-        if let Some(manifest) = at_hand.find(self.is_the_jobs) {
+        at_hand.find(self.is_the_jobs)
+    }
+
+    /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.
+    pub fn recover(&self, corpus: &CorpusSpec) -> Result<Option<Manifest>, CorpusError> {
+        if let Some(manifest) = self.find_in_cache(corpus) {
             return Ok(Some(manifest));
         }
+        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
         Ok(Some(index_the_oldest(&corpus, self.samples)?).filter(self.is_the_jobs))
     }
 }

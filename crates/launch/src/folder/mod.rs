@@ -262,6 +262,11 @@ impl MachineFolder {
         self.claims().unnamed.as_ref().map_or(&self.path, |unnamed| &unnamed.path).join(MANIFEST)
     }
 
+    pub fn has_the_last_manifest(&self) -> bool {
+        let of_the_job = self.job_record().map(|record| record.payload.spec.corpus);
+        Manifest::open(&self.last_manifest()).is_ok_and(|kept| Some(kept.digest()) == of_the_job)
+    }
+
     pub fn node_dir(&self, role: Role) -> PathBuf {
         self.path.join(role.name())
     }

@@ -15,13 +15,19 @@ use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
 
-/// Gives each kind of node to the first machines that have its credentials, or says which are lacking.
-pub fn roles(machines: &[&Arrival], settings: &Settings) -> Result<Vec<Roles>, String> {
+/// Gives each kind of node to the first machines that have its credentials, or says which are lacking. If the job
+/// `needs_kept_manifests`, only machines that have those read the corpus.
+pub fn roles(
+    machines: &[&Arrival],
+    settings: &Settings,
+    needs_kept_manifests: bool,
+) -> Result<Vec<Roles>, String> {
     let mut roles = vec![Roles::default(); machines.len()];
     for (kind, count) in NodeKind::ALL.into_iter().zip([settings.masters, settings.senders, settings.relays])
     {
         let mut able: Vec<_> =
             (0..machines.len()).filter(|&at| machines[at].may_run.contains(&kind)).collect();
+        able.retain(|&at| !needs_kept_manifests || kind == NodeKind::Relay || machines[at].has_manifest);
         if able.is_empty() && count > 0 {
             return Err(lack_of(kind));
         }

@@ -11,6 +11,8 @@ pub struct Caller {
     /// The launch that it was in when it called.
     pub launch: Option<LaunchId>,
     pub stage: Stage,
+    /// It has at some time reported [`Stage::LacksManifest`].
+    pub lacks_manifest: bool,
     pub arrived_at: Time,
     pub heard_at: Time,
     /// The last thing that its link carried, heartbeats aside.

@@ -149,10 +149,19 @@ impl Head {
         let as_they_came: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
         let counted = succession::without_strangers(&as_they_came);
         let arrivals: Vec<_> = counted.iter().map(|arrival| &**arrival).collect();
-        let roles = assignment::roles(&arrivals, &self.settings)?;
+        let stand_ins = assignment::roles(&arrivals, &self.settings, true).ok();
+        let has_stand_ins = stand_ins.is_some();
+        let stand_ins = stand_ins.filter(|_| machines.iter().any(|(_, caller)| caller.lacks_manifest));
+        let first_round = u64::from(stand_ins.is_some());
+        let roles = stand_ins.map_or_else(|| assignment::roles(&arrivals, &self.settings, false), Ok)?;
+        succession::check_no_trial_has_the_name(&as_they_came, &arrivals)?;
+        let given_up = BTreeSet::from_iter(
+            arrivals.iter().flat_map(|it| &it.last).flat_map(|last| &last.given_up).copied(),
+        );
         assignment::check_one_job_has_the_name(&as_they_came)?;
         let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
-        let round = arrivals.iter().fold(0, |round, machine| machine.incarnation.wrapping_add(round));
+        let round =
+            arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
         let senders = assignment::senders(&arrivals, &roles);
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
         for ((link, caller), roles) in machines.iter().zip(&roles) {
@@ -176,6 +185,8 @@ impl Head {
                     round,
                     disks,
                     known_launches,
+                    given_up: if is_a_reader { given_up.clone() } else { BTreeSet::new() },
+                    has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
@@ -262,7 +273,7 @@ fn participants(
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
     let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id));
     let mut held = arrivals.iter().filter_map(|it| it.last_launch_of(job.id));
-    let was_unnamed = !follows.is_empty() && held.all(|last| last.name().is_none());
+    let was_unnamed = !follows.is_empty() && held.all(|last| last.name().is_none() || last.is_being_named);
 
     let (addresses, senders) = (assignment::addresses(arrivals), assignment::senders(arrivals, &roles));
     let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
@@ -320,6 +331,7 @@ impl Machine for Head {
                     arrival: *arrival,
                     launch,
                     stage: Stage::Waiting,
+                    lacks_manifest: false,
                     arrived_at: now,
                     heard_at: now,
                     told: None,
@@ -329,7 +341,10 @@ impl Machine for Head {
                     self.last_arrival_at = now;
                 }
             }
-            (Ok(ToHead::Report(stage)), Some(caller)) => (caller.stage, caller.heard_at) = (stage, now),
+            (Ok(ToHead::Report(stage)), Some(caller)) => {
+                caller.lacks_manifest |= stage == Stage::LacksManifest;
+                (caller.stage, caller.heard_at) = (stage, now);
+            }
             (Ok(ToHead::Outsiders(workers)), Some(caller)) if caller.arrival.incarnation == self.own => {
                 if let Phase::Running(running) = &mut self.phase {
                     running.set_outsiders(workers);

@@ -70,6 +70,12 @@ pub struct Preparation {
     /// Likewise: the launches that they answer for.
     #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
+    /// For a machine that reads the corpus: all that the machines have in [`LastLaunch::given_up`].
+    #[serde(default)]
+    pub given_up: BTreeSet<LaunchId>,
+    /// Another machine has kept the job's manifests, so this one may answer with [`Stage::LacksManifest`].
+    #[serde(default)]
+    pub has_a_stand_in: bool,
     /// The machine's last launch could release epochs without the machines that have come to this one.
     #[serde(default)]
     pub last_may_go_on: bool,
@@ -96,6 +102,9 @@ pub struct Arrival {
     /// Its folder's copy of that job's record.
     #[serde(default)]
     pub record: Option<JobRecord>,
+    /// Its folder has the manifests of that job.
+    #[serde(default)]
+    pub has_manifest: bool,
     /// It is not ready until that launch is out of the way.
     #[serde(default)]
     pub answers_for_last: bool,
@@ -221,6 +230,8 @@ pub enum Stage {
     Waiting,
     /// Its last launch is out of the way.
     Ready,
+    /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.
+    LacksManifest,
     /// It is ready, has indexed the corpus, and has a port if it is to run a master.
     Prepared {
         job: Job,
@@ -280,7 +291,7 @@ pub struct Start {
     /// See [`LastLaunch::given_up`].
     #[serde(default)]
     pub given_up: Vec<LaunchId>,
-    /// Machines hold the job, and none of them under a name.
+    /// Machines hold the job, and none under a name that has taken effect.
     #[serde(default)]
     pub was_unnamed: bool,
     /// How many machines there are, this one included.

@@ -175,7 +175,11 @@ impl Running {
                 matches!(caller.stage, Stage::Running | Stage::Stopping | Stage::Succeeded | Stage::Failed);
             machine.is_stopping = caller.stage == Stage::Stopping;
             match caller.stage {
-                Stage::Waiting | Stage::Ready | Stage::Prepared { .. } | Stage::Stopping => {}
+                Stage::Waiting
+                | Stage::Ready
+                | Stage::LacksManifest
+                | Stage::Prepared { .. }
+                | Stage::Stopping => {}
                 Stage::Started { has_master, has_sender } => {
                     machine.has_nodes = true;
                     machine.start.roles.0.retain(|(kind, _)| has_master || *kind != NodeKind::Master);

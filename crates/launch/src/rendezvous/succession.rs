@@ -6,7 +6,8 @@ use std::{
 };
 
 use reshuffle_agreement::{Seat, Voters};
-use reshuffle_plan::JobId;
+use reshuffle_node::names::some_of;
+use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::control::LaunchId;
 
 use super::protocol::{Arrival, Job, LastLaunch, Predecessor};
@@ -29,6 +30,36 @@ pub fn without_strangers<'a>(machines: &[&'a Arrival]) -> Vec<Cow<'a, Arrival>> 
         false => Cow::Borrowed(machine),
     };
     machines.iter().map(counted).collect()
+}
+
+/// Fails if the machines that are not `counted` may well have the job that is to be named, and it has changes.
+pub fn check_no_trial_has_the_name(machines: &[&Arrival], counted: &[&Arrival]) -> Result<(), String> {
+    let named = Vec::from_iter(
+        machines.iter().filter(|it| it.last.as_ref().is_some_and(|last| last.name().is_some())),
+    );
+    let has_more_changes = |spec: &JobSpec| {
+        let has_its_corpus =
+            |last: &LastLaunch| last.recipe.as_ref().is_some_and(|it| it.digest == Some(spec.corpus));
+        let has_them =
+            |theirs: &JobSpec| theirs.is_same_job(spec) && spec.changes_beyond(Some(theirs)).is_none();
+        spec.has_changed_corpus()
+            && named.iter().flat_map(|it| &it.last).any(has_its_corpus)
+            && !named.iter().flat_map(|it| &it.record).any(|it| has_them(&it.payload.spec))
+    };
+    let strangers =
+        machines.iter().zip(counted).filter(|(it, counted)| it.last.is_some() && counted.last.is_none());
+    let changed =
+        strangers.filter(|(it, _)| it.record.as_ref().is_some_and(|it| has_more_changes(&it.payload.spec)));
+    let hosts = Vec::from_iter(changed.map(|(machine, _)| &machine.host));
+    if hosts.len() < named.len().max(1) {
+        return Ok(());
+    }
+    Err(format!(
+        "the job with this --job is on {}, and an unnamed one that has added or dropped samples is on {}; delete the \
+         job's folder in --dir on the machines that have the one you do not want",
+        some_of(named.iter().map(|machine| &machine.host)),
+        some_of(hosts.into_iter())
+    ))
 }
 
 /// An id for a launch, which is later than those of the job that the machines remember. The clock orders it after

@@ -8,17 +8,13 @@ use std::{
 
 use reshuffle_corpus::CorpusError;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::flags::{JobFlags, check_spec};
+use reshuffle_program::{flags::{JobFlags, check_spec}, kept_changes::MAY_BE_THE_UNNAMED_JOB};
 
 use super::identity::GivenCorpus;
 
 /// A file may be put back. But the corpus may also be another for good, so it is listed only now and then.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const REST_FOR_EACH_SECOND_SPENT: u32 = 10;
-
-const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and these settings has added or dropped \
-    samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
-    For a job without those changes, give a copy of the manifest";
 
 pub struct Indexer {
     corpus: Option<GivenCorpus>,
