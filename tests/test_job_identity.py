@@ -230,6 +230,45 @@ def test_a_line_that_is_refused_replaces_no_launch(site, corpus, slip):
     finish(machines)
 
 
+@pytest.mark.parametrize("slip", ["a changed file", "no such manifest"])
+def test_replace_stops_no_launch_for_a_line_that_the_jobs_files_contradict(network, corpus, tmp_path, slip):
+    train(machines := network.launch("ab", "--job", "mine"), 0, corpus)
+    if "file" in slip:
+        (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
+    flags = ["--job", "mine", "--replace", *(["--manifest", "manifets"] if "manifest" in slip else [])]
+    head, other = network.launch("ab", *flags)
+    assert head.exit_code() == 2
+    assert machines[0].process.poll() is None
+    other.await_line("waiting for an earlier launch")
+    train(machines, 0, corpus)
+    finish(machines)
+
+
+@pytest.mark.parametrize("field", [rb'"seed":\d', rb'"job":\{"id":\D*\d+'], ids=["seed", "id"])
+def test_a_flipped_bit_in_the_note_of_the_last_launch_locks_no_job_out(site, corpus, tmp_path, field):
+    left = run_and_drop(site, corpus, "a", *NAMED)
+    text = bytearray((note := tmp_path / "a/mine/launch.json").read_bytes())
+    text[re.search(field, text).end() - 1] ^= 1
+    note.write_bytes(text)
+    go_on(site, left, "a", 2, *NAMED)
+
+
+def test_a_former_heads_folder_leads_to_the_launch_that_it_is_in(site, corpus, tmp_path):
+    go_on(site, corpus, "ab", 0)
+    train(site.launch("ba"), 1, corpus)
+    assert status_at(tmp_path / "a")["epoch"] == 1
+
+
+def test_slice_does_not_divide_an_earlier_epoch_among_later_members(site, corpus, tmp_path):
+    go_on(site, corpus, "abc", 0)
+    for epoch in (1, 2):
+        go_on(site, corpus, "ab", epoch)
+    line = ["slice", tmp_path / "a", "--worker", "w0", "--epoch"]
+    assert "give --members" in command(*line, 0).stderr
+    succeed(*line, 0, "--members", "w0,w1,w2")
+    succeed(*line, 1)
+
+
 def test_a_first_name_goes_on_from_the_unnamed_jobs_record_in_etcd(site, corpus, etcd):
     go_on(site, corpus, "abc", 0, *UNNAMED, "--etcd", etcd.url)
     left = run_and_drop(site, corpus, "abd", *UNNAMED, "--etcd", etcd.url)

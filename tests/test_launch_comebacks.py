@@ -1,12 +1,17 @@
 """Machines leave a launch and come back, and one launch follows another."""
 
 import json
+import os
 import signal
+import subprocess
 import sys
 
 import pytest
 
-from cluster import wait_until
+from cluster import Process, wait_until, write_corpus
+from cluster.ports import launch_port
+from cluster.processes import output_of
+from faults.device import mounted
 from launches import assert_refused_by_all, finish, train
 
 
@@ -117,3 +122,37 @@ def test_a_job_that_a_command_has_submitted_finds_its_own_place(site, tmp_path):
     second = launch("abc", {name: first[name] for name in first if name.startswith(("PET_", "RESHUFFLE_"))})
     for name in ("PET_NODE_RANK", "RESHUFFLE_MACHINE_RANK"):
         assert [variables[name] for variables in second] == ["0", "1", "2"]
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("verb", ["run", "up"])
+@pytest.mark.parametrize("mkfs", ["mkfs.ext4", "mkfs.xfs"])
+def test_a_job_with_a_manifest_is_launched_again_on_a_full_disk(tmp_path, verb, mkfs):
+    write_corpus(tmp_path / "corpus", samples=300, sample_bytes=50_000)
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    (tmp_path / "image").touch()
+    os.truncate(tmp_path / "image", 320 << 20)
+    line = [
+        "reshuffle",
+        verb,
+        "--job",
+        "j",
+        "--dir",
+        "disk/job",
+        "--corpus",
+        "corpus",
+        "--manifest",
+        "manifest",
+    ]
+    script = "import reshuffle; reshuffle.connect().epoch(0); print('trainers connect', flush=True); input()"
+    line += (
+        ["--workers", 1] if verb == "up" else ["--port", launch_port(), "--", sys.executable, "-c", script]
+    )
+    with mounted(tmp_path / "image", tmp_path / "disk", mkfs):
+        for turn in ("first", "second"):
+            with Process(line, cwd=tmp_path, log=tmp_path / turn, stdin=subprocess.PIPE) as job:
+                job.await_line("trainers connect")
+                job.terminate()
+                job.exit_code()
+            for size in ("1M", "4k"):
+                subprocess.run(["dd", "if=/dev/zero", f"of={tmp_path}/disk/{turn}-{size}", f"bs={size}"])

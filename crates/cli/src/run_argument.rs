@@ -110,11 +110,16 @@ impl RunArgument {
         }
     }
 
-    /// The folder's record, if the workers are with another of the masters that it lists. So the folder of a standby
-    /// leads to the leader. That of `up` has all its masters.
+    /// The folder's record, if the workers are with another of the masters that it lists. So the folder of a standby,
+    /// or of a former head, leads to the leader. That of `up` has all its masters.
     fn run_that_goes_on_elsewhere(&self, master_dirs: &[PathBuf], security: &Security) -> Option<Status> {
         RunFolder::master_dirs(Path::new(&self.run)).is_empty().then_some(())?;
-        let recorded = self.recorded_status().ok()?.filter(|it| !it.masters.is_empty())?;
+        let mut recorded = self.recorded_status().ok()??;
+        if self.has_outlived(&recorded).ok()? {
+            recorded.masters =
+                master_dirs.iter().flat_map(|dir| MachineFolder::last_masters_around(dir)).collect();
+        }
+        recorded.masters.first()?;
         let has_workers = |other: &Status| other.run == recorded.run && other.live_workers() > 0;
         let found = operator::ask_among(
             &recorded.masters,

@@ -1,12 +1,14 @@
 //! Folders that are held open: a job's, a master's and a worker's.
 
 mod claim;
+mod compare;
 mod handle;
 mod owner;
 mod swap;
 
 pub use self::{
     claim::{ClaimError, Parents},
+    compare::have_the_same_bytes,
     handle::Folder,
     owner::{
         belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_input,

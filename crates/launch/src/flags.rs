@@ -68,7 +68,7 @@ pub struct LaunchFlags {
     /// How many of the machines run a sender. With 0, start senders elsewhere
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub senders: u8,
-    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as --masters]
+    /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as many as run both a master and a sender, or 1]
     #[arg(long, value_name = "N")]
     pub relays: Option<u8>,
     /// How many run a master. One leads and the others stand by

@@ -177,7 +177,7 @@ impl Launch {
             masters: args.masters.into(),
             senders: args.senders.into(),
             relays: if args.job.transport == Transport::Relay {
-                args.relays.unwrap_or(args.masters).into()
+                args.relays.unwrap_or(args.masters.min(args.senders).max(1)).into()
             } else {
                 0
             },

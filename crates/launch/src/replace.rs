@@ -1,14 +1,27 @@
 //! `--replace`: which line may stop a launch that is running.
 
-use std::path::Path;
+use std::{
+    env,
+    net::{IpAddr, ToSocketAddrs, UdpSocket},
+    path::Path,
+};
 
-use anyhow::{Context, Result};
-use reshuffle_corpus::{Manifest, Strays};
-use reshuffle_program::pinning;
+use anyhow::{Context, Result, bail, ensure};
+use reshuffle_corpus::{CorpusError, Manifest, Strays};
+use reshuffle_program::{
+    kept_changes,
+    pinning::{self, ManifestPlace},
+};
 use reshuffle_shell::security::Security;
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, control::JoiningId};
 
-use crate::{LaunchFlags, job::Request, rendezvous::protocol::LastLaunch};
+use crate::{
+    LaunchFlags,
+    job::{Request, Samples, Verdict},
+    masters::{Asker, Reply},
+    place::Place,
+    rendezvous::protocol::LastLaunch,
+};
 
 /// Ends the line with which each machine of the earlier launch exits.
 pub const REPLACED: &str = "a later launch of this job has replaced this one";
@@ -33,6 +46,7 @@ impl LaunchFlags {
         }
         let request = Request::of(self);
         request.check_settings(&[earlier.as_earlier_job(1)])?;
+        let given = self.given_manifest(earlier)?;
         let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
         if let Some(theirs) =
             theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)
@@ -47,7 +61,73 @@ impl LaunchFlags {
             pinning::hold_to(&self.selection.of(&self.location()), &manifest, strays).context(
                 "--replace has not stopped the earlier launch, since this line may not give its samples",
             )?;
+        } else if theirs.is_some() && request.is_for(earlier.job, theirs) {
+            return self.has_the_jobs_files(earlier, given.or_else(|| Manifest::open(manifest).ok()));
         }
         Ok(true)
+    }
+
+    /// That of `--manifest`, if it exists. Fails if the launch would be refused over it.
+    fn given_manifest(&self, earlier: &LastLaunch) -> Result<Option<Manifest>> {
+        let given = match &self.manifest {
+            // Other machines need not have it.
+            Some(place @ ManifestPlace::Path(_))
+                if self.is_on_the_head() && self.security.has(Role::Master)? =>
+            {
+                Some(place.open_existing()?)
+            }
+            place => place.as_ref().and_then(|it| it.open_existing().ok()),
+        };
+        let is_meant =
+            Request::of(self).judge(&earlier.as_earlier_job(1), Samples::Unexplained) != Verdict::Another;
+        ensure!(
+            !is_meant || given.as_ref().is_none_or(|it| self.gives(earlier, it)),
+            "--manifest is not that of the job in --dir; give that job's, or --new-job to delete it and begin anew"
+        );
+        Ok(given)
+    }
+
+    fn gives(&self, earlier: &LastLaunch, manifest: &Manifest) -> bool {
+        self.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
+    }
+
+    /// For the job's own line. Fails if a file has changed under a launch that is still at work.
+    fn has_the_jobs_files(&self, earlier: &LastLaunch, manifest: Option<Manifest>) -> Result<bool> {
+        // A machine that joins is told of the job's changes.
+        let asker = Asker { joining: Some(JoiningId(0)), ..Asker::default() };
+        let replies = earlier.call_masters(&self.security.load(&[Role::Worker])?, asker);
+        let Some(report) = replies.iter().filter_map(Reply::report).find(|it| it.leads) else {
+            return Ok(true);
+        };
+        let Some(manifest) = manifest.filter(|it| self.gives(earlier, it)) else {
+            let mut live = earlier.masters.iter().zip(&replies).filter(|(_, reply)| reply.report().is_some());
+            let head = self.head_addresses();
+            return Ok(self.is_on_the_head() || !live.any(|(master, _)| head.contains(&master.ip())));
+        };
+        kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
+        let may_grow = earlier.name().is_some() || self.manifest.is_some();
+        match pinning::resume(&self.selection.of(&self.location()), &manifest, may_grow) {
+            Err(CorpusError::Changed { name, change, .. }) => bail!(
+                "--replace has not stopped the earlier launch, since {name} {change} after the job began; {}, or \
+                 give --new-job to delete the job and train on what is there",
+                change.remedy()
+            ),
+            // A job may resume while its corpus is out of reach.
+            _ => Ok(true),
+        }
+    }
+
+    fn head_addresses(&self) -> Vec<IpAddr> {
+        let place = Place::find(&self.place, &self.command, &|name| env::var_os(name)).ok();
+        place
+            .and_then(|it| (it.head, 0).to_socket_addrs().ok())
+            .into_iter()
+            .flatten()
+            .map(|it| it.ip())
+            .collect()
+    }
+
+    fn is_on_the_head(&self) -> bool {
+        self.head_addresses().into_iter().any(|ip| UdpSocket::bind((ip, 0)).is_ok())
     }
 }

@@ -32,7 +32,7 @@ pub struct ChangedJobs {
     name: Option<JobName>,
     /// Those that have the launch's name, or like it have none. The one with the latest file is last.
     pub own: Vec<JobSpec>,
-    /// Unnamed ones that no name has adopted yet. A named launch adopts one only if a machine has its record.
+    /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
 }
 
@@ -66,8 +66,7 @@ impl KeptChanges {
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         kept.catch_up()?;
-        let is_unadopted =
-            |spec: &JobSpec| kept.entries_of(name, spec).next().is_none() && !kept.is_adopted(spec);
+        let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
         let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
         Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
     }
@@ -156,15 +155,6 @@ impl KeptChanges {
             )),
             Some(all) => Ok(Some(all.with_changes_of(more, 0).adding_no_earlier_than(more))),
         })
-    }
-
-    /// Whether some named job has all of these changes.
-    fn is_adopted(&self, spec: &JobSpec) -> bool {
-        let mut names = Vec::from_iter(self.entries().filter_map(|(_, it)| filed_as(it.job.as_ref())));
-        names.sort();
-        names.dedup();
-        let mut named = names.into_iter().filter_map(|name| self.job(Some(name), spec).ok()?);
-        named.any(|it| spec.changes_beyond(Some(&it)).is_none())
     }
 }
 

@@ -303,6 +303,15 @@ pub struct JobEvent {
     pub text: String,
 }
 
+impl JobEvent {
+    /// The text of the one event of the kind [`EventKind::Membership`] that is not about members.
+    pub const OTHER_SETTINGS: &str = "the corpus or its order has changed";
+
+    pub fn changes_the_members(&self) -> bool {
+        self.kind == EventKind::Membership && self.text != Self::OTHER_SETTINGS
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EventKind {

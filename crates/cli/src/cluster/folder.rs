@@ -194,6 +194,9 @@ impl RunFolder {
 
     fn keep(&self, manifest: &Manifest) -> Result<Manifest> {
         let (own, copy) = (self.manifest(), self.manifest().with_extension("copy"));
+        if reshuffle_folder::have_the_same_bytes(manifest.path(), &own) {
+            return Ok(Manifest::open(&own)?);
+        }
         reshuffle_folder::copy(manifest.path(), &copy)
             .and_then(|file| file.sync_all())
             .and_then(|()| fs::rename(&copy, &own))

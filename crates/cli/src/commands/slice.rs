@@ -6,6 +6,7 @@ use reshuffle_plan::{
     grid::{Dealing, Grid},
 };
 use reshuffle_program::{flags, job_corpus::JobManifests, pinning::ManifestPlace};
+use reshuffle_wire::status::{JobEvent, Status};
 
 use crate::{keys, run_argument::RunArgument};
 
@@ -76,6 +77,14 @@ pub fn run(args: Args) -> Result<()> {
         && args.epoch == status.epoch
         && args.checkpoint.is_none()
         && args.from_step.is_none();
+    let is_whole = args.checkpoint.is_none() && args.from_step.is_none();
+    ensure!(
+        args.members.is_some()
+            || is_released
+            || !is_whole
+            || !args.epoch.is_some_and(|it| had_other_members(&status, it)),
+        "the members have changed since that epoch; give --members, as `reshuffle status --all` shows them"
+    );
     let released = status.released_members.clone().filter(|_| is_released);
     let members = args.members.or(released).unwrap_or(status.members.clone());
     let worker = members.index_of(&args.worker);
@@ -112,6 +121,13 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;
     }
     Ok(out.flush()?)
+}
+
+/// Whether the epoch has been read, and may have had other members than the job has now.
+fn had_other_members(status: &Status, epoch: Epoch) -> bool {
+    let Some(figures) = status.epochs.iter().rfind(|it| it.epoch == epoch) else { return false };
+    let mut since = status.events.iter().filter(|it| it.serial > figures.serial);
+    figures.workers != status.members.count() || since.any(JobEvent::changes_the_members)
 }
 
 /// `reshuffle.checkpoint` ends its text with `@` and the job's id, or those that it may be, if it knows any.

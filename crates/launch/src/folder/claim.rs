@@ -11,10 +11,7 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_program::host;
 use reshuffle_wire::access::Role;
 
-use super::{
-    MANIFEST,
-    contents::{Contents, read_last_launch},
-};
+use super::{MANIFEST, contents::Contents, note::read_last_launch};
 use crate::{
     LaunchFlags,
     wait::{ASK_AGAIN_AFTER, Wait},

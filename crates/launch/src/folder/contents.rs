@@ -1,6 +1,6 @@
 //! Reading what a machine's folder holds, while no node runs in it.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use reshuffle_folder::belongs_to_another_user;
 use reshuffle_master::Saved;
@@ -16,9 +16,8 @@ use reshuffle_wire::{
 };
 use reshuffle_worker::WorkerRecord;
 
+use super::note::read_last_launch;
 use crate::rendezvous::protocol::{Job, LastLaunch, Origin, Recipe, Released, Vote};
-
-pub const LAST_LAUNCH: &str = "launch.json";
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -119,8 +118,4 @@ fn recall(
 fn open_workers_disk(path: &Path) -> Result<Option<FolderDisk>, OpenError> {
     let dir = path.join(Role::Worker.name());
     (dir.exists() && !belongs_to_another_user(path)).then(|| FolderDisk::open(&dir)).transpose()
-}
-
-pub fn read_last_launch(path: &Path) -> Option<LastLaunch> {
-    serde_json::from_slice(&fs::read(path.join(LAST_LAUNCH)).ok()?).ok().filter(LastLaunch::is_sound)
 }

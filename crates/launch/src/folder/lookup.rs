@@ -12,16 +12,17 @@ use reshuffle_folder::Folder;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{access::Role, control::LaunchId};
 
-use super::{
-    MachineFolder,
-    claim::lock_in,
-    contents::{Contents, read_last_launch},
-};
+use super::{MachineFolder, claim::lock_in, contents::Contents, note::read_last_launch};
 
 impl MachineFolder {
     /// The last launch that was begun in the folder which has this master's.
     pub fn last_launch_around(master_dir: &Path) -> Option<LaunchId> {
         Some(read_last_launch(master_dir.parent()?)?.id)
+    }
+
+    /// The addresses of that launch's masters.
+    pub fn last_masters_around(master_dir: &Path) -> Vec<String> {
+        master_dir.parent().and_then(read_last_launch).map_or(Vec::new(), |last| last.master_addresses())
     }
 
     /// Whether this master's folder is in that of a launch which no longer runs on this machine.

@@ -10,7 +10,7 @@
 //! | module | its part |
 //! |---|---|
 //! | `named`, `unnamed` | which folder a line takes, with `--job` and without |
-//! | `claim`, `contents` | holding a folder, and reading what earlier launches have left in it |
+//! | `claim`, `contents`, `note` | holding a folder, and reading what earlier launches have left in it |
 //! | `clearing` | deleting an earlier job's data, or setting it aside |
 //! | `lookup` | finding the masters' folders, for commands that are given a `--dir` |
 
@@ -19,6 +19,7 @@ mod clearing;
 mod contents;
 mod lookup;
 mod named;
+mod note;
 mod unnamed;
 
 use std::{
@@ -32,7 +33,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
-use reshuffle_folder::{Folder, copy, create_folder, overwrite};
+use reshuffle_folder::{Folder, copy, create_folder, have_the_same_bytes, overwrite};
 use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_program::{host, logging};
 use reshuffle_shell::ledger::FileLedger;
@@ -42,7 +43,8 @@ use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
 pub use self::clearing::Clearing;
 use self::{
     claim::{Claim, LOCK, MAKE_WAY, OLD_LOCK},
-    contents::{Contents, LAST_LAUNCH},
+    contents::Contents,
+    note::{LAST_LAUNCH, NEXT_LAST_LAUNCH},
     unnamed::Choice,
 };
 use super::{
@@ -52,7 +54,6 @@ use super::{
     wait::Wait,
 };
 
-const NEXT_LAST_LAUNCH: &str = "launch.json.next";
 const MANIFEST: &str = "manifest";
 const LOGS: &str = "logs";
 
@@ -108,6 +109,12 @@ impl MachineFolder {
     }
 
     fn replace_sockets(&self) -> io::Result<()> {
+        // A full disk may have no room for a new link.
+        if let Some(earlier) =
+            self.other_sockets().find(|it| it.read_link().is_ok_and(|to| to == workers_socket()))
+        {
+            _ = fs::rename(earlier, &self.socket);
+        }
         self.other_sockets().try_for_each(|earlier| unless_missing(fs::remove_file(earlier)))?;
         self.link_socket()
     }
@@ -116,7 +123,7 @@ impl MachineFolder {
         if self.socket.is_symlink() {
             return Ok(());
         }
-        symlink(Path::new(Role::Worker.name()).join(FolderDisk::SOCKET), &self.socket)
+        symlink(workers_socket(), &self.socket)
     }
 
     fn other_sockets(&self) -> impl Iterator<Item = PathBuf> {
@@ -230,9 +237,7 @@ impl MachineFolder {
     }
 
     pub fn record(&self, launch: &LastLaunch) -> io::Result<()> {
-        let (current, next) = (self.path.join(LAST_LAUNCH), self.path.join(NEXT_LAST_LAUNCH));
-        let json = serde_json::to_vec(launch)?;
-        self.claims().own.handle.swap_in(&current, &next, || overwrite(&next, &json)?.sync_data())
+        note::write(&self.claims().own.handle, &self.path, launch)
     }
 
     /// Writes again what marks the folder as ours, if that has been deleted under the launch. The nodes make their
@@ -242,7 +247,7 @@ impl MachineFolder {
         if !lock.exists() || !last_launch.exists() {
             create_folder(&self.path, 0o700)?;
             overwrite(&lock, &[])?;
-            overwrite(&last_launch, &serde_json::to_vec(launch)?)?;
+            overwrite(&last_launch, &note::encode(launch)?)?;
         }
         self.link_socket()
     }
@@ -250,7 +255,9 @@ impl MachineFolder {
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
     pub fn keep_manifest(&self, from: &Path) -> Result<()> {
         let own = self.manifest();
-        link_or_copy(from, &own).with_context(|| format!("cannot copy the manifest to {}", own.display()))
+        link_or_copy(from, &own)
+            .or_else(|error| if have_the_same_bytes(from, &own) { Ok(()) } else { Err(error) })
+            .with_context(|| format!("cannot copy the manifest to {}", own.display()))
     }
 
     pub fn manifest(&self) -> PathBuf {
@@ -274,6 +281,10 @@ impl MachineFolder {
     pub fn log(&self, node: &str) -> PathBuf {
         self.path.join(LOGS).join(format!("{node}.log"))
     }
+}
+
+fn workers_socket() -> PathBuf {
+    Path::new(Role::Worker.name()).join(FolderDisk::SOCKET)
 }
 
 /// Replaces `to` in one step, and durably.

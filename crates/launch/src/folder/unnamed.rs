@@ -12,11 +12,7 @@ use anyhow::{Result, ensure};
 use reshuffle_folder::belongs_to_another_user;
 use reshuffle_program::logging;
 
-use super::{
-    claim::Claim,
-    contents::{Contents, read_last_launch},
-    lookup::has_a_running_worker,
-};
+use super::{claim::Claim, contents::Contents, lookup::has_a_running_worker, note::read_last_launch};
 use crate::{
     LaunchFlags,
     job::Request,

@@ -44,7 +44,7 @@ impl Director {
                 &self.state,
                 EventKind::Membership,
                 now,
-                "the corpus or its order has changed".into(),
+                reshuffle_wire::status::JobEvent::OTHER_SETTINGS.into(),
             );
         }
         if old_spec.is_none_or(|old| old.order_id() != spec.order_id()) {

@@ -8,7 +8,10 @@ use std::{
 
 use reshuffle_corpus::CorpusError;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{flags::{JobFlags, check_spec}, kept_changes::MAY_BE_THE_UNNAMED_JOB};
+use reshuffle_program::{
+    flags::{JobFlags, check_spec},
+    kept_changes::MAY_BE_THE_UNNAMED_JOB,
+};
 
 use super::identity::GivenCorpus;
 

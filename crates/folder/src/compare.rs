@@ -1,0 +1,25 @@
+//! Sparing a copy that would change nothing, since a full disk has no room for it.
+
+use std::{
+    io::{self, BufRead, BufReader},
+    path::Path,
+};
+
+use crate::open_input;
+
+/// False also if either cannot be read.
+pub fn have_the_same_bytes(one: &Path, other: &Path) -> bool {
+    let compare = || {
+        let (mut one, mut other) = (BufReader::new(open_input(one)?), BufReader::new(open_input(other)?));
+        loop {
+            let (ours, theirs) = (one.fill_buf()?, other.fill_buf()?);
+            let len = ours.len().min(theirs.len());
+            if len == 0 || ours[..len] != theirs[..len] {
+                return io::Result::Ok(ours == theirs);
+            }
+            one.consume(len);
+            other.consume(len);
+        }
+    };
+    compare().unwrap_or(false)
+}
