@@ -128,3 +128,16 @@ def test_run_keeps_such_a_job_until_the_user_gives_it_up(site, name):
     new_job, log = job_after("--new-job", *(["--train-on=val.jsonl", "--exclude=_*"] * (name == "held out")))
     assert new_job != job
     assert "replacing the data of an earlier job" in log
+
+
+def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks(site, tmp_path):
+    flags = unpack("0.2.0", "gap", tmp_path)
+
+    def exit_codes(hosts, *more):
+        machines = site.launch(hosts, *flags, *more, command=[sys.executable, "-c", READ_AN_EPOCH])
+        return [machine.exit_code() for machine in machines]
+
+    assert exit_codes("x") == [2]
+    assert exit_codes("ab", "--manifest", "manifest") == [0, 0]
+    (tmp_path / "manifest").rename(next((tmp_path / "cache").rglob("*.manifest.lock")).with_suffix(""))
+    assert exit_codes("cb") == [0, 0]
