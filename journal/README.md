@@ -409,6 +409,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
+- [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
@@ -417,11 +418,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
+- [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
 - [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
+- [A relaunch needed a sound disk with room](bug-a-relaunch-needed-a-sound-disk.md)
 - [A relay's term ended recovery for good](bug-a-relays-term-ended-recovery.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
 - [With readers, a removed worker's trainer hung](bug-a-removed-workers-trainer-hung.md)
@@ -486,6 +489,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [`--replace` stopped a launch, and was then refused](bug-replace-stopped-a-launch-for-nothing.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)

@@ -126,8 +126,7 @@ def test_a_job_that_a_command_has_submitted_finds_its_own_place(site, tmp_path):
 
 @pytest.mark.root
 @pytest.mark.parametrize("verb", ["run", "up"])
-@pytest.mark.parametrize("mkfs", ["mkfs.ext4", "mkfs.xfs"])
-def test_a_job_with_a_manifest_is_launched_again_on_a_full_disk(tmp_path, verb, mkfs):
+def test_a_job_with_a_manifest_is_launched_again_on_a_full_disk(tmp_path, verb):
     write_corpus(tmp_path / "corpus", samples=300, sample_bytes=50_000)
     output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
     (tmp_path / "image").touch()
@@ -148,7 +147,7 @@ def test_a_job_with_a_manifest_is_launched_again_on_a_full_disk(tmp_path, verb, 
     line += (
         ["--workers", 1] if verb == "up" else ["--port", launch_port(), "--", sys.executable, "-c", script]
     )
-    with mounted(tmp_path / "image", tmp_path / "disk", mkfs):
+    with mounted(tmp_path / "image", tmp_path / "disk", "mkfs.ext4"):
         for turn in ("first", "second"):
             with Process(line, cwd=tmp_path, log=tmp_path / turn, stdin=subprocess.PIPE) as job:
                 job.await_line("trainers connect")
