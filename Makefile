@@ -70,7 +70,7 @@ test-slow: root-tools develop tools
 test-bugs: root-tools develop tools
 	$(VENV)/bin/python -m pytest -m slow tests/test_open_bugs.py --numprocesses 6
 
-ROOT_PACKAGES := btrfs-progs e2fsprogs iproute2 nftables strace util-linux
+ROOT_PACKAGES := btrfs-progs e2fsprogs iproute2 nftables strace util-linux xfsprogs
 root-tools:
 	@[ "$$(id -u)" = 0 ] || { echo 'This needs root.' >&2; exit 1; }
 	[ "$$(dpkg-query --show --showformat '$${Status}\n' $(ROOT_PACKAGES) | grep -c 'ok installed')" = $(words $(ROOT_PACKAGES)) ] || \

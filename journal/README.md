@@ -405,10 +405,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
+- [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
 - [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
@@ -466,6 +468,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -489,6 +492,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)
 - [`status` understated progress](bug-status-understated-progress.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
+- [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)

@@ -313,3 +313,27 @@ def test_bench_and_demo_end_when_a_workers_disk_fills(arguments):
     assert re.match(
         r"error: worker w\d+ cannot write to its disk: .* make room", done.stderr.splitlines()[-1]
     )
+
+
+def up_with_little_memory(up, samples, weight):
+    """Each worker may plan with half of 4 GiB."""
+    source = ["--source", f"a=synthetic:samples={samples},size=16", "--repeat", f"a={weight}"]
+    cluster = up(2, "--readers", 8, "--transport", "peers", *source)
+    for worker in cluster.workers:
+        cluster.kill(worker)
+        cluster.nodes[worker]["argv"][:0] = ["prlimit", f"--as={4 << 30}", "--core=0"]
+        cluster.restart(worker)
+    return cluster
+
+
+def test_a_worker_refuses_a_slice_that_repeats_make_too_long_for_its_memory(up):
+    cluster = up_with_little_memory(up, 400_000, 100)
+    with pytest.raises((reshuffle.Timeout, reshuffle.Unreachable)):
+        reshuffle.connect(cluster.socket("w0"), timeout=3).epoch(0, 0)
+    said = wait_until(lambda: re.search(".*(of memory|memory alloc).*", cluster.log.read_text()), "one ends")
+    assert "MB of memory for this job" in said[0]
+
+
+def test_a_worker_needs_little_memory_for_a_source_that_is_hardly_read(up):
+    parts = up_with_little_memory(up, 6_000_000, 0.001).epoch(0)
+    assert sum(map(len, parts.values())) == pytest.approx(6000, rel=0.1)

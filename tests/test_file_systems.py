@@ -99,3 +99,30 @@ def test_no_epoch_is_released_while_a_lease_cannot_be_revoked(cleanup, up, tmp_p
 
     wait_until(is_told, "the timeout explains")
     assert cluster.worker_status("w0")["asking"] is None
+
+
+def take_every_free_block(disk):
+    with open(disk / "filler", "ab") as file:
+        for step in [1 << 24, 1 << 18, 4096] * 2:
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+            os.fsync(file.fileno())
+
+
+@pytest.mark.parametrize("spare", [0, 2])
+def test_a_worker_restarts_where_a_full_disk_refuses_even_its_socket(cleanup, up, tmp_path, spare):
+    disk = new_disk(cleanup, tmp_path, 320, "mkfs.xfs", "-q")
+    corpus = {str(number): number.to_bytes(4, "little") * 5000 for number in range(300)}
+    (tmp_path / "even").mkdir()
+    for key, sample in corpus.items():
+        (tmp_path / "even" / key).write_bytes(sample)
+    cluster = up(3, "--spare", spare, corpus=tmp_path / "even")
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    cluster.epoch(1)
+    cluster.kill("w0")
+    take_every_free_block(disk)
+    cluster.restart("w0")
+    for epoch in 2, 3:
+        assert_whole(cluster.epoch(epoch), corpus)

@@ -7,24 +7,50 @@ use crate::{JobSpec, SEGMENTS, SchemeKind, Stream};
 const HELD_SAMPLE_BYTES: f64 = 400.0;
 /// For each copy that a scheme lists, before those of one sample are merged.
 const LISTED_COPY_BYTES: f64 = 32.0;
+/// For each further place that a sample has in one slice.
+const REPEAT_BYTES: f64 = 300.0;
+/// For each sample that a worker's readers leave to a later epoch of the same pass.
+const UNREAD_SAMPLE_BYTES: f64 = 40.0;
 /// For each sample of the segment that a sender has planned.
 const QUEUED_SAMPLE_BYTES: f64 = 160.0;
 /// No ring or window uses more disk than this many slices, whatever the spare.
 const MOST_COPIES: f64 = 40.0;
 
 impl JobSpec {
+    /// For a worker with the most readers.
     pub fn worker_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
-        let samples = self.sizes.samples() as f64;
+        let part = self.grid.as_ref().map_or(1.0 / f64::from(workers), |grid| {
+            f64::from(grid.readers.div_ceil(workers.max(1))) / f64::from(grid.readers)
+        });
         let copies =
             if matches!(stream, Stream::Owners | Stream::Exchange) { 2.0 } else { self.copies(workers) };
-        let listed = copies * samples / f64::from(workers);
-        let held = if stream == Stream::Everything { samples } else { listed.min(samples) };
-        (held * HELD_SAMPLE_BYTES + listed * LISTED_COPY_BYTES + self.table_bytes(workers)) as u64
+        let of_copies = |listed: f64, samples: f64| {
+            let held = if stream == Stream::Everything { samples } else { listed.min(samples) };
+            held * HELD_SAMPLE_BYTES + listed * LISTED_COPY_BYTES
+        };
+        let Some(grid) = &self.grid else {
+            let samples = self.sizes.samples() as f64;
+            return (of_copies(copies * part * samples, samples) + self.table_bytes(workers)) as u64;
+        };
+        let disk_bytes = (1.0 + self.spare).max(copies) * part * self.epoch_bytes() as f64;
+        let of_sources = grid.sources_of(&self.sizes).into_iter().map(|(source, ids)| {
+            let (samples, weight) = (source.samples as f64, source.weight.as_f64());
+            let places = weight * part * samples;
+            if weight >= 1.0 {
+                let distinct = samples * (1.0 - (1.0 - part).powf(weight));
+                return of_copies(copies * places, samples) + (places - distinct) * REPEAT_BYTES;
+            }
+            // The whole spare may go to one source.
+            let fitting = samples * disk_bytes / self.sizes.estimate_range(ids).max(1) as f64;
+            let listed = fitting.min(copies * part * samples).max(copies * places);
+            of_copies(listed, samples) + (part * samples - listed).max(0.0) * UNREAD_SAMPLE_BYTES
+        });
+        of_sources.sum::<f64>() as u64
     }
 
     pub fn sender_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
         let receivers = if stream == Stream::Everything { workers.into() } else { self.copies(workers) };
-        let queued = self.sizes.samples().div_ceil(SEGMENTS.into()) as f64;
+        let queued = self.sizes.samples().max(self.epoch_samples()).div_ceil(SEGMENTS.into()) as f64;
         (queued * (QUEUED_SAMPLE_BYTES + 4.0 * receivers) + self.table_bytes(workers)) as u64
     }
 

@@ -14,6 +14,8 @@ use crate::{
 const GROWTH_BYTES: u64 = 16 << 10;
 /// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
+/// A run ends in a scrap of up to one record. With longer records, that would outweigh what the allowance leaves over.
+const MAX_RECORD_BYTES_IN_A_RUN: u64 = 256;
 /// A few second records, with which a data file can be cut back until there is room for more.
 const FOR_MOVES_BYTES: u64 = 512;
 const MAX_FILE_BYTES: u64 = u32::MAX as u64 * CELL_BYTES;
@@ -56,8 +58,8 @@ impl Index {
                 self.space.take_whole(FOR_MOVES_BYTES)
             };
         }
-        if cohort == Cohort::OF_ONE.departure {
-            // A run would only use up the long holes, which the records of much divided samples need.
+        // For a cohort of one, a run would only use up the long holes, which the records of much divided samples need.
+        if cohort == Cohort::OF_ONE.departure || len > MAX_RECORD_BYTES_IN_A_RUN {
             return self.take_anywhere(len);
         }
         self.take_or_grow(len, |index| index.take_from_run(len, cohort))

@@ -32,6 +32,7 @@ mod header;
 mod holdings;
 mod index;
 mod index_file;
+mod loan;
 mod original_size;
 mod part_hash;
 mod read_back;
@@ -52,6 +53,7 @@ pub use disk::{Disk, File, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapsho
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
+pub use loan::with_lent_room;
 pub use part_hash::PartHash;
 pub use record::Description;
 pub use recover::ReadErrors;

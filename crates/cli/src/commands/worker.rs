@@ -19,7 +19,9 @@ use reshuffle_program::{
     job_corpus::JobManifests,
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
-use reshuffle_store::{Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST};
+use reshuffle_store::{
+    Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST, with_lent_room,
+};
 use reshuffle_wire::{access::Role, control::LaunchId, local::LeaseNote};
 use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord, bequeath, settings_to_bequeath};
 use rustix::{fs::Mode, process::umask};
@@ -105,9 +107,17 @@ pub fn run(args: Args) -> Result<()> {
     let data_file = disk.data_path();
     let (socket, lease_file) =
         (data_file.with_file_name(FolderDisk::SOCKET), data_file.with_file_name(FolderDisk::LEASE));
-    retry_while_disk_is_full(|| {
-        network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()))
-    })?;
+    let mut listen =
+        || network.listen_locally(&socket).with_context(|| format!("cannot listen on {}", socket.display()));
+    match listen() {
+        // Only one loan, since a neighbour might take each.
+        Err(error) if host::is_of_a_full_disk(&error) => {
+            if !matches!(with_lent_room(&disk, &mut listen), Ok(Ok(()))) {
+                retry_while_disk_is_full(listen)?;
+            }
+        }
+        outcome => outcome?,
+    }
 
     let lease = retry_while_disk_is_full(|| {
         let lease = no_follow().write(true).create(true).truncate(true).open(&lease_file);

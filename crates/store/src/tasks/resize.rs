@@ -44,12 +44,14 @@ impl GrowTask {
         let target =
             self.wanted_bytes.min(leaving(self.leave_free_bytes)).max(self.needed_bytes.min(leaving(0)));
         // A quota shows only as a refusal, so the longest length that it allows is found by halving.
-        let (mut step, mut outcome) = (target.saturating_sub(len), Ok(()));
-        while step > 0 && len < target {
-            match disk.set_len(File::Data, target.min(len + step)) {
-                Ok(()) => len = target.min(len + step),
-                Err(error) => (step, outcome) = (step / 2, Err(error)),
+        // Each call halves what is in doubt, so there are few even if room comes and goes meanwhile.
+        let (mut next, mut longest, mut outcome) = (target, target, Ok(()));
+        while len < longest {
+            match disk.set_len(File::Data, next) {
+                Ok(()) => len = next,
+                Err(error) => (longest, outcome) = (next - 1, Err(error)),
             }
+            next = len + (longest - len).div_ceil(2);
         }
         match len {
             _ if len < target => outcome,

@@ -1,0 +1,92 @@
+//! How the two files grow.
+
+mod common;
+
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use common::open;
+use reshuffle_plan::{Cohort, Departure, SampleId};
+use reshuffle_store::{Disk, File, Label, MemoryDisk};
+
+/// It seems to have room, but refuses to lengthen a file for so many calls.
+struct BrieflyFull {
+    refusals: u64,
+    calls: AtomicU64,
+    len: AtomicU64,
+}
+
+impl Disk for BrieflyFull {
+    fn len(&self, _: File) -> io::Result<u64> {
+        Ok(self.len.load(Relaxed))
+    }
+
+    fn set_len(&self, _: File, len: u64) -> io::Result<()> {
+        if self.calls.fetch_add(1, Relaxed) < self.refusals {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.len.store(len, Relaxed);
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    fn read_at(&self, _: File, _: u64, _: &mut [u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn read_from_device(&self, _: u64, _: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_at(&self, _: File, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn sync(&self, _: File) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn read_header(&self, _: usize) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn replace_header(&self, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// No write can begin until the task ends.
+#[test]
+fn growing_takes_few_calls_whenever_room_comes_back() {
+    const BYTES: u64 = 1 << 20;
+    for refusals in 0..=21 {
+        let disk = BrieflyFull { refusals, calls: 0.into(), len: 0.into() };
+        let mut store = open(&MemoryDisk::new());
+        for _ in 0..2 {
+            let grown = store.begin_grow(BYTES, BYTES, 0).run(&disk);
+            store.finish_grow(&grown);
+        }
+        assert_eq!(store.capacity_bytes(), BYTES);
+        let calls = disk.calls.into_inner();
+        assert!(calls <= 23, "{calls} calls after {refusals} refusals");
+    }
+}
+
+#[test]
+fn long_records_of_unequal_length_leave_no_scraps_in_the_index() {
+    let index_bytes = |cohort| {
+        let mut store = open(&MemoryDisk::new());
+        for id in 0..5000 {
+            let key = "k".repeat(3800 + id as usize * 7919 % 200);
+            store.put_among(cohort, &Label::of(SampleId(id), key, b"data"), b"data").unwrap();
+        }
+        store.index_bytes()
+    };
+    let of_many = Cohort { departure: Departure { epochs: 1, part: 0, next_owner: 0 }, bytes_to_come: 1000 };
+    assert_eq!(index_bytes(of_many), index_bytes(Cohort::OF_ONE));
+}
