@@ -402,6 +402,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
+- [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
@@ -448,6 +449,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
 - [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
 - [An upgrade evicted live workers](bug-an-upgrade-evicted-live-workers.md)
+- [An upgrade waited for an evicted worker](bug-an-upgrade-waited-for-an-evicted-worker.md)
 - [A blank master and `slice` missed an upgraded job's manifest in the cache](bug-an-upgraded-jobs-manifest-was-not-found.md)
 - [A corpus in another place passed for the job's](bug-another-corpus-passed-for-the-jobs.md)
 - [A former head answered from its outdated record](bug-answers-from-a-former-heads-record.md)
@@ -457,6 +459,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A card's default came twice](bug-configurations-that-share-rows.md)
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
+- [Senders that lost the master overran the rate](bug-cut-off-senders-overran-the-rate.md)
 - [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
 - [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
@@ -465,10 +468,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Evictions left a minority, or nobody](bug-evictions-left-a-minority.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
 - [`fields` gave an entry with no extension](bug-fields-gave-an-entry-with-no-extension.md)
+- [A file that was added while senders indexed ended the launch](bug-file-added-while-senders-index.md)
+- [Hellos filled the master's memory](bug-hellos-filled-the-masters-memory.md)
+- [Figures used up a master's room](bug-figures-filled-the-masters-disk.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
+- [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -482,15 +489,18 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](bug-overlapping-indexing-lost-a-manifest.md)
 - [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
+- [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
+- [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)
 - [`status` understated progress](bug-status-understated-progress.md)
+- [Strangers held a sender's sharing port](bug-strangers-held-the-sharing-port.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
@@ -503,6 +513,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [Which job is this?](which-job-is-this.md)
