@@ -79,14 +79,17 @@ fn growing_takes_few_calls_whenever_room_comes_back() {
 
 #[test]
 fn long_records_of_unequal_length_leave_no_scraps_in_the_index() {
-    let index_bytes = |cohort| {
+    let index_bytes = |cohort: fn(u64) -> Cohort| {
         let mut store = open(&MemoryDisk::new());
         for id in 0..5000 {
             let key = "k".repeat(3800 + id as usize * 7919 % 200);
-            store.put_among(cohort, &Label::of(SampleId(id), key, b"data"), b"data").unwrap();
+            store.put_among(cohort(id), &Label::of(SampleId(id), key, b"data"), b"data").unwrap();
         }
         store.index_bytes()
     };
-    let of_many = Cohort { departure: Departure { epochs: 1, part: 0, next_owner: 0 }, bytes_to_come: 1000 };
-    assert_eq!(index_bytes(of_many), index_bytes(Cohort::OF_ONE));
+    let one_of_three = |id| Cohort {
+        departure: Departure { epochs: 1 + id as u16 % 3, part: 0, next_owner: 0 },
+        bytes_to_come: 1000,
+    };
+    assert_eq!(index_bytes(one_of_three), index_bytes(|_| Cohort::OF_ONE));
 }
