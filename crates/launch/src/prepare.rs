@@ -262,10 +262,10 @@ impl Launch {
             }
             request.check_settings(&known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
-            let has_a_stand_in = preparation.has_a_stand_in;
+            let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
             let index = move || {
                 let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
-                (!must_yield).then(|| launch.index(&roles, &known, sharing)).transpose()
+                (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
             (found.indexed, found.indexed_for) = (None, stored.clone());
