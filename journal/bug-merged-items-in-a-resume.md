@@ -11,6 +11,13 @@ Two mergers that join the same samples in opposite orders give the same lengths 
 
 **Test.** `test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token`.
 
+## A stage that calls `pack` itself
+
+Other ranks refuse a state from within a merged item, but mergers were watched only before a `pack` that the stream could see. A tester of resumes read that.
+With none in sight, a cut item now counts as merged if several samples went into it and it has not the last one's length.
+
+**Test.** `test_a_merger_is_noticed_in_a_stage_that_calls_pack_itself`.
+
 ## Other batches after `bucket`: still open
 
 A resume gives the stages all waiting samples in one run, so a merger by length joins some that were no neighbours. Each sample still comes once. Three designs were worked out and none was built, since each trades that for worse:

@@ -12,6 +12,9 @@ A tester of the known limits reproduced the first two. For each, a right program
 | A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |
 | `consumed` is a sum of lengths, after bad files have taken just one batch's worth | It is steps times batch size, with one batch read ahead | The count and the reads are the same. We take the guide's form, which can only repeat. |
 | A state of 0.3.0 from an epoch that was released again after a drop within it | One from the epoch's first release, after that drop | Both count the same changes. We take the first release, which can only repeat. |
+| A checkpoint that names no job, under another corpus | The same under its own | The text has only members and counts, and is the same for both. |
+| A collator drops one of 4 samples, and gives fields of 3 and 11 rows | One keeps all 4, which have 3 boxes and 11 tokens | The batches have the same shapes. A count of rows is believed only if all fields agree. |
+| A checkpoint of 0.1.0 with 4 batches a step, resumed with 6 | One with 6 | After 7 batches [Lightning's counts](bug-lightning-misread-old-checkpoints.md) are the same. |
 | Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
 
 A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.

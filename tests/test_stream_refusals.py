@@ -3,6 +3,7 @@
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from itertools import islice
 
 import numpy as np
@@ -62,6 +63,19 @@ def test_other_ranks_refuse_a_state_from_within_a_merged_item(up, stages):
         with pytest.raises(reshuffle.PositionUnknown, match="merged"):
             other.load_state_dict(stream.state_dict())
     else:
+        other.load_state_dict(stream.state_dict())
+
+
+@pytest.mark.parametrize("first", [merge, thin, change])
+def test_a_merger_is_noticed_in_a_stage_that_calls_pack_itself(up, first):
+    def packed(pairs):
+        return reshuffle.pack(5, 1)(first(pairs))
+
+    stream, other = (
+        open_stream(job, packed, elastic=True, local=(0, it)) for job in [up(1)] for it in (1, 2)
+    )
+    stream.commit(next(stream.marked())[1])
+    with pytest.raises(reshuffle.PositionUnknown, match="merged") if first is merge else nullcontext():
         other.load_state_dict(stream.state_dict())
 
 

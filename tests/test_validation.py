@@ -281,6 +281,12 @@ def test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops(predict)
 
 
 @pytest.mark.filterwarnings("ignore")
+def test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields(predict):
+    predicted = predict(lambda numbers: as_a_bag([it for it in numbers if it % 4]))
+    assert predicted.metrics["test_loss"] == pytest.approx(33 / 7)
+
+
+@pytest.mark.filterwarnings("ignore")
 def test_the_trainer_takes_no_list_of_views_for_a_batchs_rows(up, corpus, tmp_path):
     from transformers import TrainingArguments
 

@@ -1,0 +1,49 @@
+"""Known issues: each of these has a twin that must pass. See journal/resumes-that-cannot-be-told-apart.md."""
+
+import json
+from contextlib import suppress
+from itertools import islice
+
+import pytest
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import write_corpus
+from test_stamps import SAMPLES, drop, number_of, read, start
+from test_stamps import open_dataset as open_changing
+from test_unstepped_batches import resume_an_old_checkpoint
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped(up, tmp_path):
+    write_corpus(tmp_path / "web", SAMPLES, 60_000)
+    job = start(up, tmp_path, "--rounds", 6, "--spare", 0.25)
+    bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))[202:206]
+    (dataset := open_changing(job, "uneven")).set_epoch(0)
+    for key in bad:
+        (tmp_path / key).unlink()
+    drop(job, map(number_of, bad))
+    assert dataset.state_dict(sum(map(len, islice(DataLoader(dataset, 4), 55))))["trained"] == 55 * 4
+
+
+def test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop(up, tmp_path):
+    dropped = read(job := start(up, tmp_path), "dataset", stop=3, tail="drop")[0]
+    drop(job, dropped)
+    job.epoch(1)
+    state = read(job, "dataset", stop=15, tail="drop")[1]
+    old = state | {"tail": "drop in 30", "job": state["job"].partition("+")[0] + "+24"}
+    assert read(job, "dataset", old, tail="drop")[0] == read(job, "dataset", state, tail="drop")[0]
+
+
+def test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation(open_dataset, order, tmp_path):
+    with suppress(reshuffle.PositionUnknown):
+        assert resume_an_old_checkpoint(open_dataset, tmp_path / "old", [], 4, 6) == order[32:101]
+
+
+def test_a_checkpoint_that_names_no_job_is_refused_by_another(up):
+    part, resumed = up(1).epoch(0)["w0"], None
+    nameless = reshuffle.checkpoint(part.members, 10).partition("@")[0]
+    with suppress(reshuffle.StateMismatch):
+        resumed = up(1, "--seed", 77).epoch(0, checkpoint=nameless)
+    assert resumed is None
