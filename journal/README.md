@@ -508,6 +508,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
 - [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)
+- [An unsealed record could use up a job's numbers](bug-unsealed-record-used-up-numbers.md)
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)

@@ -164,3 +164,27 @@ fn no_term_that_a_relay_or_sender_names_keeps_a_new_master_from_resuming() {
         assert!(job.releases(2));
     }
 }
+
+#[test]
+fn an_unsealed_record_cannot_use_up_the_numbers_that_later_masters_need() {
+    const LAST: u64 = u64::MAX / 2 - 1;
+    let forgeries: [fn(&mut JobRecord); 5] = [
+        |record| record.number.term.0 += 1,
+        |record| record.number.term.0 = LAST,
+        |record| record.number.generation.0 = LAST,
+        |record| record.payload.roster.version = LAST,
+        |record| record.payload.release.as_mut().unwrap().serial = LAST,
+    ];
+    let is_believed = forgeries.map(|forge| {
+        let mut job = blank(1).begun();
+        job.route(&[0], None);
+        job.stop_master(0);
+        start_liar(&mut job, "w0", forge);
+        job.wipe_master(0);
+        job.run_for(1);
+        job.request(0, change(&[], &[], true));
+        job.run_for(3);
+        job.status(0).run.is_some()
+    });
+    assert_eq!(is_believed, [true, false, false, false, false]);
+}

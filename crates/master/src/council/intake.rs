@@ -293,7 +293,10 @@ impl Council {
         };
         (remote.fetching_since, remote.was_fetched) = (None, true);
         let (claimed, worker) = (remote.summary.record.clone(), remote.name().cloned());
-        let record = patch.apply(None).filter(is_plausible);
+        let record = patch.apply(None).filter(|it| {
+            // One that may be made up must leave room for all that this master will seal after it.
+            is_plausible(it, if self.config.sealer.accepts(it) { MAX_COUNT } else { MAX_COUNT / 2 })
+        });
         // Another master's ledger may have taken a later record since it reported.
         let is_as_claimed = |label: &RecordLabel| {
             claimed.as_ref().is_some_and(|claimed| {
@@ -482,8 +485,9 @@ fn differ(one: &JobRecord, other: &JobRecord) -> bool {
     (&one.spec, &one.roster.members, &one.release) != (&other.spec, &other.roster.members, &other.release)
 }
 
-fn is_plausible(record: &JobRecord) -> bool {
+fn is_plausible(record: &JobRecord, limit: u64) -> bool {
     let BallotNumber { launch, generation, term, .. } = record.number;
-    let counts = [launch.0, generation.0, term.0, record.payload.roster.version];
-    !record.voters.is_empty() && counts.iter().all(|&count| count < MAX_COUNT)
+    let serial = record.payload.release.as_ref().map_or(0, |it| it.serial);
+    let counts = [launch.0, generation.0, term.0, record.payload.roster.version, serial];
+    !record.voters.is_empty() && counts.iter().all(|&count| count < limit)
 }
