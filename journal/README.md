@@ -499,6 +499,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [Two tests whose premises failed now and then](two-tests-whose-premises-failed.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [Which job is this?](which-job-is-this.md)

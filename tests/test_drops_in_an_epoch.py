@@ -166,6 +166,9 @@ def test_a_read_that_waits_for_a_bad_file_goes_on_once_that_is_dropped(
     job.kill("w0")
     bad = keys.pop(100)
     (tmp_path / "corpus" / bad).unlink()
+    # A sender that has read the file already could still deliver it.
+    job.kill("s0")
+    job.restart("s0")
     shutil.rmtree(job.nodes["w0"]["dir"])
     job.restart("w0")
     tail, read = "pad" if reader == "pad" else "uneven", []
