@@ -17,6 +17,10 @@ use crate::{
 const TO_PART_TWINS: &str =
     "give each of the two jobs its own copy of the manifest, on machines that have run it";
 
+pub const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and these settings has added or dropped \
+    samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
+    For a job without those changes, give a copy of the manifest, or under `run` --new-job";
+
 pub struct KeptChanges {
     /// Beside each link on the way to the manifest, where 0.3.0 wrote, and last beside the manifest itself.
     places: Vec<ChangeFiles>,
@@ -28,7 +32,7 @@ pub struct ChangedJobs {
     name: Option<JobName>,
     /// Those that have the launch's name, or like it have none. The one with the latest file is last.
     pub own: Vec<JobSpec>,
-    /// Unnamed ones that no name has adopted yet. A named launch adopts one only if a machine has its record.
+    /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
 }
 
@@ -62,19 +66,22 @@ impl KeptChanges {
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         kept.catch_up()?;
-        let is_unadopted =
-            |spec: &JobSpec| kept.entries_of(name, spec).next().is_none() && !kept.is_adopted(spec);
+        let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
         let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
         Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
     }
 
-    /// Notes that this job has taken its name over from one with other settings, if the files know of such.
+    /// Notes that this job has taken its name over from one with other settings, or is no unnamed one, if the files know of such.
     pub fn begin_anew(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         if name.is_some() && spec.grid.is_some() {
             kept.catch_up()?;
         }
-        while kept.entries_named(name).last().is_some_and(|(_, last)| !last.is_same_job(spec)) {
+        let is_needed = |kept: &Self| match kept.entries_named(name).last() {
+            Some((_, last)) => !last.is_same_job(spec),
+            None => kept.entries_named(None).next().is_some(),
+        };
+        while is_needed(&kept) {
             kept.append(name, spec.clone())?;
         }
         Ok(())
@@ -148,15 +155,6 @@ impl KeptChanges {
             )),
             Some(all) => Ok(Some(all.with_changes_of(more, 0).adding_no_earlier_than(more))),
         })
-    }
-
-    /// Whether some named job has all of these changes.
-    fn is_adopted(&self, spec: &JobSpec) -> bool {
-        let mut names = Vec::from_iter(self.entries().filter_map(|(_, it)| filed_as(it.job.as_ref())));
-        names.sort();
-        names.dedup();
-        let mut named = names.into_iter().filter_map(|name| self.job(Some(name), spec).ok()?);
-        named.any(|it| spec.changes_beyond(Some(&it)).is_none())
     }
 }
 
