@@ -24,6 +24,7 @@ impl<F: Fn() -> JobHolder> Standby<F> {
                 master: self.id,
                 holder: HolderSummary::of(&(self.copy)()),
                 is_foreign: false,
+                follows_another_run: false,
                 has_warm_quorum: false,
             })),
             ToMaster::Ballot(ToHolder::Fetch) => Order::Vote(FromHolder::whole((self.copy)().record()?)),

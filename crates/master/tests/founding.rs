@@ -369,3 +369,36 @@ fn init_founds_the_job_once_the_only_folder_with_an_earlier_run_is_emptied() {
     assert!(job.confirms(0, ToMaster::Init));
     assert_eq!((job.status(0).epoch, job.releases(0)), (None, true));
 }
+
+/// The first master has only the proposal of the second's founding, and so follows the run that w0's disk brings back.
+#[test]
+fn masters_whose_workers_have_two_runs_name_each_other() {
+    let mut job = Job::running(2, 2);
+    assert!(job.confirms(0, change(&[], &["w0"], false)));
+    job.run_for(1);
+    let old_disk = job.workers[1].holder.clone();
+    job.wipe(&[0, 1]);
+    (0..2).for_each(|master| job.wipe_master(master));
+    job.route(&[0, 1], Some(1));
+    job.request(1, ToMaster::Init);
+    let has_proposal = |job: &mut Job| {
+        job.ledgers[0].0.borrow().saved.as_ref().is_some_and(|it| it.holder.record().is_some())
+    };
+    assert!(job.run_until(10, has_proposal));
+    job.wipe(&[0]);
+    job.workers[0].holder = old_disk;
+    job.route(&[0], Some(0));
+    job.restart_master(0);
+    job.run_for(12);
+    for (master, other) in [(1, 0), (0, 1)] {
+        let advice = job.advice(master);
+        assert!(
+            advice.starts_with(&format!("{other} is the master of another job, or of another run")),
+            "{advice}"
+        );
+    }
+    job.wipe_master(0);
+    job.wipe(&[0]);
+    job.route(&[0], Some(1));
+    assert!(job.releases(0));
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use common::{EVICT_AFTER_S, Job, named};
 use reshuffle_master::{MasterConfig, Sealer};
+use reshuffle_node::HEARTBEAT;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     control::Term,
@@ -49,7 +50,12 @@ fn a_master_that_is_behind_takes_an_unsealed_record_from_another_master() {
     assert!(job.releases(1));
     job.config.sealer = Sealer::new(b"new");
     restart_all(&mut job);
-    assert_eq!((job.leads(0), job.status(0).epoch), (true, Some(1)));
+    // The other master answers only after each call of the workers has been turned away.
+    assert!(job.run_until(10, |job| {
+        job.paused_master = Some(1).filter(|_| job.now.as_millis() % HEARTBEAT.as_millis() < 140);
+        job.status(0).leads
+    }));
+    assert_eq!(job.status(0).epoch, Some(1));
 }
 
 /// A converted record has term 0.

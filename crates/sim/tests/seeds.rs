@@ -567,7 +567,6 @@ fn force_lets_a_job_go_on_whose_only_member_was_emptied_in_an_upgrade() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn workers_gather_at_one_master_though_an_old_disk_has_brought_back_a_lost_run() {
     assert_eq!(run(14_390_201_673).err(), None);
 }

@@ -55,6 +55,9 @@ pub struct LedgerReport {
     pub holder: HolderSummary,
     /// Its flags or its record are those of another job or run than the asker's, so it takes no part.
     pub is_foreign: bool,
+    /// Workers have brought it another run than the asker's, whatever its ledger holds.
+    #[serde(default)]
+    pub follows_another_run: bool,
     /// If so, it promises nothing.
     pub has_warm_quorum: bool,
 }

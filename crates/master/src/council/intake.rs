@@ -178,7 +178,7 @@ impl Council {
     }
 
     pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport) {
-        let LedgerReport { master, holder, is_foreign, has_warm_quorum } = report;
+        let LedgerReport { master, holder, is_foreign, follows_another_run, has_warm_quorum } = report;
         let is_ours =
             |label: &RecordLabel| self.config.contradiction(label).is_none() && self.admits_run(label);
         let kind = if master == self.config.id || self.peers.is_alias(link, master) {
@@ -192,7 +192,7 @@ impl Council {
         } else {
             PeerKind::Ledger
         };
-        self.peers.note_answer(now, link, master, kind);
+        self.peers.note_answer(now, link, master, kind, follows_another_run);
         if matches!(kind, PeerKind::Alias | PeerKind::Foreign) {
             return self.remove_remote(link);
         }

@@ -269,9 +269,12 @@ impl Council {
     }
 
     fn poll_peers(&mut self, now: Time, all_masters: &[String], out: &mut Outbox) {
+        let was_given =
+            |remote: &Remote| remote.name().is_some_and(|name| self.config.members.contains(name));
+        let has_left_its_run = self.ledger.record().is_some_and(|own| own.run != self.run());
         let counts = |remote: &&Remote| match self.records.latest().filter(|_| !self.is_launch_pending()) {
-            Some(_) => remote.takes_part(),
-            None => remote.name().is_some_and(|name| self.config.members.contains(name)),
+            Some(_) => remote.takes_part() || has_left_its_run && was_given(remote),
+            None => was_given(remote),
         };
         let mut listed = BTreeSet::new();
         // etcd speaks for all masters, unless it has been put back along with the workers' disks. So the other masters are

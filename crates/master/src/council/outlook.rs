@@ -29,9 +29,7 @@ impl Council {
 
     /// The address of a listed master that has another job or run.
     pub fn foreign_master(&self) -> Option<&String> {
-        self.other_ledgers()?
-            .answers()
-            .find_map(|(address, answer)| (answer?.1 == PeerKind::Foreign).then_some(address))
+        self.other_ledgers()?.rival()
     }
 
     /// For each ledger that answers, whether it has a record of this run.

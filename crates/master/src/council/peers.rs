@@ -30,6 +30,7 @@ pub enum PeerKind {
 
 struct Answer {
     kind: PeerKind,
+    follows_another_run: bool,
     master: MasterId,
     asked_at: Time,
     heard_at: Time,
@@ -64,6 +65,12 @@ impl Peers {
     pub fn has_foreign(&self) -> bool {
         self.lists_a_replaced_one
             || self.answers().any(|(_, answer)| matches!(answer, Some((_, PeerKind::Foreign))))
+    }
+
+    /// The address of a master whose ledger or workers have another job or run.
+    pub fn rival(&self) -> Option<&String> {
+        let is_rival = |answer: &Answer| answer.kind == PeerKind::Foreign || answer.follows_another_run;
+        self.by_address.iter().find_map(|(address, peer)| is_rival(peer.answer.as_ref()?).then_some(address))
     }
 
     /// How many ledgers a cold ballot needs beside this master's own.
@@ -123,13 +130,20 @@ impl Peers {
             .any(|it| it.master == master && it.kind != PeerKind::Alias)
     }
 
-    pub fn note_answer(&mut self, now: Time, link: LinkId, master: MasterId, kind: PeerKind) {
+    pub fn note_answer(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        master: MasterId,
+        kind: PeerKind,
+        follows_another_run: bool,
+    ) {
         if let Some(peer) = self.on(link)
             && let Some(asked_at) = peer.asked_at.take()
             && !(peer.is_question_outdated && kind == PeerKind::Foreign)
         {
             (peer.answer, peer.expected_until) =
-                (Some(Answer { kind, master, asked_at, heard_at: now }), now);
+                (Some(Answer { kind, follows_another_run, master, asked_at, heard_at: now }), now);
         }
     }
 

@@ -336,6 +336,10 @@ impl Council {
             holder: HolderSummary::of(self.ledger.durable()),
             is_foreign: job.zip(self.config.job.as_ref()).is_some_and(|(theirs, ours)| theirs != *ours)
                 || label.is_some_and(|label| self.config.contradiction(label).is_some()),
+            follows_another_run: label
+                .zip(self.latest())
+                .is_some_and(|(theirs, ours)| theirs.run != ours.run)
+                && self.is_held(),
             has_warm_quorum: self.has_warm_quorum(),
         };
         self.answer_peer(link, Order::Ledger(Box::new(report)), out);
