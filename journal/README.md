@@ -406,10 +406,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
+- [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
+- [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
 - [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
@@ -417,17 +420,20 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
+- [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
 - [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
+- [A relaunch needed a sound disk with room](bug-a-relaunch-needed-a-sound-disk.md)
 - [A relay's term ended recovery for good](bug-a-relays-term-ended-recovery.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
 - [With readers, a removed worker's trainer hung](bug-a-removed-workers-trainer-hung.md)
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
 - [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
+- [A save overtook another rank's word that it had lost count](bug-a-save-overtook-a-lost-count.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
@@ -472,10 +478,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
+- [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
 - [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
 - [Links let held-out files into training](bug-links-let-held-out-files-in.md)
@@ -491,15 +499,19 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [`--replace` stopped a launch, and was then refused](bug-replace-stopped-a-launch-for-nothing.md)
+- [Resumes that lay just beside the fixed ones](bug-resumes-beside-the-fixed-ones.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
+- [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)
 - [`status` understated progress](bug-status-understated-progress.md)
 - [Strangers held a sender's sharing port](bug-strangers-held-the-sharing-port.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
+- [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)

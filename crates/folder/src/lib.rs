@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod claim;
+mod compare;
 mod handle;
 mod owner;
 mod shell_word;
@@ -9,6 +10,7 @@ mod swap;
 
 pub use self::{
     claim::{ClaimError, Parents},
+    compare::have_the_same_bytes,
     handle::Folder,
     owner::{
         belongs_to_another_user, copy, create_anew, create_folder, create_parents, no_follow, open_input,
