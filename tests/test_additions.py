@@ -207,3 +207,11 @@ def test_an_addition_that_another_overtakes_is_worked_out_again(up, folder):
         change(job, "add", f"one={server.url}/b/0.jsonl")
         may_end.set()
         assert ids(job, slow.result()) == [*range(24)]
+
+
+def test_a_source_with_the_jobs_classes_at_another_depth_is_refused(up, folder):
+    names = ["a/train/cat/1", "a/train/dog/2", "a/val/cat/3", "b/train/cat/4", "b/train/dog/5"]
+    write(folder, {name: name.encode() for name in names})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a", "--validation", "a/val")
+    assert "no labels" in refusal("corpus", job.run, "add", f"b={folder}/b/train")
+    assert len(read(job, change(job, "add", f"b={folder}/b"))) == 4

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Nodes, Site, output_of, run_reshuffle, wait_until, write_corpus
+from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
 from recipes import refusal
@@ -216,3 +216,83 @@ def test_a_blank_master_reads_the_files_of_the_job_that_a_worker_brings(
         assert GONE not in keys_in(nodes, 1)
     finally:
         nodes.close()
+
+
+def test_new_machines_take_no_addition_until_they_know_how_far_the_job_has_come(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned) as job:
+        released = list(job.epoch(5)["w0"].keys)
+    with up_in(tmp_path, "new", *pinned) as job:
+        assert "once training has begun" in refusal("corpus", job.run, "add", NEWS)
+        assert list(job.epoch(5)["w0"].keys) == released
+        job.command("corpus", "add", NEWS)
+        assert len(keys_in(job, 6)) == 109
+
+
+@pytest.mark.parametrize("name", [[], ["--job", "ours"]])
+def test_up_finds_the_changes_under_another_transport(
+    tmp_path: Path, pinned: list[object], name: list[str]
+) -> None:
+    with up_in(tmp_path, "first", *name, *pinned, "--transport", "relay") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with up_in(tmp_path, "new", *name, *pinned, "--transport", "peers") as job:
+        assert GONE not in keys_in(job, 0)
+
+
+def test_a_master_by_hand_finds_the_changes_under_another_transport(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "relay") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    nodes, corpus = Nodes(tmp_path), ["--corpus", tmp_path / "corpus", "--job", "ours", *pinned[2:]]
+    master = ["--dir", "m0", "--listen", nodes.address, "--workers", 1, "--transport", "peers", *corpus]
+    try:
+        nodes.start("master", "m0", *master, "--readers", 4)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        assert GONE not in keys_in(nodes, 0)
+    finally:
+        nodes.close()
+    line = refusal("up", *corpus, "--dir", tmp_path / "new", "--workers", 1, "--readers", 2)
+    assert "under other settings" in line
+
+
+@pytest.mark.parametrize("is_a_url", [False, True])
+def test_the_last_change_file_is_missed_and_a_running_job_puts_it_back(
+    tmp_path: Path, pinned: list[object], is_a_url: bool
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        if is_a_url:
+            pinned[-1] = f"{server.url}/job"
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+            (tmp_path / "kept/job.change-1").unlink()
+            assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+        last = max(tmp_path.glob("kept/job.change-?"))
+        last.rename(tmp_path / "away")
+        flags = [
+            "--corpus",
+            tmp_path / "corpus",
+            "--dir",
+            tmp_path / "machine",
+            "--port",
+            launch_port(),
+            *pinned,
+        ]
+        assert f"{last.name} is missing" in refusal("run", *flags, "--", "true")
+        (tmp_path / "away").rename(last)
+        with up_in(tmp_path, "new", *pinned) as job:
+            assert keys_in(job, 0).isdisjoint({GONE, GONE_TOO})
+
+
+def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
+    link = tmp_path / "latest"
+    link.symlink_to("kept/job")
+    with up_in(tmp_path, "first", *pinned[:-1], link) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    link.unlink()
+    link.symlink_to(shutil.copy(tmp_path / "kept/job", tmp_path / "copy"))
+    with up_in(tmp_path, "new", *pinned[:-1], link) as job:
+        assert GONE not in keys_in(job, 0)

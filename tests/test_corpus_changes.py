@@ -240,8 +240,10 @@ def test_a_checkpoint_is_refused_once_samples_have_been_added_to_its_epoch(up, f
     assert len(list(islice(stream, 100))) == 100
     stream.commit(100, ahead=True)
     stream.close()
+    job = up(2, "--source", f"a={folder}/a", "--readers", 4)
+    job.command("members", "remove", "w1")
     job.epoch(0, ["w0"])
-    assert "changes epochs 1 to 1" in command("corpus", job.run, "add", f"b={folder}/b").stderr
+    assert change(job, "add", f"b={folder}/b") == 1
     if members == ["w1"]:
         job.command("members", "add", "w1")
         job.command("members", "remove", "w0")
@@ -250,6 +252,25 @@ def test_a_checkpoint_is_refused_once_samples_have_been_added_to_its_epoch(up, f
         resumed.load_state_dict(saved.state_dict())
         with pytest.raises(reshuffle.StateMismatch, match="had 24 steps and now has 28"):
             next(iter(resumed))
+
+
+@pytest.mark.parametrize("keeper", ["master", "workers"])
+def test_an_addition_after_a_rollback_changes_no_epoch_that_was_released(up, corpus, keeper):
+    job = up(2, "--readers", 4)
+    released = {name: list(part.keys) for name, part in job.epoch(4).items()}
+    job.epoch(1), job.epoch(2)
+    job.kill("m0")
+    for name in job.workers:
+        job.kill(name)
+        job.restart(name)
+    if keeper == "workers":
+        shutil.rmtree(job.nodes["m0"]["dir"])
+    job.restart("m0")
+    job.epoch(3)
+    added = command("corpus", job.run, "add", "b=synthetic:samples=8,size=40")
+    assert (json.loads(added.stdout), "gone back" in added.stderr) == ({"from_epoch": 5}, True)
+    assert {name: list(part.keys) for name, part in job.epoch(4).items()} == released
+    assert len(read(job, 5)) == len(corpus) + 8
 
 
 def test_a_checkpoint_is_refused_by_a_job_that_lacks_its_changes(up, tmp_path, corpus):

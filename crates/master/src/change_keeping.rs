@@ -122,7 +122,7 @@ impl Master {
             .then(|| format!("the change files beside {}: {cause}", self.config.corpus.pinned))
     }
 
-    fn has_change_files(&self) -> bool {
+    pub(crate) fn has_change_files(&self) -> bool {
         !self.config.corpus.pinned.is_empty() && self.spec().is_some_and(|it| it.grid.is_some())
     }
 

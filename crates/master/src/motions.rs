@@ -180,7 +180,7 @@ impl Master {
             } else {
                 request.wish.word(&self.director.roster().members, &roster.members)
             };
-            let spec = request.wish.spec_after(&base, self.council.has_etcd()).ok()?;
+            let spec = self.spec_after(&request.wish, &base).ok()?;
             motion(
                 Purpose::Request(link),
                 roster::with_spec(Decisions { roster, ..base.clone() }, spec),
@@ -201,7 +201,7 @@ impl Master {
         };
         requested.or_else(eviction).or_else(upkeep).or_else(|| {
             let (release, is_early) = release?;
-            let decisions = Decisions { release: Some(release), is_early, ..base.clone() };
+            let decisions = base.clone().releasing(release, is_early);
             Some((
                 Purpose::Release,
                 Motion { decisions, word: None, quorum: Quorum::Warm, needs_every_member: true },

@@ -1,6 +1,6 @@
 //! Operators' requests, from their arrival to their answer. An operator hears of success only after the commit.
 
-use std::time::Duration;
+use std::{iter, time::Duration};
 
 use reshuffle_agreement::Word;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
@@ -23,6 +23,9 @@ const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
 /// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
 const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
 
+const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since these machines have released no epoch yet, and the job \
+    may have checkpoints from others; repeat this once training has begun";
+
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
     TakeIn { joining: Vec<(String, JoiningId)>, returning: Vec<String> },
@@ -41,19 +44,6 @@ impl Wish {
             grid.check_workers(roster.members.count()).map_err(|error| error.to_string())?;
         }
         Ok(roster)
-    }
-
-    /// The job's settings, once this has followed those decisions.
-    pub fn spec_after(&self, base: &Decisions, has_etcd: bool) -> Result<JobSpec, String> {
-        let Self::Corpus(change) = self else { return Ok(base.spec.clone()) };
-        let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
-        let spec = base.spec.changed(change, last_release).map_err(|error| error.to_string())?;
-        let for_each_member = DROPPED_BYTES_FOR_ALL / base.roster.members.names().len();
-        let most_bytes = for_each_member.min(if has_etcd { DROPPED_BYTES_IN_ETCD } else { usize::MAX });
-        let grid = spec.grid.as_ref().filter(|_| spec.removals() != base.spec.removals());
-        grid.map_or(Ok(()), |grid| grid.check_dropped_bytes(most_bytes))
-            .map_err(|error| error.to_string())?;
-        Ok(spec)
     }
 
     pub fn is_forced(&self) -> bool {
@@ -131,6 +121,25 @@ impl Master {
         }
     }
 
+    /// The job's settings, once the wish has followed those decisions.
+    pub(crate) fn spec_after(&self, wish: &Wish, base: &Decisions) -> Result<JobSpec, String> {
+        let Wish::Corpus(change) = wish else { return Ok(base.spec.clone()) };
+        let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
+        let spec = base.spec.changed(change, last_release).map_err(|error| error.to_string())?;
+        let for_each_member = DROPPED_BYTES_FOR_ALL / base.roster.members.names().len();
+        let most_bytes =
+            for_each_member.min(if self.council.has_etcd() { DROPPED_BYTES_IN_ETCD } else { usize::MAX });
+        let grid = spec.grid.as_ref().filter(|_| spec.removals() != base.spec.removals());
+        grid.map_or(Ok(()), |grid| grid.check_dropped_bytes(most_bytes))
+            .map_err(|error| error.to_string())?;
+        let (earlier, first_epoch) = (base.spec.additions().len(), base.first_unreleased());
+        // With no change files, this is how changes are repeated on new machines.
+        if spec.additions().len() > earlier && first_epoch <= spec.epoch_offset() && self.has_change_files() {
+            return Err(MAY_HAVE_RUN_ELSEWHERE.into());
+        }
+        Ok(spec.putting_off_additions(iter::repeat_n(None, earlier).chain([Some(first_epoch)])))
+    }
+
     /// The one that the next ballot builds on. It has any change that was proposed, and is not yet confirmed.
     pub(crate) fn latest_roster(&self) -> &Roster {
         self.council.latest().map_or(self.director.roster(), |record| &record.payload.roster)
@@ -181,9 +190,7 @@ impl Master {
             return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
-        if let Some(Err(line)) =
-            self.council.current().map(|record| wish.spec_after(&record.payload, self.council.has_etcd()))
-        {
+        if let Some(Err(line)) = self.council.current().map(|record| self.spec_after(wish, &record.payload)) {
             return is_informed.then_some(Order::Refused(line));
         }
         let members = match wish.applied_to(self.latest_roster(), self.spec()) {

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, iter};
 use reshuffle_plan::{JobSpec, Membership, grid::OrderKey};
 use reshuffle_wire::{
     control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
+    frontier::Frontier,
     record::Decisions,
 };
 
@@ -77,6 +78,9 @@ pub fn started_anew(
     if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
+    if decided.spec.order_id() != spec.order_id() {
+        decided.frontier = Frontier(Some(spec.epoch_offset()));
+    }
     if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {
         let roster = &mut decided.roster;
         roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
@@ -90,7 +94,7 @@ pub fn catching_up(decided: Decisions, complete: Option<&JobSpec>) -> Decisions 
     let release = decided.release.as_ref().filter(|it| !decided.roster.launch.overrules(it));
     let Some((all, release)) = complete.zip(release) else { return started_anew(decided, complete, None) };
     let unchanged = iter::repeat_n(None, decided.spec.additions_shared_with(all));
-    let first_epochs = unchanged.chain(iter::repeat(Some(release.epoch.saturating_add(1))));
+    let first_epochs = unchanged.chain(iter::repeat(Some(decided.first_unreleased())));
     let spec = decided.spec.yielding_to(all, release.serial).putting_off_additions(first_epochs);
     with_spec(decided, spec)
 }

@@ -1,5 +1,8 @@
 //! The files `MANIFEST.change-1`, `-2` and so on. Each is written once, and has what some job had changed since its
 //! last one. Jobs that share a manifest share the numbers. No failure to read a file is taken for the end of them.
+//! A file `MANIFEST.made-N` says that change file N was written, so that even the last is missed.
+
+use std::mem;
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::CorpusError;
@@ -10,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::pinning::ManifestPlace;
 
 const STEM: &str = "change-";
+const WITNESS_STEM: &str = "made-";
 /// Where files cannot be listed, so many numbers after the last are tried.
 const LONGEST_GAP_SOUGHT: usize = 8;
 /// What an operator leaves in place of a file that is no longer wanted.
@@ -65,10 +69,11 @@ impl ChangeFiles {
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
         // Listed first, so that a file which is written meanwhile does not look like one after a gap.
         let listed = self.manifest.numbers_beside(STEM)?;
+        let attested = self.manifest.numbers_beside(WITNESS_STEM)?;
         if !self.are_all_still_there(listed.as_deref())? {
-            self.entries.clear();
+            self.put_back();
         }
-        let mut highest = listed.iter().flatten().copied().max();
+        let mut highest = listed.iter().chain(&attested).flatten().copied().max();
         loop {
             while let Some(entry) = self.read(self.entries.len() + 1)? {
                 self.entries.push(entry);
@@ -99,6 +104,32 @@ impl ChangeFiles {
         Ok(())
     }
 
+    /// Notes that there are as many files as have been read.
+    pub fn attest(&self) -> Result<()> {
+        if self.entries.is_empty() || self.is_attested(self.entries.len())? {
+            return Ok(());
+        }
+        let witness = self.witness(self.entries.len());
+        witness.create(&mut &PLACEHOLDER[..]).with_context(|| format!("cannot write {witness}"))
+    }
+
+    /// Writes the files that have gone since they were read, as far as it can, and forgets them all.
+    fn put_back(&mut self) {
+        for (number, entry) in (1..).zip(mem::take(&mut self.entries)) {
+            if matches!(self.read(number), Ok(None)) {
+                _ = self.file(number).create(&mut &entry.map_or(PLACEHOLDER.into(), |it| it.encode())[..]);
+            }
+        }
+    }
+
+    fn is_attested(&self, number: usize) -> Result<bool, CorpusError> {
+        is_served(&self.witness(number))
+    }
+
+    fn witness(&self, number: usize) -> ManifestPlace {
+        self.manifest.beside(&format!("{WITNESS_STEM}{number}"))
+    }
+
     fn are_all_still_there(&self, listed: Option<&[usize]>) -> Result<bool, CorpusError> {
         let Some(last) = self.entries.last() else { return Ok(true) };
         let count = self.entries.len();
@@ -106,12 +137,14 @@ impl ChangeFiles {
             && self.read(count)?.as_ref() == Some(last))
     }
 
+    /// A number that shows that this one is not the end.
     fn first_after(&self, missing: usize) -> Result<Option<usize>, CorpusError> {
+        if self.is_attested(missing)? {
+            return Ok(Some(missing));
+        }
         for number in missing + 1..=missing + LONGEST_GAP_SOUGHT {
-            match self.file(number).read() {
-                Ok(Some(_)) => return Ok(Some(number)),
-                Err(error) if !error.is_denied() => return Err(error),
-                _ => {}
+            if is_served(&self.file(number))? {
+                return Ok(Some(number));
             }
         }
         Ok(None)
@@ -135,6 +168,13 @@ impl ChangeFiles {
 
     fn file(&self, number: usize) -> ManifestPlace {
         self.manifest.beside(&format!("{STEM}{number}"))
+    }
+}
+
+fn is_served(file: &ManifestPlace) -> Result<bool, CorpusError> {
+    match file.read() {
+        Err(error) if error.is_denied() => Ok(false),
+        outcome => outcome.map(|bytes| bytes.is_some()),
     }
 }
 

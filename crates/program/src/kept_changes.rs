@@ -3,6 +3,8 @@
 //! Every command and node reads and writes them through [`KeptChanges`]. Jobs that share a manifest are told apart by
 //! their names and ids.
 
+use std::io;
+
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_plan::{JobSpec, SchemeKind};
@@ -18,7 +20,7 @@ const TO_PART_TWINS: &str =
     "give each of the two jobs its own copy of the manifest, on machines that have run it";
 
 pub struct KeptChanges {
-    /// Beside each link on the way to the manifest, where 0.3.0 wrote, and last beside the manifest itself.
+    /// Beside each link on the way to the manifest, since it may be pointed at another copy, and last beside the manifest itself.
     places: Vec<ChangeFiles>,
 }
 
@@ -50,6 +52,15 @@ impl ChangedJobs {
             );
         }
         Ok(meant.map(|it| it.scheme))
+    }
+
+    /// Those of a job that is founded with these flags, under [`Self::scheme`].
+    pub fn settings(&self, manifest: &Manifest, job: &JobFlags) -> Result<JobSpec> {
+        Ok(job.resuming(self.scheme(manifest, job)?).spec(manifest))
+    }
+
+    pub fn may_mean_an_unnamed_job(&self, manifest: &Manifest, job: &JobFlags) -> bool {
+        self.unadopted.iter().any(|it| continues(job, manifest, it))
     }
 }
 
@@ -88,15 +99,32 @@ impl KeptChanges {
 
     /// As [`Self::look_up`], once the files durably have all of these changes.
     pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>> {
-        let mut kept = self.look_up(job, spec)?;
+        self.catch_up()?;
+        for place in (0..self.places.len()).rev() {
+            match self.keep_at(place, filed_as(job), spec) {
+                Err(error) if place + 1 < self.places.len() && is_read_only(&error) => {
+                    tracing::warn!("{error:#}; so do not point that link at another copy of the manifest");
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(self.job(filed_as(job), spec)?)
+    }
+
+    fn keep_at(&mut self, place: usize, name: Option<&JobName>, spec: &JobSpec) -> Result<()> {
         loop {
             ensure!(
-                !kept.as_ref().is_some_and(|it| it.has_other_additions_than(spec)),
+                !self.job(name, spec)?.is_some_and(|it| it.has_other_additions_than(spec)),
                 "another job of this name and these settings has added other samples there; {TO_PART_TWINS}"
             );
-            let Some(settings) = spec.changes_beyond(kept.as_ref()) else { return Ok(kept) };
-            self.append(filed_as(job), settings)?;
-            kept = self.job(filed_as(job), spec)?;
+            let own = self.places[place]
+                .entries()
+                .filter(|(_, it)| filed_as(it.job.as_ref()) == name && it.settings.is_same_job(spec));
+            let kept = united(own.map(|(file, it)| (file, &it.settings)))?;
+            let Some(settings) = spec.changes_beyond(kept.as_ref()) else {
+                return self.places[place].attest();
+            };
+            self.places[place].append(&Entry { job: name.cloned(), settings })?;
         }
     }
 
@@ -139,15 +167,7 @@ impl KeptChanges {
     }
 
     fn job(&self, name: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
-        self.entries_of(name, spec).try_fold(None::<JobSpec>, |all, (file, more)| match all {
-            None => Ok(Some(more.clone())),
-            Some(all) if all.has_other_additions_than(more) => Err(CorpusError::unusable(
-                file.to_string(),
-                "adds other samples than an earlier file of a job with the same name and settings",
-                TO_PART_TWINS,
-            )),
-            Some(all) => Ok(Some(all.with_changes_of(more, 0).adding_no_earlier_than(more))),
-        })
+        united(self.entries_of(name, spec))
     }
 
     /// Whether some named job has all of these changes.
@@ -158,6 +178,25 @@ impl KeptChanges {
         let mut named = names.into_iter().filter_map(|name| self.job(Some(name), spec).ok()?);
         named.any(|it| spec.changes_beyond(Some(&it)).is_none())
     }
+}
+
+fn united<'a>(
+    mut entries: impl Iterator<Item = (ManifestPlace, &'a JobSpec)>,
+) -> Result<Option<JobSpec>, CorpusError> {
+    entries.try_fold(None::<JobSpec>, |all, (file, more)| match all {
+        None => Ok(Some(more.clone())),
+        Some(all) if all.has_other_additions_than(more) => Err(CorpusError::unusable(
+            file.to_string(),
+            "adds other samples than an earlier file of a job with the same name and settings",
+            TO_PART_TWINS,
+        )),
+        Some(all) => Ok(Some(all.with_changes_of(more, 0).adding_no_earlier_than(more))),
+    })
+}
+
+fn is_read_only(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem))
 }
 
 /// A name that `up` has made up is another on each new machine, so such a job's changes go under none.

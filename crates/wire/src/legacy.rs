@@ -159,7 +159,14 @@ impl OldState {
         let Self { spec, roster, release, jump, is_filling } = self;
         let OldRoster { run, version, members, removed, evicted, launch, .. } = roster;
         let roster = Roster { version, removed, evicted, launch, ..Roster::first(members) };
-        let decisions = Decisions { name: None, spec: spec.into(), roster, release, is_early: is_filling };
+        let decisions = Decisions {
+            name: None,
+            spec: spec.into(),
+            roster,
+            release,
+            is_early: is_filling,
+            frontier: Default::default(),
+        };
         let record =
             JobRecord { number, voters: Arc::new(voters), ..JobRecord::origin(RunId(run.into()), decisions) };
         let holder = JobHolder::new(BallotNumber { term, ..number }, record);

@@ -17,6 +17,7 @@ pub mod control;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;
+pub mod frontier;
 mod job_state;
 pub mod key;
 pub mod legacy;

@@ -12,6 +12,7 @@ use reshuffle_plan::{JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    frontier::Frontier,
     job_state::{EffectiveLaunch, JoiningId, Release, Roster},
     record::{Decisions, JobName, JobRecord},
 };
@@ -32,6 +33,9 @@ pub struct Patch {
     roster: Option<Box<RosterChange>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     release: Option<ReleaseChange>,
+    /// It is never taken from the base.
+    #[serde(default, skip_serializing_if = "Frontier::is_implied")]
+    frontier: Frontier,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     voters: Entries<Seat>,
     /// Each against the new voters.
@@ -93,6 +97,7 @@ impl Patch {
             job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
             roster,
             release,
+            frontier: new.frontier,
             voters: entries(base.map(|base| &*base.voters), &record.voters),
             earlier_voters: record
                 .earlier_voters
@@ -149,7 +154,7 @@ impl Patch {
         let earlier_voters =
             self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
         let (payload, Self { number, is_committed, seal, .. }) =
-            (Decisions { name, spec, roster, release, is_early }, self);
+            (Decisions { name, spec, roster, release, is_early, frontier: self.frontier }, self);
         Some(JobRecord {
             run,
             number: *number,

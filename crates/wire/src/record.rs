@@ -4,11 +4,12 @@ use std::{fmt, str::FromStr};
 
 pub use reshuffle_agreement::Seat;
 use reshuffle_agreement::{BallotNumber, FolderMark, Holder, ProcessMark, Record, RunId};
-use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
+use reshuffle_plan::{Epoch, JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::Incarnation,
+    frontier::Frontier,
     job_state::{Release, Roster},
 };
 
@@ -61,12 +62,34 @@ pub struct Decisions {
     pub release: Option<Release>,
     /// That release was made before its slices were whole, as every trainer had asked.
     pub is_early: bool,
+    #[serde(default, skip_serializing_if = "Frontier::is_implied")]
+    pub frontier: Frontier,
 }
 
 impl Decisions {
     /// Of a job that is being founded.
     pub fn first(name: Option<JobName>, spec: JobSpec, members: Membership) -> Self {
-        Self { name, spec, roster: Roster::first(members), release: None, is_early: false }
+        Self {
+            name,
+            spec,
+            roster: Roster::first(members),
+            release: None,
+            is_early: false,
+            frontier: Frontier::default(),
+        }
+    }
+
+    #[must_use]
+    pub fn releasing(self, release: Release, is_early: bool) -> Self {
+        let is_ahead = |&epoch: &Epoch| self.spec.grid.is_some() && epoch > release.epoch.saturating_add(1);
+        let frontier = Frontier(Some(self.first_unreleased()).filter(is_ahead));
+        Self { release: Some(release), is_early, frontier, ..self }
+    }
+
+    /// No epoch from this one on has been released in the job's present order, so no checkpoint lies within one.
+    pub fn first_unreleased(&self) -> Epoch {
+        let after_the_last = self.release.as_ref().map(|release| release.epoch.saturating_add(1));
+        self.frontier.0.or(after_the_last).unwrap_or(self.spec.epoch_offset())
     }
 
     /// How many releases there have been.

@@ -7,6 +7,7 @@ use reshuffle_store::{Disk, Header, OpenError, Store};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{BallotNumber, Course, Term},
+    frontier::Frontier,
     legacy::{self, OldWorkerRecord},
     patch::Patch,
     record::{JobHolder, JobRecord},
@@ -47,7 +48,7 @@ impl WorkerRecord {
         let Some(header) = Header::read(disk)? else { return Ok(None) };
         let Ok((version, fields)) = postcard::take_from_bytes(&header.worker_record) else { return Ok(None) };
         let saved = match version {
-            VERSION => postcard::from_bytes::<Self>(fields).ok(),
+            VERSION => postcard::take_from_bytes::<Self>(fields).ok().map(|(it, rest)| it.with_trailer(rest)),
             3 | 5 => legacy::worker_record(version, fields).map(|old| {
                 let OldWorkerRecord { term, holder, course, discards, oldest_serial } = old;
                 Self { term, holder, course, discards, oldest_serial, ..Self::default() }
@@ -60,7 +61,16 @@ impl WorkerRecord {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail")
+        let trailer = self.holder.record().map(|it| it.payload.frontier.trailer()).unwrap_or_default();
+        [postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail"), trailer].concat()
+    }
+
+    fn with_trailer(mut self, trailer: &[u8]) -> Self {
+        if let Some(mut record) = self.holder.record().filter(|_| !trailer.is_empty()).cloned() {
+            record.payload.frontier = Frontier::from_trailer(trailer);
+            self.holder = JobHolder::new(self.holder.promised(), record);
+        }
+        self
     }
 }
 

@@ -100,9 +100,9 @@ impl Cluster {
         let mut name = masters::job_name(nodes, &folder, stored_name.as_ref().filter(|_| !may_take_over))?;
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
-        if let Some(place) = given_manifest.filter(|_| job.grid.key().is_some()) {
-            changed.extend(KeptChanges::read(place, name.as_ref())?.all());
-        }
+        let place = given_manifest.filter(|_| job.grid.key().is_some());
+        let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
+        changed.extend(kept.all());
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
         let manifest =
             folder.index(&folder.with_staging(corpus), given_manifest, is_named, allow_for_changes)?;
@@ -116,6 +116,8 @@ impl Cluster {
         indexing::note_as_chosen(&folder.manifest());
         indexing::stage_all(corpus, &manifest)?;
         check_disk(&job.spec(&manifest), nodes)?;
+        let may_found = may_take_over || folder.recorded_scheme().is_none();
+        let kept_scheme = if may_found { kept.scheme(&manifest, job)? } else { None };
         if may_take_over {
             if second_job::take_over(&folder, job, &manifest)? {
                 stored_name = None;
@@ -124,7 +126,7 @@ impl Cluster {
         }
         // A master that has a record holds the settings to that. Without one it would begin another job.
         let job = &match folder.recorded_scheme() {
-            None => job_of_workers_folders(&folder, job, &manifest, nodes)?,
+            None => job_of_workers_folders(&folder, job, &manifest, nodes)?.resuming(kept_scheme),
             recorded => job.resuming(recorded),
         };
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
-use reshuffle_corpus::{Format, NamedSource, Selection, globs_for_own_files};
+use anyhow::{Result, bail, ensure};
+use reshuffle_corpus::{Format, Manifest, NamedSource, Selection, globs_for_own_files};
 use reshuffle_plan::grid::Source;
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
@@ -64,6 +64,21 @@ impl AddedFlags {
         let inherited = globs.into_iter().flatten().flatten().chain(own_files).collect();
         Ok(Self { corpus: CorpusSpec { selection, staging_root: None, ..given }, inherited, follows })
     }
+}
+
+/// Trainers look for the class at one depth in all keys of a mixture, and an addition cannot be undone.
+pub fn refuse_classes_at_another_depth(first: &Manifest, added: &Manifest) -> Result<()> {
+    let (ours, theirs) = (first.classes(), added.classes());
+    let names = BTreeSet::from_iter(ours.names.split_terminator('/'));
+    let are_the_jobs = !first.parts().is_empty() && theirs.names.split('/').all(|it| names.contains(it));
+    ensure!(
+        !are_the_jobs || ours.depth == theirs.depth + 1,
+        "this source has the job's classes below {} folders, and the job's sources below {}, so its samples would get \
+         no labels; name a folder that is laid out like theirs",
+        theirs.depth,
+        ours.depth - 1
+    );
+    Ok(())
 }
 
 /// What a new source takes from the job. A glob with a slash names a place in the corpus that the job began with.

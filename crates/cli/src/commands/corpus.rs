@@ -27,7 +27,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    added_source::AddedFlags,
+    added_source::{AddedFlags, refuse_classes_at_another_depth},
     corpus_keeping::{need_for_a_place, own_place, rule_out_a_twin},
 };
 use crate::{
@@ -100,12 +100,9 @@ fn change(args: &Args) -> Result<()> {
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
     let first = from_epoch.saturating_sub(job.grid.epoch_offset);
-    let last_released = status.epochs.iter().map(|it| it.epoch).max().filter(|&it| it >= first);
-    let has_grown = matches!(args.change, Change::Add) && status.epoch.is_some_and(|it| it < first);
-    if let Some(last) = last_released.filter(|_| has_grown) {
-        logging::warning(&format!(
-            "the job had gone back, so this changes epochs {first} to {last}, which it has released before; \
-             checkpoints from within those no longer resume"
+    if let Some(epoch) = status.epoch.filter(|&it| matches!(args.change, Change::Add) && it + 1 < first) {
+        logging::notice(&format!(
+            "the job has gone back to epoch {epoch}, so the samples join only in epoch {first}, after all that it has released"
         ));
     }
     let absent =
@@ -162,6 +159,7 @@ impl Args {
             outcome => outcome?,
         };
         let manifest = match (manifest, earlier) {
+            (Some(manifest), None) => refuse_classes_at_another_depth(first, &manifest).map(|()| manifest)?,
             (Some(manifest), _) => manifest,
             // The request is being repeated. Its first ballot may not have passed, so it is put again.
             (None, Some((it, manifest))) if it.added_at.is_some() && it.name == name => {

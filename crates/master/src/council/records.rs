@@ -50,7 +50,11 @@ impl Records {
     pub fn decisions_to_build_on(&self) -> Option<Decisions> {
         let current = self.current().map(|it| (it.payload.release.clone(), it.payload.is_early));
         let (release, is_early) = current.unwrap_or_default();
-        Some(Decisions { release, is_early, ..self.latest()?.payload.clone() })
+        let latest = &self.latest()?.payload;
+        let before_the_release =
+            self.current().map(|it| &it.payload).filter(|it| it.release != latest.release);
+        let frontier = before_the_release.unwrap_or(latest).frontier;
+        Some(Decisions { release, is_early, frontier, ..latest.clone() })
     }
 
     pub fn add_own_proposal(&mut self, record: JobRecord) {

@@ -38,7 +38,10 @@ impl Sealer {
         let JobRecord { run, number, voters, earlier_voters, is_committed, payload, seal: _ } = record;
         let bytes =
             postcard::to_stdvec(&("record", run, number, voters, earlier_voters, is_committed, payload));
-        let hash = blake3::keyed_hash(key, &bytes.expect("writing to a Vec cannot fail"));
+        let hash = blake3::keyed_hash(
+            key,
+            &[bytes.expect("writing to a Vec cannot fail"), payload.frontier.trailer()].concat(),
+        );
         let (words, _) = hash.as_bytes().as_chunks();
         Some(Seal([words[0], words[1]].map(u64::from_le_bytes)))
     }

@@ -1,14 +1,20 @@
 //! Indexes the corpus in the background, in case this master comes to found the job.
 
 use std::{
-    sync::mpsc::{self, Receiver},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
     thread,
     time::{Duration, Instant},
 };
 
-use reshuffle_corpus::CorpusError;
+use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_plan::JobSpec;
-use reshuffle_program::flags::{JobFlags, check_spec};
+use reshuffle_program::{
+    flags::{JobFlags, check_spec},
+    kept_changes::ChangedJobs,
+};
 
 use super::identity::GivenCorpus;
 
@@ -23,15 +29,27 @@ const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and th
 pub struct Indexer {
     corpus: Option<GivenCorpus>,
     job: JobFlags,
-    /// Unnamed jobs with changes beside the manifest. To found one of them anew could bring dropped samples back.
-    unadopted: Vec<JobSpec>,
+    /// To found one of these anew could bring dropped samples back.
+    changed: Arc<ChangedJobs>,
     state: State,
     /// Of the last attempt that has ended, if that has failed.
     error: Option<CorpusError>,
 }
 
-/// Or why the flags do not suit the corpus.
-type Settings = Result<JobSpec, String>;
+/// With why no job may be founded with them, if so. The error is why the flags do not suit the corpus.
+type Settings = Result<(JobSpec, Option<String>), String>;
+
+fn settings(manifest: &Manifest, job: &JobFlags, changed: &ChangedJobs) -> Settings {
+    let (spec, objection) = match changed.settings(manifest, job) {
+        Ok(spec) if changed.may_mean_an_unnamed_job(manifest, job) => {
+            (spec, Some(MAY_BE_THE_UNNAMED_JOB.into()))
+        }
+        Ok(spec) => (spec, None),
+        Err(error) => (job.spec(manifest), Some(error.to_string())),
+    };
+    check_spec(&spec).map_err(|error| error.to_string())?;
+    Ok((spec, objection))
+}
 
 enum State {
     Idle,
@@ -41,8 +59,8 @@ enum State {
 }
 
 impl Indexer {
-    pub fn new(corpus: Option<GivenCorpus>, job: JobFlags, unadopted: Vec<JobSpec>) -> Self {
-        Self { corpus, job, unadopted, state: State::Idle, error: None }
+    pub fn new(corpus: Option<GivenCorpus>, job: JobFlags, changed: Arc<ChangedJobs>) -> Self {
+        Self { corpus, job, changed, state: State::Idle, error: None }
     }
 
     /// The settings of a new job, once they are known. Each call keeps the work going, and none blocks.
@@ -54,11 +72,10 @@ impl Indexer {
         };
         match &self.state {
             State::Done(settings) => {
-                let spec = (**settings).clone()?;
-                if self.unadopted.iter().any(|it| it.is_same_job(&spec)) {
-                    return needed_since.map_or(Ok(None), |_| Err(MAY_BE_THE_UNNAMED_JOB.into()));
-                }
-                return Ok(Some(spec));
+                return match (**settings).clone()? {
+                    (_, Some(objection)) => needed_since.map_or(Ok(None), |_| Err(objection)),
+                    (spec, None) => Ok(Some(spec)),
+                };
             }
             State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
                 if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
@@ -76,9 +93,9 @@ impl Indexer {
         let (corpus, job, span) = (corpus.clone(), self.job.clone(), tracing::Span::current());
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
+        let changed = self.changed.clone();
         thread::spawn(move || {
-            let checked = |spec| check_spec(&spec).map(|()| spec).map_err(|error| error.to_string());
-            _ = done.send(span.in_scope(|| corpus.index()).map(|manifest| checked(job.spec(&manifest))))
+            _ = done.send(span.in_scope(|| corpus.index()).map(|it| settings(&it, &job, &changed)))
         });
         Ok(None)
     }

@@ -144,10 +144,11 @@ pub fn run(args: Args) -> Result<()> {
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
-    config.expected.changed = changed.own;
+    config.expected.changed.clone_from(&changed.own);
+    let changed = Arc::new(changed);
     let mut node = MasterNode {
         advice: Advice::start(&args.job, corpus.as_ref().map(|it| it.manifest_path().to_owned()))?,
-        indexer: Indexer::new(corpus.clone(), args.job.clone(), changed.unadopted),
+        indexer: Indexer::new(corpus.clone(), args.job.clone(), changed.clone()),
         config,
         corpus,
         knows_its_job: false,
@@ -170,7 +171,8 @@ pub fn run(args: Args) -> Result<()> {
         (None, None) => {
             let corpus = node.corpus.as_ref().context("give --corpus or --job")?;
             let index = || indexing::outlasting_outages(|| false, || corpus.index_or_recall());
-            Etcd::default_name(args.job.spec(&network.reject_callers_during(index)??).id())
+            let manifest = network.reject_callers_during(index)??;
+            Etcd::default_name(changed.settings(&manifest, &args.job)?.id())
         }
     };
     let etcd = Etcd::new(etcd_urls, &name).map_err(|line| anyhow!(line))?;
