@@ -70,10 +70,21 @@ def test_etcd_is_no_place_for_an_unnamed_job_whose_corpus_grows(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, site: Site, etcd: Etcd
 ) -> None:
     monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
-    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url), 0)
+    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url, "--etcd-job", "ours"), 0)
     output_of("corpus", tmp_path / "a", "add", NEWS)
     (tmp_path / "corpus/class0/new.bin").write_text("new")
     assert "--job or --manifest" in refusal("corpus", tmp_path / "a", "add", f"more={tmp_path}/corpus")
+
+
+def test_etcd_is_no_place_for_a_job_that_it_knows_only_by_its_settings(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, site: Site, etcd: Etcd
+) -> None:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
+    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url), 0)
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    for source in [NEWS, f"more={tmp_path}/corpus"]:
+        assert "--job or --manifest" in refusal("corpus", tmp_path / "a", "add", source)
+    assert drop(tmp_path, tmp_path / "a", GONE).returncode == 1
 
 
 def test_a_made_up_name_hides_no_change_and_a_copy_makes_none(
@@ -218,14 +229,20 @@ def test_a_blank_master_reads_the_files_of_the_job_that_a_worker_brings(
         nodes.close()
 
 
-def test_new_machines_take_no_addition_until_they_know_how_far_the_job_has_come(
-    tmp_path: Path, pinned: list[object]
+@pytest.mark.parametrize("are_out_of_date", [False, True])
+def test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come(
+    tmp_path: Path, pinned: list[object], are_out_of_date: bool
 ) -> None:
+    if are_out_of_date:
+        with up_in(tmp_path, "new", *pinned) as job:
+            job.epoch(2)
     with up_in(tmp_path, "first", *pinned) as job:
         released = list(job.epoch(5)["w0"].keys)
     with up_in(tmp_path, "new", *pinned) as job:
         assert "once training has begun" in refusal("corpus", job.run, "add", NEWS)
         assert list(job.epoch(5)["w0"].keys) == released
+    with up_in(tmp_path, "new", *pinned) as job:
+        job.epoch(5)
         job.command("corpus", "add", NEWS)
         assert len(keys_in(job, 6)) == 109
 

@@ -126,10 +126,11 @@ def test_drops_may_be_repeated_as_one(up, tmp_path, tail, is_released):
 
 @pytest.mark.parametrize("kind", ["dataset", "loader", "stateful", "stream"])
 def test_an_addition_that_is_repeated_for_another_epoch_refuses_a_count(up, tmp_path, kind):
-    first, second = start(up, tmp_path), start(up, tmp_path)
+    first = start(up, tmp_path)
+    second = up(1, "--source", f"web={tmp_path}/web", "--job", "changing", "--readers", 8, corpus=tmp_path)
     first.epoch(0)
     add(first)
-    add(second)
+    second.command("corpus", "add", f"news={tmp_path}/news", "--on-disks-only")
     state = read(first, kind, stop=SAMPLES + 5 if kind == "stream" else 5, epoch=1)[1]
     with pytest.raises(reshuffle.StateMismatch, match="another order"):
         read(second, kind, state, 1, epoch=1)

@@ -23,8 +23,8 @@ const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
 /// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
 const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
 
-const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since these machines have released no epoch yet, and the job \
-    may have checkpoints from others; repeat this once training has begun";
+const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since no trainer has had a slice on these machines yet, and \
+    the job may have later checkpoints from others; repeat this once training has begun";
 
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
@@ -133,8 +133,10 @@ impl Master {
         grid.map_or(Ok(()), |grid| grid.check_dropped_bytes(most_bytes))
             .map_err(|error| error.to_string())?;
         let (earlier, first_epoch) = (base.spec.additions().len(), base.first_unreleased());
+        let has_begun = first_epoch > spec.epoch_offset()
+            && self.director.has_training_begun(self.config.launch.is_some());
         // With no change files, this is how changes are repeated on new machines.
-        if spec.additions().len() > earlier && first_epoch <= spec.epoch_offset() && self.has_change_files() {
+        if spec.additions().len() > earlier && !has_begun && self.has_change_files() {
             return Err(MAY_HAVE_RUN_ELSEWHERE.into());
         }
         Ok(spec.putting_off_additions(iter::repeat_n(None, earlier).chain([Some(first_epoch)])))
@@ -191,7 +193,11 @@ impl Master {
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
         if let Some(Err(line)) = self.council.current().map(|record| self.spec_after(wish, &record.payload)) {
-            return is_informed.then_some(Order::Refused(line));
+            // A worker's report may be on its way.
+            let may_pass = request.was_proposed || waited < AWAIT_THE_HOLDERS_FOR;
+            if line != MAY_HAVE_RUN_ELSEWHERE || !may_pass {
+                return is_informed.then_some(Order::Refused(line));
+            }
         }
         let members = match wish.applied_to(self.latest_roster(), self.spec()) {
             Err(line) => return is_informed.then_some(Order::Refused(line)),

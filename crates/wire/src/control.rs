@@ -259,6 +259,9 @@ pub struct WorkerReport {
     /// Its trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
+    /// With readers: this process has given a trainer a slice.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_handed_out: bool,
     /// Where other workers dial it, if they pass samples on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use reshuffle_agreement::{BallotNumber, RunId, Seal, Seat, Term, Voters};
-use reshuffle_plan::{JobSpec, Membership, Portion};
+use reshuffle_plan::{Epoch, JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,8 +34,8 @@ pub struct Patch {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     release: Option<ReleaseChange>,
     /// It is never taken from the base.
-    #[serde(default, skip_serializing_if = "Frontier::is_implied")]
-    frontier: Frontier,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    frontier: Option<Epoch>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     voters: Entries<Seat>,
     /// Each against the new voters.
@@ -97,7 +97,7 @@ impl Patch {
             job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
             roster,
             release,
-            frontier: new.frontier,
+            frontier: new.frontier.0,
             voters: entries(base.map(|base| &*base.voters), &record.voters),
             earlier_voters: record
                 .earlier_voters
@@ -154,7 +154,7 @@ impl Patch {
         let earlier_voters =
             self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
         let (payload, Self { number, is_committed, seal, .. }) =
-            (Decisions { name, spec, roster, release, is_early, frontier: self.frontier }, self);
+            (Decisions { name, spec, roster, release, is_early, frontier: Frontier(self.frontier) }, self);
         Some(JobRecord {
             run,
             number: *number,

@@ -28,9 +28,13 @@ pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str>
         Some("launch the job with --manifest, and give that to every master")
     } else if kept_changes::is_made_up(key) {
         Some("launch the job with --manifest, since only the folder of `up` knows its name in etcd")
-    } else if *key == Etcd::default_name(spec.id()) && spec.additions().iter().any(grows_the_corpus) {
+    } else if *key == Etcd::default_name(spec.id()) {
         Some(
-            "launch the job with --job or --manifest, since etcd knows it only by its corpus, which has grown",
+            "launch the job with --job or --manifest, since etcd knows it only by a corpus and a scheme that may change",
+        )
+    } else if status.job.is_none() && spec.additions().iter().any(grows_the_corpus) {
+        Some(
+            "launch the job with --job or --manifest, since a corpus that has grown is otherwise another job's",
         )
     } else {
         None

@@ -245,6 +245,6 @@ pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String>
     let inner = full.zip(root_of(place)).and_then(|(full, root)| {
         Some(globset::escape(&String::from_utf8_lossy(full.strip_prefix(&root[..])?)))
     });
-    let endings = ["", ".lock", ".change-*", ".added-*", &format!(".{}*", "[0-9a-f]".repeat(16))];
+    let endings = ["", ".lock", ".change-*", ".made-*", ".added-*", &format!(".{}*", "[0-9a-f]".repeat(16))];
     inner.iter().flat_map(|inner| endings.map(|ending| format!("/{inner}{ending}"))).collect()
 }

@@ -121,6 +121,7 @@ pub struct Director {
     directory: Directory,
     delivery: Option<Delivery>,
     goals_set: u64,
+    has_released: bool,
     /// The bytes that changed owner in those rounds of the last release that are whole.
     moved_in_earlier_rounds: u64,
     has_taken_work_back: bool,
@@ -153,6 +154,7 @@ impl Director {
             directory: Directory::default(),
             delivery: None,
             goals_set: 0,
+            has_released: false,
             moved_in_earlier_rounds: 0,
             has_taken_work_back: false,
             outage: TotalOutage::default(),

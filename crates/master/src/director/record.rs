@@ -65,8 +65,16 @@ impl Director {
             self.update_slots(now);
         }
         if let Some(release) = record.payload.release.clone().filter(|_| is_release) {
+            self.has_released = true;
             self.release(now, release, record.payload.is_early);
         }
+    }
+
+    /// Whether trainers have taken up the last release. Until then the job may have come further on other machines.
+    pub fn has_training_begun(&self, is_launched: bool) -> bool {
+        self.has_released
+            || is_launched && self.state.release_since_launch().is_some()
+            || self.members().any(|(_, slot)| slot.report.as_ref().is_some_and(|it| it.has_handed_out))
     }
 
     /// Goes on by a record that was read from a holder, or that another master has proposed.

@@ -19,7 +19,7 @@ impl Worker {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             let ask = (report.asking, report.resuming, report.asks_early);
-            let known = (report.release_serial, report.roster_version);
+            let known = (report.release_serial, report.roster_version, report.has_handed_out);
             (known, ask, progress, report.address.is_some(), report.erasure.as_ref().map(|it| it.serial))
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
@@ -104,6 +104,7 @@ impl Worker {
                 .or_else(|| self.record.problem(now)),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.transport.unicast_cause(),
+            has_handed_out: self.trainers.has_handed_out,
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
             address: self.server.address(),
             peer_bytes: self.receiver.peers.received_bytes,

@@ -165,6 +165,7 @@ impl TrainerSessions {
 
     fn note_handover(&mut self, request: &Request, state: &EpochState) {
         let Request::Epoch { rank, .. } = request else { return };
+        self.has_handed_out = state.spec.grid.is_some();
         // A rank that begins the epoch anew may have been restarted because of a bad disk.
         if !self.served_ranks.insert(rank.index) {
             self.listings.released().into_iter().for_each(Listing::recheck);

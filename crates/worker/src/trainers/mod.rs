@@ -96,6 +96,8 @@ pub struct TrainerSessions {
     listings: SliceListings,
     /// The positions that have yet to be pinned since a trainer last asked for the whole slice.
     to_pin: Range<usize>,
+    /// Kept only with readers, where the master asks it before an addition.
+    pub has_handed_out: bool,
     /// The local ranks that have been handed the released slice.
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
@@ -171,6 +173,7 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
+            has_handed_out: false,
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
