@@ -415,6 +415,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
+- [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
@@ -438,9 +439,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
+- [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
 - [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
+- [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
@@ -452,6 +456,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A corpus in another place passed for the job's](bug-another-corpus-passed-for-the-jobs.md)
 - [A former head answered from its outdated record](bug-answers-from-a-former-heads-record.md)
 - [Checkpoints counted batches that had had no step](bug-batches-that-had-no-step.md)
+- [Change files were passed over in three more ways](bug-change-files-were-passed-over.md)
+- [Changes were confirmed that new machines could not find](bug-changes-were-confirmed-with-no-place.md)
 - [Validation files and cached sources skipped the checks](bug-checks-that-were-skipped.md)
 - [Commands went to an idle master](bug-commands-went-to-an-idle-master.md)
 - [A card's default came twice](bug-configurations-that-share-rows.md)
@@ -506,8 +512,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
 - [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)
+- [Change files that could not be read counted as none](bug-unread-change-files-counted-as-none.md)
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
+- [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)

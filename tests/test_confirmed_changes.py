@@ -313,3 +313,26 @@ def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, p
     link.symlink_to(shutil.copy(tmp_path / "kept/job", tmp_path / "copy"))
     with up_in(tmp_path, "new", *pinned[:-1], link) as job:
         assert GONE not in keys_in(job, 0)
+
+
+def test_keys_that_may_read_only_the_manifest_miss_no_change(
+    tmp_path: Path, pinned: list[object], site: Site
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        server.interfere = lambda request: request.path != "/job" and (403, b"")
+        [machine] = site.launch("a", *pinned, command=["true"])
+        machine.await_line("job.change-1")
+
+
+def test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned) as job:
+        released = keys_in(job, 5)
+    with up_in(tmp_path, "new", *pinned) as job:
+        job.epoch(1)
+        run_reshuffle("corpus", job.run, "add", NEWS)
+        assert keys_in(job, 5) == released

@@ -1,7 +1,7 @@
 """A trainer that a test directs through `Machine.tell`.
 
 It reads a line at a time: an epoch's number and perhaps its members, to which it answers with what it got,
-or `exit CODE`.
+or `hello`, to which it answers at once, or `exit CODE`.
 """
 
 import json
@@ -16,6 +16,9 @@ def main() -> None:
     for line in sys.stdin:
         if line.startswith("exit"):
             sys.exit(int(line.split()[1]))
+        if line.startswith("hello"):
+            print("{}", flush=True)
+            continue
         epoch, *members = line.split()
         part = reshuffle.connect().epoch(int(epoch), PATIENCE_S, members=members or None)
         samples = [(key, bytes(sample).hex()) for key, sample in zip(part.keys, part, strict=True)]

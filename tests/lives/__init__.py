@@ -1,0 +1,1 @@
+"""Whole lives of a job whose corpus changes, drawn from a seed. tests/test_lives.py runs them."""
