@@ -58,7 +58,8 @@ class Life:
 
     def launch(self, number: int, stack: ExitStack) -> Launch:
         corpus, launcher = self.folder / "corpus", self.random.choice(LAUNCHERS)
-        if self.random.random() < 0.3:
+        # A corpus that has both moved and grown unasked is refused.
+        if self.random.random() < 0.3 and self.judge.first_epochs.keys() >= {*self.samples_at("corpus")}:
             corpus = shutil.copytree(corpus, self.folder / f"copy-{number}")
         hosts, transport = "".join(self.random.sample("abcd", 2)), self.random.choice(["relay", "peers"])
         line = Line(self.folder, hosts, transport, ["--job", "life", *self.manifest], corpus)
