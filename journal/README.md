@@ -406,10 +406,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
+- [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
 - [A large mixture did not fit into etcd](bug-a-large-mixture-did-not-fit-etcd.md)
@@ -429,6 +431,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
 - [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
+- [A save overtook another rank's word that it had lost count](bug-a-save-overtook-a-lost-count.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
@@ -478,6 +481,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
@@ -496,6 +500,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
+- [Resumes that lay just beside the fixed ones](bug-resumes-beside-the-fixed-ones.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
@@ -505,6 +510,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`status` understated progress](bug-status-understated-progress.md)
 - [Strangers held a sender's sharing port](bug-strangers-held-the-sharing-port.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
+- [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
