@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Nodes, Site, output_of, run_reshuffle, wait_until, write_corpus
+from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
 from recipes import refusal
@@ -70,10 +70,21 @@ def test_etcd_is_no_place_for_an_unnamed_job_whose_corpus_grows(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, site: Site, etcd: Etcd
 ) -> None:
     monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
-    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url), 0)
+    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url, "--etcd-job", "ours"), 0)
     output_of("corpus", tmp_path / "a", "add", NEWS)
     (tmp_path / "corpus/class0/new.bin").write_text("new")
     assert "--job or --manifest" in refusal("corpus", tmp_path / "a", "add", f"more={tmp_path}/corpus")
+
+
+def test_etcd_is_no_place_for_a_job_that_it_knows_only_by_its_settings(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, site: Site, etcd: Etcd
+) -> None:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
+    keys_on(site.launch("a", "--readers", 4, "--etcd", etcd.url), 0)
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    for source in [NEWS, f"more={tmp_path}/corpus"]:
+        assert "--job or --manifest" in refusal("corpus", tmp_path / "a", "add", source)
+    assert drop(tmp_path, tmp_path / "a", GONE).returncode == 1
 
 
 def test_a_made_up_name_hides_no_change_and_a_copy_makes_none(
@@ -216,3 +227,112 @@ def test_a_blank_master_reads_the_files_of_the_job_that_a_worker_brings(
         assert GONE not in keys_in(nodes, 1)
     finally:
         nodes.close()
+
+
+@pytest.mark.parametrize("are_out_of_date", [False, True])
+def test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come(
+    tmp_path: Path, pinned: list[object], are_out_of_date: bool
+) -> None:
+    if are_out_of_date:
+        with up_in(tmp_path, "new", *pinned) as job:
+            job.epoch(2)
+    with up_in(tmp_path, "first", *pinned) as job:
+        released = list(job.epoch(5)["w0"].keys)
+    with up_in(tmp_path, "new", *pinned) as job:
+        assert "once training has begun" in refusal("corpus", job.run, "add", NEWS)
+        assert list(job.epoch(5)["w0"].keys) == released
+    with up_in(tmp_path, "new", *pinned) as job:
+        job.epoch(5)
+        job.command("corpus", "add", NEWS)
+        assert len(keys_in(job, 6)) == 109
+
+
+@pytest.mark.parametrize("name", [[], ["--job", "ours"]])
+def test_up_finds_the_changes_under_another_transport(
+    tmp_path: Path, pinned: list[object], name: list[str]
+) -> None:
+    with up_in(tmp_path, "first", *name, *pinned, "--transport", "relay") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with up_in(tmp_path, "new", *name, *pinned, "--transport", "peers") as job:
+        assert GONE not in keys_in(job, 0)
+
+
+def test_a_master_by_hand_finds_the_changes_under_another_transport(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "relay") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    nodes, corpus = Nodes(tmp_path), ["--corpus", tmp_path / "corpus", "--job", "ours", *pinned[2:]]
+    master = ["--dir", "m0", "--listen", nodes.address, "--workers", 1, "--transport", "peers", *corpus]
+    try:
+        nodes.start("master", "m0", *master, "--readers", 4)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        assert GONE not in keys_in(nodes, 0)
+    finally:
+        nodes.close()
+    line = refusal("up", *corpus, "--dir", tmp_path / "new", "--workers", 1, "--readers", 2)
+    assert "under other settings" in line
+
+
+@pytest.mark.parametrize("is_a_url", [False, True])
+def test_the_last_change_file_is_missed_and_a_running_job_puts_it_back(
+    tmp_path: Path, pinned: list[object], is_a_url: bool
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        if is_a_url:
+            pinned[-1] = f"{server.url}/job"
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+            (tmp_path / "kept/job.change-1").unlink()
+            assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+        last = max(tmp_path.glob("kept/job.change-?"))
+        last.rename(tmp_path / "away")
+        flags = [
+            "--corpus",
+            tmp_path / "corpus",
+            "--dir",
+            tmp_path / "machine",
+            "--port",
+            launch_port(),
+            *pinned,
+        ]
+        assert f"{last.name} is missing" in refusal("run", *flags, "--", "true")
+        (tmp_path / "away").rename(last)
+        with up_in(tmp_path, "new", *pinned) as job:
+            assert keys_in(job, 0).isdisjoint({GONE, GONE_TOO})
+
+
+def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
+    link = tmp_path / "latest"
+    link.symlink_to("kept/job")
+    with up_in(tmp_path, "first", *pinned[:-1], link) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    link.unlink()
+    link.symlink_to(shutil.copy(tmp_path / "kept/job", tmp_path / "copy"))
+    with up_in(tmp_path, "new", *pinned[:-1], link) as job:
+        assert GONE not in keys_in(job, 0)
+
+
+def test_keys_that_may_read_only_the_manifest_miss_no_change(
+    tmp_path: Path, pinned: list[object], site: Site
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        server.interfere = lambda request: request.path != "/job" and (403, b"")
+        [machine] = site.launch("a", *pinned, command=["true"])
+        machine.await_line("job.change-1")
+
+
+def test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned) as job:
+        released = keys_in(job, 5)
+    with up_in(tmp_path, "new", *pinned) as job:
+        job.epoch(1)
+        run_reshuffle("corpus", job.run, "add", NEWS)
+        assert keys_in(job, 5) == released
