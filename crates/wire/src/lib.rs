@@ -19,6 +19,7 @@ pub mod erasure;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;
+pub mod frontier;
 mod job_state;
 pub mod key;
 pub mod legacy;
