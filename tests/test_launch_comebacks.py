@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -67,6 +68,35 @@ def test_replace_keeps_a_new_machine_that_came_before_the_others(site, corpus):
     await_command(early := site.start("c", *flags, NNODES=2, NODE_RANK=1))
     await_command(head := site.start("a", *flags, NNODES=2, NODE_RANK=0))
     assert train([head, early], 1, corpus) == ["w0", "w1"]
+
+
+def test_replace_ends_the_line_of_a_machine_that_had_only_come_back(site, corpus):
+    flags = ["--job", "j", "--replace", "--launch-timeout", "40s"]
+    train(old := site.launch("ab", *flags), 0, corpus)
+    old[1].cut_power()
+    await_command(back := site.start("b", *flags, NNODES=2, NODE_RANK=1))
+    head = site.start("a", *flags, NNODES=2, NODE_RANK=0)
+    assert_refused_by_all([back], "has replaced this one")
+    train([head, site.start("c", *flags, NNODES=2, NODE_RANK=1)], 1, corpus)
+
+
+def test_a_removed_machine_stays_out_once_it_has_been_replaced(site, corpus):
+    def start(host, rank):
+        return site.start(
+            host, "--machines", "3:4", "--machine-rank", rank, PET_RDZV_CONF="last_call_timeout=1"
+        )
+
+    *others, removed = machines = [start(host, rank) for rank, host in enumerate("abc")]
+    train(machines, 0, corpus)
+    output_of("members", others[0].dir, "remove", "w2")
+    train(others, 1, corpus)
+    removed.cut_power()
+    await_command(replacement := start("d", 2))
+    train([*others, replacement], 2, corpus)
+    assert_refused_by_all([start("c", 2)], "an operator has removed this machine")
+    shutil.rmtree(removed.dir / "run-0")
+    await_command(new := start("c", 3))
+    train([*others, replacement, new], 3, corpus)
 
 
 def test_replace_stops_a_launch_whose_only_master_is_silent(network, corpus):

@@ -1,11 +1,12 @@
 """With etcd, the commands of two launches never run at once."""
 
 import signal
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
-from cluster import wait_until
+from cluster import TORCHRUN, wait_until
 from faults.tap import Tap
 from launches import assert_refused_by_all, finish, train
 
@@ -20,10 +21,14 @@ class Line(Tap):
             raise ConnectionResetError
 
 
-def saver(name):
+def saver(name, after_a_signal="exit"):
     """As under torchrun, the process that saves has a session of its own. SIGTERM causes a save too."""
     save = f"echo {name} >> saves"
-    return ["sh", "-c", f"trap '{save}; exit' TERM; setsid sh -c 'while {save}; do sleep 0.05; done' & wait"]
+    return [
+        "sh",
+        "-c",
+        f"trap '{save}; {after_a_signal}' TERM; setsid sh -c 'while {save}; do sleep 0.05; done' & wait",
+    ]
 
 
 def await_saves(folder, name, count):
@@ -33,18 +38,27 @@ def await_saves(folder, name, count):
 
 
 @pytest.mark.usefixtures("corpus")
-def test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor(site, etcd, tmp_path, request):
+@pytest.mark.parametrize("is_signalled", [False, True])
+def test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor(
+    site, etcd, tmp_path, request, is_signalled
+):
     line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
     request.addfinalizer(line.close)
-    old = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("old"))
+    old = site.launch(
+        "ab", "--job", "j", "--etcd", line.address, command=saver("old", "wait" if is_signalled else "exit")
+    )
     await_saves(tmp_path, "old", 5)
     line.is_cut = True
+    for machine in old * is_signalled:
+        machine.process.terminate()
     site.new_port()
     site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
     await_saves(tmp_path, "new", 20)
     assert "new\nold" not in (tmp_path / "saves").read_text()
     line.is_cut = False
-    assert_refused_by_all(old, "a later launch")
+    assert all(machine.exit_code() for machine in old)
+    if not is_signalled:
+        assert_refused_by_all(old, "a later launch")
     assert "new\nold" not in (tmp_path / "saves").read_text()
 
 
@@ -68,3 +82,26 @@ def test_a_command_runs_on_while_no_later_launch_can_have_begun(site, etcd, tmp_
     else:
         machine.nodes()["master"].send_signal(signal.SIGSTOP)
     await_saves(tmp_path, "only", 320)  # longer than any permit lasts
+
+
+@pytest.mark.usefixtures("corpus")
+def test_torchruns_agent_runs_on_while_its_ranks_are_paused(site, etcd, tmp_path):
+    rank = "echo $PPID $$ > ids; echo ready; exec sleep 600"
+    command = [*TORCHRUN, "--standalone", "--local-addr", "127.0.0.1", "--no-python", "sh", "rank.sh"]
+    (tmp_path / "rank.sh").write_text(rank)
+    machine = site.start("a", "--etcd", etcd.url, command=command)
+    machine.await_line("ready")
+    etcd.process.send_signal(signal.SIGSTOP)
+    machine.await_line("the command is paused")
+    agent, rank = (Path(f"/proc/{pid}/status") for pid in (tmp_path / "ids").read_text().split())
+    wait_until(lambda: "(stopped)" in rank.read_text(), "the rank is paused")
+    assert "(stopped)" not in agent.read_text()
+
+
+def test_only_the_launch_that_has_shrunk_waits_for_the_commands_of_the_last(site, corpus, etcd):
+    def waits(hosts, epoch):
+        train(machines := site.launch(hosts, "--etcd", etcd.url), epoch, corpus)
+        finish(machines)
+        return "to stand still" in machines[0].log.read_text()
+
+    assert [waits(hosts, epoch) for epoch, hosts in enumerate(["ab", "a", "a"])] == [False, True, False]

@@ -5,18 +5,19 @@
 //! once all such permits have run out. See journal/bug-a-cut-off-launch-overwrote-checkpoints.md.
 
 use std::{
-    sync::mpsc::{self, Receiver},
+    sync::mpsc::{self, Receiver, SyncSender},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use reshuffle_shell::{ledger::etcd::Etcd, security::Security};
+use reshuffle_wire::control::LaunchId;
 
 use super::{
     Launch,
     masters::{Reply, pause_among},
-    rendezvous::protocol::{LastLaunch, Start},
+    rendezvous::protocol::{LastLaunch, NodeKind, Start},
 };
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
@@ -59,8 +60,17 @@ impl Fence {
         }
         let (etcd, security) = (launch.args.etcd_of(start.job.id)?, launch.security.clone());
         let (record, (send, findings)) = (launch.record_of(start), mpsc::channel());
+        let may_be_local =
+            start.roles.has(NodeKind::Master) || start.masters.iter().any(|it| it.ip() == start.address);
+        let (id, from_etcd, (ask_etcd, questions)) = (start.launch, send.clone(), mpsc::sync_channel(1));
         thread::spawn(move || {
-            while send.send((Instant::now(), renew(&record, &etcd, &security))).is_ok() {
+            questions
+                .iter()
+                .try_for_each(|()| from_etcd.send((Instant::now(), by_etcd(&etcd, id, may_be_local))))
+        });
+        // The masters come first, and never wait for etcd, which a machine that has only a worker need not reach.
+        thread::spawn(move || {
+            while send.send((Instant::now(), by_the_masters(&record, &security, &ask_etcd))).is_ok() {
                 thread::sleep(record.pause(RENEW_EVERY));
             }
         });
@@ -72,7 +82,7 @@ impl Fence {
         for (asked_at, found) in self.findings.try_iter() {
             self.is_revoked |= found == Permit::Revoked;
             if found == Permit::Valid && !self.is_revoked {
-                self.valid_until = asked_at + self.term;
+                self.valid_until = self.valid_until.max(asked_at + self.term);
             }
         }
         match () {
@@ -89,17 +99,21 @@ impl Fence {
     }
 }
 
-/// The masters come first, since a machine that has only a worker need not reach etcd.
-fn renew(launch: &LastLaunch, etcd: &Etcd, security: &Security) -> Permit {
+fn by_the_masters(launch: &LastLaunch, security: &Security, ask_etcd: &SyncSender<()>) -> Permit {
     let replies = launch.probe_masters(security, ANSWER_WITHIN);
     if replies.iter().filter_map(Reply::report).any(|report| report.leads) {
         return Permit::Valid;
     }
+    _ = ask_etcd.try_send(());
+    Permit::Expired
+}
+
+fn by_etcd(etcd: &Etcd, launch: LaunchId, may_be_local: bool) -> Permit {
     match etcd.at_any_member(Etcd::latest_launch) {
-        Ok(latest) if latest > Some(launch.id) => Permit::Revoked,
+        Ok(latest) if latest > Some(launch) => Permit::Revoked,
         Ok(_) => Permit::Valid,
         // No launch begins without it.
-        Err(_) if etcd.is_down() => Permit::Valid,
+        Err(_) if etcd.is_down(may_be_local) => Permit::Valid,
         Err(_) => Permit::Expired,
     }
 }

@@ -149,11 +149,13 @@ impl Keeper {
     pub fn hold(&mut self) {
         let mut generation = vec![Pid::from_child(&self.process)];
         self.held.clear();
-        // A parent that is paused reaps no child, so no id passes to another process.
         while !generation.is_empty() {
             generation = children_of(generation).collect();
-            generation.iter().for_each(|&process| _ = kill_process(process, Signal::STOP));
-            self.held.extend(&generation);
+            // One of torchrun's agents saves nothing, and would lose its place for good if it missed its heartbeats.
+            for &process in generation.iter().filter(|&&process| !is_an_agent(process)) {
+                _ = kill_process(process, Signal::STOP);
+                self.held.push(process);
+            }
         }
     }
 
@@ -202,6 +204,14 @@ impl Keeper {
         variables.split(|&byte| byte == 0).any(|variable| variable == self.mark.as_bytes())
             || !self.scripts_groups.contains(&group_of(child))
     }
+}
+
+fn is_an_agent(process: Pid) -> bool {
+    let is_of_a_rank = |process: Pid| {
+        let variables = fs::read(format!("/proc/{}/environ", process.as_raw_pid())).unwrap_or_default();
+        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"TORCHELASTIC_RESTART_COUNT="))
+    };
+    !is_of_a_rank(process) && children_of(vec![process]).any(is_of_a_rank)
 }
 
 /// On a terminal the command joins the process group of `run`, or it could not read from it.

@@ -3,7 +3,10 @@
 use std::net::SocketAddr;
 
 use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
-use reshuffle_wire::{control::LaunchId, record::JobName};
+use reshuffle_wire::{
+    control::{JoiningId, LaunchId},
+    record::JobName,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +93,9 @@ pub struct LastLaunch {
     /// This machine joined it after its start.
     #[serde(default)]
     pub came_late: bool,
+    /// Tells it from the other machines that have had its worker's name in that launch.
+    #[serde(default)]
+    pub joining: Option<JoiningId>,
     /// It gives the job its first name, and has yet to take effect. etcd may know only the former one.
     #[serde(default)]
     pub is_being_named: bool,
@@ -129,6 +135,7 @@ impl LastLaunch {
             masters: Vec::new(),
             began_beside_another: false,
             came_late: false,
+            joining: None,
             is_being_named: false,
             may_go_on: false,
             has_etcd: false,

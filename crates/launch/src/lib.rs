@@ -166,7 +166,7 @@ impl Launch {
         }
         let has_joined_the_wrong_one = self.args.replace
             && !was_signalled
-            && attendee.came_late()
+            && attendee.may_be_early()
             && joined_at.is_none_or(|at| ended_at < at + TYPED_TOGETHER_WITHIN)
             && !self.folder.is_asked_for();
         let cause = match &outcome {
@@ -238,6 +238,7 @@ impl Launch {
             masters,
             began_beside_another: self.folder.is_beside_another(start),
             came_late: start.is_late(),
+            joining: start.joining,
             may_go_on: self.evicts() && !has_the_only_master,
             has_etcd: self.args.has_etcd(),
             etcd_job: self.args.etcd_job().map(str::to_owned),

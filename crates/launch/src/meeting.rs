@@ -159,6 +159,7 @@ impl Launch {
             last: self.folder.last_launch().cloned(),
             record: self.folder.job_record().cloned(),
             has_manifest: self.folder.has_the_last_manifest(),
+            replaces: self.args.replace,
             wants_a_new_job: self.args.new_job,
             answers_for_last: self.launch_to_rule_out().is_some(),
             disk: self.args.disk.limit(),

@@ -25,7 +25,7 @@ use super::{
     operator::{Look, Lookout, Situation},
     rendezvous::{
         Attendee,
-        protocol::{FromHead, LastLaunch, NodeKind, Stage, Start},
+        protocol::{FromHead, LastLaunch, NodeKind, Outsiders, Stage, Start},
     },
     replace::REPLACED,
     stall::Stalls,
@@ -61,6 +61,7 @@ pub struct Session<'a> {
     signalled_at: Option<Time>,
     /// Its master leads, and the machine of the first is not there to write the report.
     inherits_the_report: bool,
+    are_masters_gone: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
@@ -107,6 +108,7 @@ impl<'a> Session<'a> {
             held_at: None,
             signalled_at: None,
             inherits_the_report: false,
+            are_masters_gone: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
             others_ran_at: Time::ZERO,
             have_all_ended: false,
@@ -249,10 +251,14 @@ impl<'a> Session<'a> {
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
-    fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
+    fn take_look(&mut self, Look { reports, leader, are_gone, status, has_told_of_end }: Look) {
+        self.are_masters_gone = are_gone;
         if let Some(report) = reports.iter().find(|report| report.leads) {
             if self.start.is_head {
-                self.attendee.report_outsiders(report.outsiders.clone());
+                self.attendee.report_outsiders(Outsiders {
+                    all: report.outsiders.iter().cloned().collect(),
+                    evicted: report.evicted.clone(),
+                });
             }
             let is_first_away = self.situation.roll.lost_masters.contains(&0)
                 || self.start.beside_masters.first().is_some_and(|name| report.silent.contains(name));
@@ -290,7 +296,7 @@ impl<'a> Session<'a> {
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
-        let (mut was_stopping, mut failure) = (false, None);
+        let (mut was_stopping, mut was_stopped_in_time, mut failure) = (false, false, None);
         loop {
             if let Err(error) = self.tend() {
                 failure.get_or_insert((error, self.attendee.now()));
@@ -307,8 +313,11 @@ impl<'a> Session<'a> {
                 self.attendee.report(if is_stopping { Stage::Stopping } else { Stage::Running });
             }
             // The masters may well leave before a last checkpoint is saved.
-            let may_save = is_stopping && self.held_at.is_none();
             let permit = self.permit();
+            was_stopped_in_time = is_stopping && (was_stopped_in_time || permit == Permit::Valid);
+            let have_left =
+                self.attendee.is_dismissed() || self.are_masters_gone && self.situation.is_head_silent;
+            let may_save = was_stopped_in_time && have_left;
             let is_held = permit == Permit::Revoked || permit == Permit::Expired && !may_save;
             self.set_held(keeper, is_held);
             if is_held && is_stopping && told_ago >= Some(PERMIT_FOR_A_SAVE_WITHIN) {

@@ -158,6 +158,7 @@ impl Master {
             awaited,
             leads,
             outsiders: roster.removed.clone(),
+            evicted: roster.evicted.clone(),
             is_worker_silent: !is_heard,
             silent: notes.survey.silent.clone(),
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),

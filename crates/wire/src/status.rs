@@ -109,6 +109,9 @@ pub struct LaunchReport {
     /// Former members, however they have left.
     #[serde(default)]
     pub outsiders: Vec<String>,
+    /// Those of them that were removed for their silence.
+    #[serde(default)]
+    pub evicted: Vec<String>,
     /// The worker is silent, though it may be connected.
     #[serde(default)]
     pub is_worker_silent: bool,

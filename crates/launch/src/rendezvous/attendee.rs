@@ -21,7 +21,7 @@ use reshuffle_wire::{
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK,
     awake::AwakeClock,
-    protocol::{Arrival, FromHead, Roll, Stage, ToHead},
+    protocol::{Arrival, FromHead, Outsiders, Roll, Stage, ToHead},
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -43,12 +43,14 @@ pub struct Attendee {
     is_dismissed: bool,
     ends_everywhere: bool,
     is_to_start_over: bool,
-    came_late: bool,
+    last_launch: Option<LaunchId>,
+    may_be_early: bool,
 }
 
 impl Attendee {
     pub fn start(head: SocketAddr, arrival: Arrival, security: Security) -> Result<Self> {
         let ((reports, new_reports), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
+        let last_launch = arrival.last.as_ref().map(|last| last.id);
         let mut network = Network::new(security)?;
         let mut link = HeadLink {
             head,
@@ -81,7 +83,8 @@ impl Attendee {
             is_dismissed: false,
             ends_everywhere: false,
             is_to_start_over: false,
-            came_late: false,
+            last_launch,
+            may_be_early: false,
         })
     }
 
@@ -99,7 +102,7 @@ impl Attendee {
     }
 
     /// Only for the head's own machine.
-    pub fn report_outsiders(&self, workers: Vec<String>) {
+    pub fn report_outsiders(&self, workers: Outsiders) {
         _ = self.reports.send(ToHead::Outsiders(workers));
     }
 
@@ -115,7 +118,10 @@ impl Attendee {
         if let FromHead::Roll(roll) = &news {
             self.roll.clone_from(roll);
         }
-        self.came_late |= matches!(&news, FromHead::Start(start) if start.is_late());
+        if let FromHead::Start(start) = &news {
+            let is_back = start.began_with_replace && self.last_launch == Some(start.launch);
+            self.may_be_early = start.is_late() && !is_back;
+        }
         self.is_dismissed |= matches!(news, FromHead::Over | FromHead::Abort(_));
         self.ends_everywhere |= news == FromHead::EndsEverywhere;
         Some(news)
@@ -141,9 +147,10 @@ impl Attendee {
         self.is_to_start_over
     }
 
-    /// Whether the head has given this machine a place in a launch that had started.
-    pub fn came_late(&self) -> bool {
-        self.came_late
+    /// Whether the head has given this machine a place in a launch that had started, while its line may be meant for the
+    /// next. One that is back with the line and the folder that it had is not.
+    pub fn may_be_early(&self) -> bool {
+        self.may_be_early
     }
 
     /// Reports a last stage, and gives the head a moment to hear of it.
@@ -181,7 +188,7 @@ struct HeadLink {
     /// If not, a stranger at the head's address counts as silence.
     needs_the_head: bool,
     stage: Stage,
-    outsiders: Option<Vec<String>>,
+    outsiders: Option<Outsiders>,
     new_reports: Receiver<ToHead>,
     pass_on: Sender<FromHead>,
     link: Option<LinkId>,

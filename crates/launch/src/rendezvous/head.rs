@@ -267,7 +267,7 @@ fn participants(
     };
     let given_up = succession::launches_given_up(arrivals, job.id, given_up);
     let takes_over_from =
-        predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.workers.len() as u32);
+        predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.most_machines);
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
@@ -310,6 +310,7 @@ fn participants(
             joining: None,
             succeeds_another: false,
             returns: false,
+            began_with_replace: arrivals[0].replaces,
             takes_over_from,
         };
         Participant::new(now, arrival, start)

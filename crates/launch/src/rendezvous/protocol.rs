@@ -26,7 +26,14 @@ pub enum ToHead {
     /// Also the heartbeat.
     Report(Stage),
     /// From the head's own machine: the workers that are no longer members, by the master that leads.
-    Outsiders(Vec<String>),
+    Outsiders(Outsiders),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Outsiders {
+    pub all: BTreeSet<String>,
+    /// Those of them that no operator has removed.
+    pub evicted: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +117,9 @@ pub struct Arrival {
     pub answers_for_last: bool,
     /// `--new-job`
     pub wants_a_new_job: bool,
+    /// `--replace`
+    #[serde(default)]
+    pub replaces: bool,
     #[serde(default)]
     pub disk: DiskLimit,
     #[serde(default)]
@@ -148,11 +158,13 @@ pub struct Recorded {
     pub members: Membership,
 }
 
-/// By etcd, the job's last launch, and the workers on whose machines its commands may still run.
+/// By etcd, the job's last launch, whose commands may still run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Predecessor {
     pub launch: LaunchId,
+    /// Its members, and those that have joined it. Its machines remember the first ones.
     pub workers: Vec<String>,
+    pub most_machines: u32,
 }
 
 /// A machine's part in the ballots of its last launch, by its worker's record.
@@ -314,6 +326,9 @@ pub struct Start {
     /// It has been a member in this elastic launch, so it stays out if an operator has removed it.
     #[serde(default)]
     pub returns: bool,
+    /// The head's line has `--replace`.
+    #[serde(default)]
+    pub began_with_replace: bool,
     /// How many machines the launch before had, if its commands may still run, and etcd fences them.
     #[serde(default)]
     pub takes_over_from: Option<u32>,

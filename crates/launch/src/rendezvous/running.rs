@@ -1,9 +1,6 @@
 //! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::control::{JoiningId, LaunchId};
@@ -11,7 +8,7 @@ use reshuffle_wire::control::{JoiningId, LaunchId};
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, Joining, NodeKind, Roles, Roll, Settings, Stage, Start},
+    protocol::{Arrival, FromHead, Joining, NodeKind, Outsiders, Roles, Roll, Settings, Stage, Start},
 };
 use crate::place::MachineCount;
 
@@ -41,7 +38,9 @@ pub struct Running {
     /// How many senders and relays the line asks for.
     wanted: [(NodeKind, usize); 2],
     /// The workers without which the job has gone on.
-    outsiders: BTreeSet<String>,
+    outsiders: Outsiders,
+    /// The machines that an operator has removed, and whose names others have taken since.
+    turned_away: Vec<(String, Option<JoiningId>)>,
 }
 
 pub struct Participant {
@@ -100,18 +99,28 @@ impl Running {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        let (count, outsiders) = (settings.machines, BTreeSet::new());
+        let (count, outsiders) = (settings.machines, Outsiders::default());
         let wanted = [(NodeKind::Sender, settings.senders), (NodeKind::Relay, settings.relays)];
-        Self { own, count, patience, machines, needed, has_stray_master: false, wanted, outsiders }
+        Self {
+            own,
+            count,
+            patience,
+            machines,
+            needed,
+            has_stray_master: false,
+            wanted,
+            outsiders,
+            turned_away: Vec::new(),
+        }
     }
 
-    pub fn set_outsiders(&mut self, workers: Vec<String>) {
-        self.outsiders = BTreeSet::from_iter(workers);
+    pub fn set_outsiders(&mut self, workers: Outsiders) {
+        self.outsiders = workers;
     }
 
     /// Those whose fate is the launch's. Whatever befalls one that was evicted or removed, the others go on.
     fn members(&self) -> impl Iterator<Item = &Participant> {
-        self.machines.values().filter(|machine| !self.outsiders.contains(&machine.start.worker))
+        self.machines.values().filter(|machine| !self.outsiders.all.contains(&machine.start.worker))
     }
 
     pub fn id(&self) -> LaunchId {
@@ -142,6 +151,10 @@ impl Running {
         for (link, caller) in newcomers {
             if caller.has_started() {
                 answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
+            } else if self.was_removed(&caller.arrival) {
+                let line = "an operator has removed this machine from the job, and another has its worker's name; \
+                            delete the job's folder in --dir to join as a new machine";
+                answers.push((link, FromHead::Abort(line.into())));
             } else if let Err(awaited) = self.take_in(now, caller) {
                 answers.push((link, FromHead::Wait(awaited.into())));
             }
@@ -153,6 +166,11 @@ impl Running {
             );
         }
         None
+    }
+
+    fn was_removed(&self, arrival: &Arrival) -> bool {
+        let last = arrival.last.as_ref().filter(|last| last.id == self.id());
+        last.is_some_and(|last| self.turned_away.contains(&(last.worker.clone(), last.joining)))
     }
 
     /// Takes in what the machines of the launch say, and returns the other callers.
@@ -306,6 +324,14 @@ impl Running {
             former_self.is_some(),
             !self.count.is_fixed() && former_self.is_some_and(|it| it.was_a_member(arrival)),
         );
+        let is_removed = |it: &&Participant| {
+            let Start { worker, joining, returns, .. } = &it.start;
+            (it.has_begun || *returns || joining.is_none())
+                && self.outsiders.all.contains(worker)
+                && !self.outsiders.evicted.contains(worker)
+        };
+        let removed = predecessor.filter(|it| !self.count.is_fixed() && !is_same_folder && is_removed(it));
+        self.turned_away.extend(removed.map(|it| (it.start.worker.clone(), it.start.joining)));
         let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
             Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
                 self.has_stray_master |=

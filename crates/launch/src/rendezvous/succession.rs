@@ -93,10 +93,13 @@ fn latest<'a>(ids: impl Iterator<Item = &'a LaunchId>) -> Vec<LaunchId> {
 }
 
 /// Whether all machines of that launch are here. Each holds the folder that it had, so its command has ended.
-pub fn have_all_left(machines: &[&Arrival], Predecessor { launch, workers }: &Predecessor) -> bool {
+pub fn have_all_left(machines: &[&Arrival], Predecessor { launch, workers, .. }: &Predecessor) -> bool {
     let lasts = machines.iter().filter_map(|it| it.last.as_ref().filter(|last| last.id == *launch));
-    let here = BTreeSet::from_iter(lasts.map(|last| &last.worker));
-    workers.iter().all(|worker| here.contains(worker))
+    let here = BTreeSet::from_iter(lasts.clone().map(|last| &last.worker));
+    workers
+        .iter()
+        .chain(lasts.take(1).flat_map(|last| last.members.names()))
+        .all(|worker| here.contains(worker))
 }
 
 /// Of the machines' last launches, those that could release epochs without them.

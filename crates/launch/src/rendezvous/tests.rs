@@ -22,6 +22,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
     let own = |number| if number == 0 { [127, 0, 1, 1] } else { [10, 0, 0, number as u8] };
     Arrival {
         record: None,
+        replaces: false,
         has_manifest: false,
         incarnation: number,
         share_port: None,

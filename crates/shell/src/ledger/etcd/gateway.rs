@@ -84,13 +84,17 @@ impl Gateway {
     }
 
     /// Whether every member's machine answers that nothing listens there.
-    pub fn is_refused_by_all(&self) -> bool {
+    pub fn is_refused_by_all(&self, may_be_local: bool) -> bool {
         let refuses = |address| {
             TcpStream::connect_timeout(&address, CONNECT_WITHIN)
                 .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
         };
         let addresses = |member: &String| Url::parse(member).ok()?.socket_addrs(|| None).ok();
-        self.members.iter().all(|member| addresses(member).into_iter().flatten().any(refuses))
+        self.members.iter().all(|member| match addresses(member).unwrap_or_default() {
+            // Those all stand for one machine, which may lack one of the families.
+            all if all.iter().all(|it| it.ip().is_loopback()) => may_be_local && all.into_iter().any(refuses),
+            all => all.into_iter().all(refuses),
+        })
     }
 
     /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,
