@@ -479,6 +479,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
+- [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
 - [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
 - [Links let held-out files into training](bug-links-let-held-out-files-in.md)

@@ -1,5 +1,6 @@
 """Jobs over IP multicast: on loopback, and on real bridges in network namespaces. No speed is judged."""
 
+import itertools
 import json
 import socket
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, assert_whole, wait_until, write_corpus
+from launches import train
 
 FABRIC_JOB = Path(__file__).parents[1] / "benchmarks" / "fabric_job.py"
 JOB = ["--workers", "12", "--samples", "720", "--sample-size", "30000"]
@@ -117,3 +119,23 @@ def test_running_nodes_follow_a_new_master_to_other_settings(tmp_path):
             # The next epoch's stream may be over already, so this is a jump.
             assert_whole(cluster.epoch(10 * epoch), corpus)
             assert bool(cluster.status()["link"]["multicast"]) == bool(flags)
+
+
+@pytest.mark.parametrize("host", ["a", "b"], ids=["the sender's", "a worker's"])
+def test_multicast_returns_after_an_interface_is_made_anew(network, corpus, host):
+    def datagrams_read_by_b():
+        table = Path(f"/proc/{network.holders['b'].pid}/net/snmp").read_text()
+        return int(table.rsplit("\nUdp: ", 1)[1].split()[0])
+
+    def a_jump_comes_by_multicast():
+        before = datagrams_read_by_b()
+        train(machines, next(epochs), corpus)
+        return datagrams_read_by_b() > before
+
+    epochs = itertools.count(0, 10)
+    machines = network.launch("ab", "--transport", "multicast", "--senders", 1, "--spare", 0)
+    assert a_jump_comes_by_multicast()
+    network.sh(host, "ip link delete eth0")
+    network.plug_in(host)
+    train(machines, next(epochs), corpus)
+    wait_until(a_jump_comes_by_multicast, "multicast is back")

@@ -32,11 +32,15 @@ class Network:
         if host not in self.holders:
             self.set_names(host)
             self.holders[host] = self._hold([*self.prefix(None), "unshare", "--net", "--uts", "--mount"])
-            self.sh(None, f"ip link add to-{host} type veth peer eth0 netns {self.holders[host].pid}")
-            self.sh(None, f"ip link set to-{host} master br0 up")
             self.sh(host, f"hostname {host}; mount --bind hosts-{host} /etc/hosts; ip link set lo up")
-            self.sh(host, f"ip addr add {self.address(host)}/24 dev eth0; ip link set eth0 up")
+            self.plug_in(host)
         return [*enter, str(self.holders[host].pid), "--uts", "--mount", f"--wd={self.site.folder}"]
+
+    def plug_in(self, host: str) -> None:
+        """Gives the host a new interface, always with the same addresses."""
+        peer = f"eth0 address 02:00:00:00:00:0{host} netns {self.holders[host].pid}"
+        self.sh(None, f"ip link add to-{host} type veth peer {peer}; ip link set to-{host} master br0 up")
+        self.sh(host, f"ip addr add {self.address(host)}/24 dev eth0; ip link set eth0 up")
 
     def sh(self, host: str | None, line: str) -> None:
         subprocess.run([*self.prefix(host), "sh", "-ec", f"PATH=$PATH:/usr/sbin:/sbin; {line}"], check=True)

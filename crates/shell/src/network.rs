@@ -74,6 +74,8 @@ pub struct Network {
     multicast: Option<MulticastLink>,
     /// What that was opened as.
     multicast_socket: Option<MulticastSocket>,
+    /// Where that last succeeded.
+    multicast_interface: Option<Interface>,
     outlet: Arc<MulticastOutlet>,
     interface_options: InterfaceOptions,
     /// Of the master that the node follows. By default, workers are reached the same way.
@@ -118,6 +120,7 @@ impl Network {
             links: Links::new(waker.clone()),
             multicast: None,
             multicast_socket: None,
+            multicast_interface: None,
             outlet: Arc::default(),
             interface_options: InterfaceOptions::default(),
             master_host: None,
@@ -347,6 +350,7 @@ impl Network {
                     format_args!("cannot listen for workers at a new address: {error}"),
                 );
             }
+            self.follow_new_interface(machine, now);
         }
         for (link, listening) in std::mem::take(&mut self.listening) {
             machine.receive(now, link, message::encode(&listening).slice(LENGTH_BYTES..), &mut self.out);
@@ -480,13 +484,35 @@ impl Network {
         Ok(())
     }
 
+    /// Multicast sockets do not outlive their interface. A sender's are opened again, and a worker is told to join again.
+    fn follow_new_interface(&mut self, machine: &mut dyn Machine, now: Time) {
+        let (Some(multicast), Some(old)) = (&self.multicast, &self.multicast_interface) else { return };
+        if !self.own_interface().is_ok_and(|it| it.replaces(old)) {
+            return;
+        }
+        let link = multicast.id;
+        if let Some(socket @ MulticastSocket::Send { .. }) = self.multicast_socket.clone() {
+            match self.open_multicast(link, socket) {
+                Ok(opened) => self.multicast = Some(opened),
+                Err(error) => self.warn_now_and_then(now, format_args!("cannot send multicast yet: {error}")),
+            }
+        } else {
+            self.multicast = None;
+            machine.closed(now, link, &mut self.out);
+        }
+    }
+
+    fn own_interface(&self) -> io::Result<Interface> {
+        match &self.interface_options.interface {
+            Some(name) => Interface::named(name),
+            None => Interface::with_address(self.own_address()?),
+        }
+    }
+
     fn open_multicast(&mut self, link: LinkId, socket: MulticastSocket) -> io::Result<MulticastLink> {
-        let interface = match &self.interface_options.interface {
-            Some(name) => Interface::named(name)?,
-            None => Interface::with_address(self.own_address()?)?,
-        };
+        let interface = self.own_interface()?;
         self.security.permit((interface.address, 0).into())?;
-        match socket {
+        let opened = match socket {
             MulticastSocket::Send { port, ttl, group } => {
                 let address = self.listen_for_workers()?;
                 MulticastLink::sending(
@@ -499,9 +525,10 @@ impl Network {
                 )
             }
             MulticastSocket::Receive { port, groups, receiver } => {
-                MulticastLink::joining(link, interface, (groups, port, receiver), self.waker())
+                MulticastLink::joining(link, interface.clone(), (groups, port, receiver), self.waker())
             }
-        }
+        };
+        opened.inspect(|_| self.multicast_interface = Some(interface))
     }
 
     /// The master's link has small packets, so if that has held, the node was not simply cut off.

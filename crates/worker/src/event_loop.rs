@@ -554,7 +554,7 @@ impl Machine for Worker {
             put_off.push(Event::Closed(link));
         } else if self.master.is(link) {
             self.master.closed(now, link);
-        } else if self.receiver.transport.has(link) {
+        } else if self.receiver.transport.has(link) || self.receiver.transport.is_multicast(link) {
             self.receiver.transport.closed(now, link);
         } else {
             self.receiver.peers.closed(now, link);

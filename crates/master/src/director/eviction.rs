@@ -6,20 +6,26 @@ use std::{mem, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
+use reshuffle_wire::cadence::Cadence;
 
 use super::{Director, callers::WorkerSlot};
 use crate::advice::removal_command;
+
+/// A lull lasts until a worker has surely dialled anew, and so much longer for a queue to drain and a handshake.
+const LULL_OUTLASTS_A_CALL_BY: Duration = Duration::from_secs(4);
 
 pub struct Eviction {
     /// `--evict-after`.
     pub after: Duration,
     /// When silence was last counted.
     had_quorum: bool,
+    /// As of then.
+    pub is_in_a_lull: bool,
 }
 
 impl Eviction {
     pub fn new(after: Duration) -> Self {
-        Self { after, had_quorum: false }
+        Self { after, had_quorum: false, is_in_a_lull: false }
     }
 
     fn is_due(&self, now: Time, slot: &WorkerSlot) -> bool {
@@ -77,6 +83,18 @@ impl Director {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
             }
         }
+        self.eviction.is_in_a_lull = self.wants_a_lull(now);
+    }
+
+    /// Whether multicast should all but stop, because a member is about to be evicted. Datagrams do not yield, so they
+    /// may have kept its port too full for any connection.
+    fn wants_a_lull(&self, now: Time) -> bool {
+        let call = Cadence::from(self.state.roster.members.count()).give_up_after(u32::MAX);
+        let Eviction { after, had_quorum, .. } = self.eviction;
+        let lull = after.saturating_sub(call + LULL_OUTLASTS_A_CALL_BY)..after;
+        self.log.link.multicast.is_some()
+            && had_quorum
+            && self.members().any(|(_, slot)| lull.contains(&slot.silence) && slot.is_gone(now))
     }
 
     /// Whether each member that is to stay among these is heard, or overdue.

@@ -15,6 +15,9 @@ use super::{
 };
 use crate::council::Council;
 
+/// Of all senders together. The slowest port that is promised to work takes twice as much.
+const LULL_BITS_PER_SECOND: u64 = 50_000;
+
 impl Director {
     /// Every node's link, with what it has carried.
     pub(super) fn links_told(&mut self) -> impl Iterator<Item = (LinkId, &mut Told)> {
@@ -88,12 +91,14 @@ impl Director {
         let (state, mut orders) = (&self.state, Vec::new());
         let (serial, epoch) = (state.open_serial(), goal.map(|goal| goal.epoch));
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
+        let lull = self.eviction.is_in_a_lull.then(|| LULL_BITS_PER_SECOND.div_ceil(relays.max(1).into()));
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| node.told.welcome) {
             let (told, is_sender) = (&mut node.told, matches!(node.kind, NodeKind::Sender(_)));
             if is_sender && uses_relays {
                 orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
             }
-            let bits_per_second = self.log.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
+            let share = self.log.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
+            let bits_per_second = share.into_iter().chain(lull).min();
             let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays };
             if is_sender != uses_relays && told.assignment.replace(assignment) != Some(assignment) {
                 orders.push((link, Order::RelayAssignment(assignment)));

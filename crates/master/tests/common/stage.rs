@@ -79,6 +79,13 @@ impl Stage {
         }
     }
 
+    /// Forgets all that the master has sent so far.
+    pub fn take_orders_to(&mut self, to: LinkId) -> Vec<Order> {
+        let orders = self.orders_to(to).collect();
+        self.out.actions.drain(..std::mem::take(&mut self.seen));
+        orders
+    }
+
     pub fn orders_to(&self, to: LinkId) -> impl Iterator<Item = Order> {
         self.out
             .actions

@@ -150,7 +150,7 @@ impl MulticastTransport {
                 self.links.expect_workers(now);
             }
             Ok(SocketReport::Sending { address, .. }) => {
-                tracing::info!(address, "sending by multicast from a new address");
+                tracing::info!(address, "sending by multicast from a new address or interface");
                 self.open = self.open.take().map(|open| Open { address, ..open });
                 self.departures.count_all_as_sent();
                 self.links.expect_workers(now);

@@ -11,6 +11,8 @@ use socket2::{Domain, Socket, Type};
 pub struct Interface {
     pub name: String,
     pub address: Ipv4Addr,
+    /// The kernel ties sockets and memberships to this.
+    index: Option<u32>,
 }
 
 impl Interface {
@@ -28,9 +30,14 @@ impl Interface {
         Self::all().ok()?.find(|interface| !interface.address.is_loopback())
     }
 
+    /// Whether it has taken the place of the other, as when a driver is reloaded or a bond is rebuilt.
+    pub fn replaces(&self, old: &Self) -> bool {
+        self.index != old.index && (self.name == old.name || self.address == old.address)
+    }
+
     fn all() -> io::Result<impl Iterator<Item = Self>> {
         Ok(if_addrs::get_if_addrs()?.into_iter().filter_map(|interface| match interface.ip() {
-            IpAddr::V4(address) => Some(Self { name: interface.name, address }),
+            IpAddr::V4(address) => Some(Self { name: interface.name, address, index: interface.index }),
             IpAddr::V6(_) => None,
         }))
     }

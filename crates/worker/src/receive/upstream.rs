@@ -207,7 +207,10 @@ impl Upstream {
     }
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
-        self.links.closed(now, link);
+        match self.member.as_mut().filter(|member| member.link() == Some(link)) {
+            Some(member) => member.closed(now),
+            None => _ = self.links.closed(now, link),
+        }
     }
 
     /// Hangs up on the senders that have lost datagrams to repair, since a request cannot be taken back otherwise.

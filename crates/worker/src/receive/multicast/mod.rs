@@ -92,6 +92,11 @@ impl GroupMember {
         }
     }
 
+    /// Its interface has gone, and the memberships with it.
+    pub fn closed(&mut self, now: Time) {
+        self.socket = Socket::Closed { join_at: now };
+    }
+
     pub fn has_joined(&self) -> bool {
         matches!(self.socket, Socket::Joined(_))
     }
