@@ -6,11 +6,13 @@
 
 **Cause.** It compared paths alone, and only with sources of the same name or the very same place. The master let an addition of another name overtake it.
 
-**Fix.** `corpus/src/index/overlap.rs` compares the place with every source. A file is known by its place, through links; by its path and samples, in a folder where most namesakes agree; and by its samples alone, if it is a shard or was dropped. A needed file that has changed or gone refuses the addition, since its rows may have been merged into new files. Any addition overtakes another, whose command then begins again.
+**Fix.** `corpus/src/index/overlap/` compares the place with every source. A file is left out if it is the job's by its place, through links; if it is a copy of a shard, read as the job read its own; if it lies in a whole copy of a folder; or if it has only dropped bytes. Each kind but the first gets a warning. A part of a folder, or a tar that seems repacked, is refused until a flag settles it. A needed file that has changed or gone refuses the addition, since its rows may have been merged into new files. Any addition overtakes another, whose command then begins again.
 
 Two simpler rules fail. Contents alone would leave out label files that are alike by chance. Places alone miss a job that runs on a copy, since no record says where it began.
 
-Not noticed: rows that were rewritten into other shards while the originals stay, and a copy of a loose file under another name, unless it was dropped. Additions of 0.3.0 are made again by their old rule, and the digest decides.
+The first fix guessed, and a tester of it showed what that cost. It let a majority of namesakes, a shared link target or one dropped file stand for a copy, and so left out new labels in silence, or refused unrelated datasets for good. Contents that repeat within a source now count for nothing. That tester also showed that a launch refused a once-empty shard after it was added, and that an addition was made again by today's drops. The last seven tests of the file cover these.
+
+Not noticed: rows that were rewritten into other shards while the originals stay, and a copy of a loose file that was not dropped, if it has another name or most namesakes around it differ. Additions of 0.3.0 are made again by their old rule, and the digest decides.
 
 **Test.** `test_no_file_comes_twice_and_no_dropped_one_returns`, the three after it, and `test_an_addition_that_another_overtakes_is_worked_out_again`, in `tests/test_additions.py`.
 

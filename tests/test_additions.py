@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, write_corpus
+from cluster import PATIENCE_S, Cluster, write_corpus
 from recipes import command, read, refusal
+from test_bad_files import tar_of
 from test_corpus_changes import change
 from test_corpus_lists import write
 from web_store import serving
@@ -190,9 +191,12 @@ def test_a_mixtures_manifest_may_not_lie_inside_a_source(folder):
     assert "inside the corpus" in line
 
 
-def test_an_addition_that_another_overtakes_is_worked_out_again(up, folder):
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_an_addition_that_another_overtakes_is_worked_out_again(up, folder, is_pinned):
     write(folder, {"a/0.jsonl": rows(0), "b/0.jsonl": rows(8), "b/1.jsonl": rows(16)})
-    job = up(1, "--readers", 2, corpus=folder / "a")
+    command("index", folder / "a", "--manifest", folder / "job").check_returncode()
+    job = up(1, "--readers", 2, *["--manifest", folder / "job"] * is_pinned, corpus=folder / "a")
+    job.epoch(0)
     has_begun, may_end = threading.Event(), threading.Event()
 
     def hold(request):
@@ -215,3 +219,99 @@ def test_a_source_with_the_jobs_classes_at_another_depth_is_refused(up, folder):
     job = up(1, "--readers", 1, "--source", f"a={folder}/a", "--validation", "a/val")
     assert "no labels" in refusal("corpus", job.run, "add", f"b={folder}/b/train")
     assert len(read(job, change(job, "add", f"b={folder}/b"))) == 4
+
+
+@pytest.mark.parametrize("place", ["a", "b"])
+@pytest.mark.parametrize("are_links", [False, True])
+def test_new_labels_are_added_though_the_job_has_or_has_dropped_their_like(up, folder, place, are_links):
+    def save(place, numbers, ending):
+        for number in numbers:
+            write(folder, {f"{place}/{number}/video.{ending}": f"{ending}{number}".encode(), "blob": b"1"})
+            for name in ["label", "camera"]:
+                label = folder / f"{place}/{number}/{name}"
+                label.symlink_to(folder / "blob") if are_links else label.write_bytes(b"1")
+
+    save("a", range(4), "mp4")
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, "a/0/label")
+    save(place, range(4) if place == "b" else range(4, 8), "mkv")
+    assert len(read(job, change(job, "add", f"{place}={folder / place}"))) == 23
+
+
+def test_a_copy_of_a_folder_is_named_and_left_out_and_a_part_of_one_is_for_the_user_to_settle(up, folder):
+    write(folder, {f"a/{name}": name.encode() for name in ["cat/x", "cat/y", "dog/x", "dog/z"]})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    shutil.copytree(folder / "a/cat", folder / "a/backup")
+    write(folder, {"a/wolf/z": b"dog/z"})
+    assert "wolf/z may be a copy" in refusal("corpus", job.run, "add", f"a={folder}/a")
+    assert (
+        "backup/x are left out"
+        in command("corpus", job.run, "add", f"a={folder}/a", "--train-on", "z").stderr
+    )
+    assert [*dict(read(job, 0))] == ["a/cat/x", "a/cat/y", "a/dog/x", "a/dog/z", "a/wolf/z"]
+
+
+@pytest.mark.parametrize(("place", "flags"), [("day=1", []), ("day1", ["--columns", "id"])])
+def test_a_copy_of_a_shard_is_known_though_it_would_give_other_rows(up, folder, place, flags):
+    pandas = pytest.importorskip("pandas")
+    for path, numbers in [(f"a/{place}/old.parquet", [0, 1]), ("b/new.parquet", [2, 3])]:
+        (folder / path).parent.mkdir(parents=True)
+        pandas.DataFrame({"id": numbers, "text": ["x", "y"]}).to_parquet(folder / path)
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    shutil.copy(folder / f"a/{place}/old.parquet", folder / "b")
+    assert ids(job, change(job, "add", f"b={folder}/b", *flags)) == [0, 1, 2, 3]
+
+
+def test_a_dropped_tar_does_not_return_once_it_is_gzipped(up, folder):
+    shards = {f"{name}.tar": tar_of({f"{name}{it}.jpg": b"image" for it in "xy"}) for name in ["bad", "good"]}
+    write(folder, shards)
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    drop(job, "a/bad.tar/badx", "a/bad.tar/bady")
+    (folder / "bad.tar").unlink()
+    write(folder, {"bad.tar.gz": gzip.compress(shards["bad.tar"])})
+    assert "bad.tar.gz may be a copy" in refusal("corpus", job.run, "add", f"a={folder}")
+
+
+def test_an_addition_is_made_again_by_the_drops_that_came_before_it(up, folder):
+    write(folder, {"x.jpg": b"x", "x.cls": b"1", "y.jpg": b"y"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    drop(job, "a/x.jpg")
+    write(folder, {"copy.jpg": b"x", "z.jpg": b"z", "z.cls": b"1"})
+    change(job, "add", f"a={folder}")
+    drop(job, "a/x.cls")
+    forget_added_manifests(job)
+    assert samples(job, 0) == [b"1", b"y", b"z"]
+    assert samples(job, change(job, "add", f"a={folder}", "--train-on", "copy.jpg")) == [
+        b"1",
+        b"x",
+        b"y",
+        b"z",
+    ]
+
+
+def test_a_job_resumes_after_it_has_added_a_shard_that_was_empty_at_first(tmp_path, folder):
+    write(folder, {"a.jsonl": rows(0), "b.jsonl": b""})
+    line = [None, tmp_path / "run", 1, "--readers", 2, "--source", f"web={folder}"]
+    with Cluster(*line) as job:
+        write(folder, {"b.jsonl": rows(8)})
+        change(job, "add", f"web={folder}")
+    with Cluster(*line) as job:
+        assert ids(job, 1) == [*range(16)]
+
+
+def test_a_typed_format_auto_is_a_format_of_its_own(up, folder):
+    write(folder, {"a/x.bin": b"ab" * 8, "b/y.txt": b"text" * 8})
+    job = up(
+        1,
+        "--readers",
+        1,
+        "--source",
+        f"a={folder}/a",
+        "--format",
+        "tokens",
+        "--window",
+        8,
+        "--token-bytes",
+        2,
+    )
+    assert samples(job, change(job, "add", f"b={folder}/b", "--format", "auto")) == [b"ab" * 8, b"text" * 8]

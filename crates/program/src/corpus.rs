@@ -29,8 +29,8 @@ pub struct SelectionFlags {
     #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
     source: Vec<NamedSource>,
     /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
-    /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source
-    #[arg(long, default_value = "auto", value_parser = format_of_source)]
+    /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source [default: auto]
+    #[arg(long, value_parser = format_of_source)]
     format: Vec<(Option<String>, Format)>,
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
@@ -104,9 +104,14 @@ impl SelectionFlags {
         Ok(flags.with_formats(vec![source.clone()])?[0].format)
     }
 
+    /// The `--format` that names no source, if one is given.
+    pub fn general_format(&self) -> Option<Format> {
+        self.format.iter().find(|(name, _)| name.is_none()).map(|it| it.1)
+    }
+
     pub fn of(&self, location: &Location) -> CorpusSpec {
         let selection = Selection {
-            format: self.format.iter().find(|(name, _)| name.is_none()).map_or(Format::Auto, |it| it.1),
+            format: self.general_format().unwrap_or_default(),
             exclude: self.exclude.iter().cloned().collect(),
             validation: self.validation.iter().cloned().collect(),
             columns: self.columns.iter().cloned().collect(),

@@ -70,15 +70,28 @@ impl JobManifests {
         if let Some(found) = cached.or_else(kept) {
             return Ok(found);
         }
-        let mut sources = self.sources_beside(spec, name, &corpus.location);
-        sources.retain(|(number, _)| addition.extends.contains(number));
         let options = IndexOptions {
             has_begun: true,
             inherited: corpus.selection.validation.clone(),
             ..corpus.index_options()
         };
-        adding(corpus, options, sources, |it| it.index_again(addition.digest, addition.samples))?
-            .with_context(|| format!("{} has other samples than were added; put them back", corpus.location))
+        // It left out what had been dropped by then, and no record says which drops those were.
+        let (mut then, mut tried, mut outcome) = (spec.clone(), BTreeSet::new(), Ok(None));
+        loop {
+            let mut sources = self.sources_beside(&then, name, &corpus.location);
+            sources.retain(|(number, _)| addition.extends.contains(number));
+            if tried.insert(sources.iter().map(|it| it.1.dropped.len()).sum::<usize>()) {
+                outcome = adding(corpus, options.clone(), sources, |it| {
+                    it.index_again(addition.digest, addition.samples)
+                });
+            }
+            if matches!(outcome, Ok(Some(_))) || then.grid.as_mut().and_then(|it| it.removals.pop()).is_none()
+            {
+                return outcome?.with_context(|| {
+                    format!("{} has other samples than were added; put them back", corpus.location)
+                });
+            }
+        }
     }
 
     /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.

@@ -44,7 +44,7 @@ impl AddedFlags {
         let mut source = source.clone();
         source.format = flags.format_for(&source, has)?;
         let is_of_its_own_kind =
-            source.format.is_some() || ![Format::Auto, of_the_job.format].contains(&given.selection.format);
+            source.format.is_some() || flags.general_format().is_some_and(|it| it != of_the_job.format);
         let earlier = match follows.and_then(|it| job.of_sources().nth(it)) {
             Some(manifest) => manifest.selection(),
             None => source.selection(&passed_on(of_the_job.clone(), is_of_its_own_kind), has, true),

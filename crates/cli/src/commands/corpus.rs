@@ -185,7 +185,11 @@ impl Args {
             CorpusChange::Add { name: name.into(), weight, sizes, addition, sources_before: sources.len() };
         let after = job.spec.changed(&change, None)?;
         self.accept_the_keeping(job, &after).map_err(|line| anyhow!("nothing was added, since {line}"))?;
-        rule_out_a_twin(&job.status, &after)?;
+        if let Err(error) = rule_out_a_twin(&job.status, &after) {
+            let now = self.run.ask(&ToMaster::AskStatus)?.spec;
+            ensure!(now.is_none_or(|it| it.additions() == job.spec.additions()), GridError::Overtaken);
+            return Err(error);
+        }
         if let Some(place) = own_place(&job.status) {
             job.manifests.keep_beside(&place, Some(&manifest)).context("nothing was added")?;
         }

@@ -15,7 +15,7 @@ const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Partitioning(Vec<(String, bool)>);
 
-#[derive(Serialize)]
+#[derive(PartialEq, Serialize)]
 pub enum PartitionValue {
     Null,
     Integer(i32),

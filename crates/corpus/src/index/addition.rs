@@ -4,10 +4,12 @@
 //! The files that the job lacks are then cut out of that manifest.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
+
+use rustc_hash::FxHashSet;
 
 use super::{
     files::Indexing,
@@ -62,15 +64,18 @@ impl Adding<'_> {
                 ));
             }
             self.refuse_other_types(offer)?;
-            let is_unknown = |path: &&Vec<u8>| overlaps.iter().all(|it| !it.1.known.contains(*path));
-            if let Some(first) =
-                offer.files.keys().filter(|it| !new.contains_key(*it)).filter(is_unknown).min()
-            {
-                let name = offer.source.name(first);
-                tracing::warn!("a job's validation split cannot grow, so files such as {name} are left out");
+            let train_on = Filter::new("--train-on", &offer.indexed.selection.train_on)?;
+            let doubtful = overlaps.iter().flat_map(|it| &it.1.doubtful);
+            if let Some(path) = doubtful.filter(|it| new.contains_key(*it) && !train_on.matches(it)).min() {
+                return Err(CorpusError::unusable(
+                    offer.source.name(path),
+                    "may be a copy of a file of the job's, so nothing was added",
+                    "leave such files out with --exclude GLOB, or name them in --train-on GLOB if they are new samples",
+                ));
             }
+            say_what_is_left_out(offer, &new, &overlaps);
             let draft = self.cut_out(whole, offer.indexed, new)?;
-            let related = overlaps.iter().filter(|(_, it)| it.shares_a_place || !it.known.is_empty());
+            let related = overlaps.iter().filter(|(_, it)| it.shares_a_place || it.taken().next().is_some());
             Ok(NewFiles {
                 manifest: draft.map(|it| self.keep(&it)).transpose()?,
                 extends: related.map(|it| it.0).collect(),
@@ -105,7 +110,7 @@ impl Adding<'_> {
         match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
                 let files = &IndexedFile::all_in(&whole, indexed)?;
-                work(&whole, Some(Offer { source: &*source, indexed, files }))
+                work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files }))
             }
             _ => work(&whole, None),
         }
@@ -125,7 +130,7 @@ impl Adding<'_> {
         let (mut new, mut overlaps) = (training_files(offer)?, Vec::new());
         for (number, source) in self.sources {
             let overlap = Overlap::of(source, offer)?;
-            overlap.known.iter().chain(&overlap.held_out).for_each(|path| _ = new.remove(path));
+            overlap.taken().chain(&overlap.held_out).for_each(|path| _ = new.remove(path));
             overlaps.push((*number, overlap));
         }
         Ok((new, overlaps))
@@ -207,6 +212,28 @@ impl Adding<'_> {
         let path = (self.path_for)(draft.digest());
         fs::rename(draft.path(), &path).map_err(CorpusError::writing(&path))?;
         Manifest::open(&path)
+    }
+}
+
+/// Of all files but the job's own.
+fn say_what_is_left_out(offer: Offer, new: &ByPath, overlaps: &[(usize, Overlap)]) {
+    let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
+    for path in offer.files.keys().filter(|it| !new.contains_key(*it)) {
+        let is_in =
+            |set: fn(&Overlap) -> &FxHashSet<Vec<u8>>| overlaps.iter().any(|it| set(&it.1).contains(path));
+        let reason = match () {
+            () if is_in(|it| &it.known) => continue,
+            () if is_in(|it| &it.copies) => "the job has the same shards or folders",
+            () if is_in(|it| &it.dropped) => {
+                "the job has dropped the same bytes, and no --train-on names them"
+            }
+            () => "a job's validation split cannot grow",
+        };
+        reasons.entry(reason).or_default().insert(path);
+    }
+    for (reason, paths) in reasons {
+        let first = paths.first().map(|it| offer.source.name(it)).unwrap_or_default();
+        tracing::warn!("{reason}, so files such as {first} are left out ({} in all)", paths.len());
     }
 }
 

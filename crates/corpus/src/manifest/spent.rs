@@ -22,11 +22,13 @@ impl Manifest {
             let own = Vec::from_iter(
                 dropped.iter().filter(|it| ids.contains(&it.0)).map(|it| SampleId(it.0 - first)),
             );
-            let allowance = Allowance {
-                spent_files: source.files_of_only(&own)?,
-                has_grown: !job.additions().is_empty(),
-            };
-            _ = source.0.allowance.set(allowance);
+            let (mut spent_files, has_grown) = (source.files_of_only(&own)?, !job.additions().is_empty());
+            // An addition may have taken them once they had samples.
+            if let (Origin::Files(files), true) = (source.origin(), has_grown) {
+                let staged = files.staged.iter().filter(|it| it.copy.bytes == 0).map(|it| &it.file);
+                spent_files.extend(staged.chain(&files.without_samples).map(|it| it.path.clone()));
+            }
+            _ = source.0.allowance.set(Allowance { spent_files, has_grown });
             first = ids.end;
         }
         Ok(())

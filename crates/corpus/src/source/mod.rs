@@ -3,10 +3,12 @@
 mod folder;
 mod interface;
 mod objects;
+mod renamed;
 
 pub use folder::without_blocking;
 pub use interface::{File, Patience, Source, Stamp};
 pub use objects::{LoneObject, store_bytes, store_requests};
+pub use renamed::Renamed;
 
 use crate::{CorpusError, Location, Sources, Synthetic};
 

@@ -1,0 +1,181 @@
+//! Finds the job's files by their contents. Lone samples such as labels may be alike by chance, so one is left out only
+//! with its whole folder, or if it was dropped. What merely looks like a copy is for the user to settle.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Overlap, Pair};
+use crate::{
+    CorpusError, Manifest,
+    file_kind::{file_name, folder_of},
+    filter::Filter,
+    formats::Input,
+    hashing::{ByPath, IndexedFile},
+    manifest::{Tally, scan},
+    progress::ProgressMeter,
+    seal::seal,
+    source::{File, Renamed},
+};
+
+/// One of the job's folders, and one of the offer's. Each is empty or ends in a slash.
+type Folders<'a> = (&'a [u8], &'a [u8]);
+
+impl Pair<'_> {
+    pub(super) fn match_copies(&self, overlap: &mut Overlap) -> Result<(), CorpusError> {
+        let is_open = |it: &&IndexedFile| !it.samples.is_empty() && !overlap.known.contains(&it.file.path);
+        let open = Vec::from_iter(self.offer.files.values().filter(is_open));
+        let mut by_contents = FxHashMap::<Tally, Vec<_>>::default();
+        self.files.values().for_each(|it| by_contents.entry(it.samples).or_default().push(it));
+        let wanted = Filter::new(
+            "--train-on",
+            &(&self.offer.indexed.selection.train_on - &self.indexed.selection.train_on),
+        )?;
+        // For each pair, how many files agree in their path, and in contents that no other file of the source has.
+        let mut alike = BTreeMap::<Folders, usize>::from([((&b""[..], &b""[..]), 0)]);
+        for (offered, twins) in open.iter().filter_map(|it| Some((it, by_contents.get(&it.samples)?))) {
+            let path = &offered.file.path;
+            let is_dropped =
+                offered.file.stamp.bytes > 0 && twins.iter().all(|it| self.spent.contains(&it.file.path));
+            if offered.samples.count > 1 {
+                overlap.copies.insert(path.clone());
+            } else if is_dropped {
+                overlap.dropped.extend((!wanted.matches(path)).then(|| path.clone()));
+                continue;
+            }
+            if let [own] = twins[..] {
+                folders_above_a_shared_end(&own.file.path, path)
+                    .into_iter()
+                    .for_each(|it| *alike.entry(it).or_default() += 1);
+            }
+        }
+        self.match_folders(alike, overlap);
+        let shards = Vec::from_iter(
+            open.into_iter().filter(|it| it.samples.count > 1 && !overlap.copies.contains(&it.file.path)),
+        );
+        self.match_shards_read_otherwise(&shards, overlap)?;
+        self.match_repacked_tars(&shards, overlap)
+    }
+
+    fn match_folders(&self, alike: BTreeMap<Folders, usize>, overlap: &mut Overlap) {
+        let [ours, theirs] = [&self.files, self.offer.files].map(sorted);
+        for ((own_folder, folder), agreeing) in alike {
+            let (ours, theirs) = (under(&ours, own_folder), under(&theirs, folder));
+            let (fewer, start) =
+                if ours.len() < theirs.len() { (ours, own_folder.len()) } else { (theirs, folder.len()) };
+            let namesakes = Vec::from_iter(fewer.iter().filter_map(|it| {
+                let [own, offered] =
+                    [own_folder, folder].map(|above| [above, &it.file.path[start..]].concat());
+                self.files.get(&own).zip(self.offer.files.get(&offered))
+            }));
+            let is_needed = |own: &IndexedFile| !self.spent.contains(&own.file.path);
+            let needed = || namesakes.iter().filter(|(own, _)| is_needed(own));
+            let differing =
+                needed().filter(|(own, offered)| self.compare(own, offered) != Some(true)).count();
+            let is_whole = needed().count() > 0
+                && ours.iter().filter(|it| is_needed(it)).nth(needed().count()).is_none();
+            let paths = namesakes.iter().map(|(_, offered)| offered.file.path.clone());
+            if is_whole && differing == 0 {
+                overlap.copies.extend(paths);
+            } else if agreeing > differing {
+                overlap.doubtful.extend(paths);
+            }
+        }
+    }
+
+    /// A shard's rows also depend on its folder, its neighbours and the flags. So it is read as the job's own was.
+    fn match_shards_read_otherwise(
+        &self,
+        shards: &[&IndexedFile],
+        overlap: &mut Overlap,
+    ) -> Result<(), CorpusError> {
+        let (ours, theirs) = (self.indexed.partitioning(), self.offer.indexed.partitioning());
+        let [own_flags, flags] =
+            [self.indexed, self.offer.indexed].map(|it| (it.selection.within_a_file(), it.encoding));
+        let shape = |it: &IndexedFile| (it.file.stamp.bytes, it.samples.count);
+        let mut readings = FxHashMap::<_, BTreeMap<_, Vec<&IndexedFile>>>::default();
+        for own in self.files.values().filter(|it| it.copy.is_some()) {
+            let reading = (seal(&ours.values(&own.file.path), 0), own.note.conversion);
+            readings.entry(shape(own)).or_default().entry(reading).or_default().push(own);
+        }
+        for offered in shards {
+            let values = theirs.values(&offered.file.path);
+            let reading = (seal(&values, 0), offered.note.conversion);
+            for (own_reading, alike) in readings.get(&shape(offered)).into_iter().flatten() {
+                let own_values = ours.values(&alike[0].file.path);
+                let is_of_another_partition =
+                    values.iter().any(|it| own_values.iter().any(|own| own.0 == it.0 && own.1 != it.1));
+                if is_of_another_partition || (own_reading, &own_flags) == (&reading, &flags) {
+                    continue;
+                }
+                let source = Renamed { source: self.offer.source, file: &offered.file };
+                let file = File { path: alike[0].file.path.clone(), ..offered.file.clone() };
+                match IndexedFile::tally(
+                    Input::new(&source, &file, &ProgressMeter::new(&|_| {})),
+                    self.indexed.context(&ours),
+                ) {
+                    Ok(read) if alike.iter().any(|it| it.samples == read.samples) => {
+                        overlap.copies.insert(offered.file.path.clone());
+                        break;
+                    }
+                    Err(error) if error.is_transient() || error.is_denied() => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The samples of a compressed tar are stored compressed, so only their names and sizes can be compared.
+    fn match_repacked_tars(&self, shards: &[&IndexedFile], overlap: &mut Overlap) -> Result<(), CorpusError> {
+        let forms = FxHashSet::from_iter(self.files.values().map(|it| (it.samples.stems, it.copy.is_some())));
+        let repacked = Vec::from_iter(
+            shards
+                .iter()
+                .filter(|it| it.samples.stems > 0 && forms.contains(&(it.samples.stems, it.copy.is_none()))),
+        );
+        if !repacked.is_empty() {
+            let (ours, theirs) = (outlines(self.manifest)?, outlines(self.offer.manifest)?);
+            let ours =
+                BTreeSet::from_iter(self.files.iter().map(|(path, it)| (ours.get(path), it.copy.is_some())));
+            let same =
+                repacked.iter().filter(|it| ours.contains(&(theirs.get(&it.file.path), it.copy.is_none())));
+            overlap.doubtful.extend(same.map(|it| it.file.path.clone()));
+        }
+        Ok(())
+    }
+}
+
+/// For each file, a checksum of its samples' names and sizes.
+fn outlines(manifest: &Manifest) -> Result<FxHashMap<Vec<u8>, u128>, CorpusError> {
+    let mut outlines = FxHashMap::default();
+    for batch in scan(manifest) {
+        for (file, sample) in batch? {
+            *outlines.entry(file.path).or_default() ^=
+                twox_hash::XxHash3_128::oneshot(&seal(&(sample.name, sample.uncompressed_size), 0));
+        }
+    }
+    Ok(outlines)
+}
+
+/// Each pair of folders below which the two paths are the same.
+fn folders_above_a_shared_end<'a>(mut one: &'a [u8], mut other: &'a [u8]) -> Vec<Folders<'a>> {
+    let mut folders = Vec::new();
+    while !one.is_empty() && file_name(one) == file_name(other) {
+        let above = [one, other].map(folder_of);
+        folders.push(above.into());
+        [one, other] = above.map(|it| it.strip_suffix(b"/").unwrap_or(it));
+    }
+    folders
+}
+
+fn sorted(files: &ByPath) -> Vec<&IndexedFile> {
+    let mut files = Vec::from_iter(files.values());
+    files.sort_unstable_by_key(|it| &it.file.path);
+    files
+}
+
+fn under<'a>(sorted: &'a [&'a IndexedFile], folder: &[u8]) -> &'a [&'a IndexedFile] {
+    let rest = &sorted[sorted.partition_point(|it| &it.file.path[..] < folder)..];
+    &rest[..rest.partition_point(|it| it.file.path.starts_with(folder))]
+}
