@@ -488,6 +488,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
 - [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
 - [Lightning misread checkpoints of 0.1.0 and 0.2.0](bug-lightning-misread-old-checkpoints.md)
@@ -524,11 +525,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
 - [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)
+- [An unsealed record could use up a job's numbers](bug-unsealed-record-used-up-numbers.md)
 - [Change files that could not be read counted as none](bug-unread-change-files-counted-as-none.md)
 - [Unsealed records stalled an upgrade, or new credentials](bug-unsealed-records-stalled-an-upgrade.md)
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [Two tests whose premises failed now and then](two-tests-whose-premises-failed.md)
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
