@@ -11,3 +11,5 @@
 **Test.** `test_up_finds_the_changes_under_another_transport` and the three after it, in `tests/test_confirmed_changes.py`.
 
 **Cost.** One more small file for each change.
+
+`tests/test_lives.py` draws whole lives of jobs over these and the other fixes of changes. Under 0.3.0 nine of nine failed, eight of them by a drop that returned.

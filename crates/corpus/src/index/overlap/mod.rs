@@ -6,7 +6,7 @@ use std::{ffi::OsStr, iter, os::unix::ffi::OsStrExt, path::Path};
 
 use rayon::prelude::*;
 use reshuffle_plan::SampleId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Change, CorpusError, Location, Manifest,
@@ -103,7 +103,19 @@ impl Pair<'_> {
             .par_iter()
             .map(|(path, offered)| (path, offered, resolved(&[root, path].concat())))
             .collect();
+        let mut links = FxHashMap::<_, Vec<_>>::default();
+        for (path, own) in &self.files {
+            resolved(&[own_root, path].concat())
+                .into_iter()
+                .for_each(|it| links.entry(it).or_default().push(own));
+        }
         for (path, offered, target) in targets {
+            // Stores of blobs give all files with the same bytes one target, so two links prove nothing.
+            match (links.get(target.as_ref().unwrap_or(&[root, path].concat())).map(Vec::as_slice), &target) {
+                (Some([own, ..]), None) => self.note(own, offered, overlap),
+                (Some([_]), Some(_)) => overlap.doubtful.push(path.clone()),
+                _ => {}
+            }
             for place in iter::once([root, path].concat()).chain(target) {
                 let own_path = place.strip_prefix(own_root);
                 match own_path.and_then(|it| self.files.get(it)) {
