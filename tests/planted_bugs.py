@@ -104,7 +104,7 @@ BUGS = {
         ),
     ],
     "hand a slice over without asking a master what was dropped": [
-        ("worker/src/trainers/answers.rs", "|| waiter.ticket.is_some() =>", "=>"),
+        ("worker/src/trainers/answers.rs", "waiter.ticket.is_none().then_some(open)?", "open"),
     ],
     "pace only one copy of a repeated sample": [("sender/src/unicast.rs", "burst.to.listed().max(1)", "1")],
     "take the validation part out of the spare": [

@@ -263,6 +263,14 @@ pub fn folder_of(path: &[u8]) -> &[u8] {
     &path[..path.len() - file_name(path).len()]
 }
 
+/// img2dataset counts each shard's samples in such a file.
+pub const STATS_ENDING: &str = "_stats.json";
+
+/// Whether a listing may give this path though `--exclude` matches it.
+pub fn may_be_a_record(path: &[u8]) -> bool {
+    Sidecar::at_or_under(path).is_some() || path.ends_with(STATS_ENDING.as_bytes())
+}
+
 /// What follows the last dot of the file's name. Empty if it has none.
 pub fn extension(path: &[u8]) -> &[u8] {
     let name = file_name(path);

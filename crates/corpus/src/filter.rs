@@ -11,7 +11,7 @@ use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
 
 use crate::{
     CorpusError,
-    file_kind::{Sidecar, file_name},
+    file_kind::{STATS_ENDING, Sidecar, file_name},
     key::printable,
 };
 
@@ -92,6 +92,12 @@ impl Filter {
                 .iter()
                 .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
         };
+        if let Some(stem) = path.strip_suffix(STATS_ENDING.as_bytes()) {
+            // Like a list, it outlasts a glob for all JSON, but not one that is meant for it or for its folder.
+            let [json, shard] = [".json", ".tar"].map(|ending| [stem, ending.as_bytes()].concat());
+            let is_for_all_json = |it: &Pattern| it.matches_itself(&json) && !it.matches_itself(&shard);
+            return self.matches(path) && !self.patterns.iter().any(is_for_all_json);
+        }
         self.matches(path) && Sidecar::at_or_under(path).is_none_or(is_named)
     }
 

@@ -19,7 +19,10 @@ use super::{
 };
 use crate::{
     CorpusError, Format, IndexStage, Manifest, Selection,
-    file_kind::{FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_hold_many_samples},
+    file_kind::{
+        FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_be_a_record,
+        may_hold_many_samples,
+    },
     filter::Filter,
     key::printable,
     manifest::{Files, Findings, Origin},
@@ -87,7 +90,7 @@ impl<'a> Sieve<'a> {
 
     /// The listing lets through only such excluded paths as may be records.
     fn is_excluded(&self, path: &[u8]) -> bool {
-        Sidecar::at_or_under(path).is_some() && self.exclude.matches(path)
+        may_be_a_record(path) && self.exclude.matches(path)
     }
 
     pub fn excludes(&self, path: &[u8]) -> bool {

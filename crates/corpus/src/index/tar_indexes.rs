@@ -3,13 +3,11 @@
 use rustc_hash::FxHashSet;
 
 use crate::{
-    file_kind::{FileKind, Sidecar, file_name, folder_of, split_compression},
+    file_kind::{FileKind, STATS_ENDING, Sidecar, file_name, folder_of, split_compression},
     filter::Filter,
     source::File,
 };
 
-/// img2dataset counts each shard's samples in such a file.
-pub const STATS_ENDING: &str = "_stats.json";
 /// What Energon, DALI, img2dataset and checksum tools add to a tar shard's name or stem.
 const ENDINGS: [&str; 5] = [".idx", ".index", STATS_ENDING, ".md5", ".sha256"];
 /// What open_clip and Spark leave in a folder of shards.

@@ -18,7 +18,7 @@ use super::interface::{Companion, File, Source, Stamp};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
-    file_kind::{Sidecar, may_hold_many_samples},
+    file_kind::{Sidecar, may_be_a_record, may_hold_many_samples},
     filter::Filter,
 };
 
@@ -147,7 +147,7 @@ impl Folder {
                 .filter(|path| !filter.hides(path))
                 .try_for_each(|path| {
                     // What is excluded is looked into only for a record, and may be unreadable.
-                    let is_excluded = Sidecar::at_or_under(&path).is_some() && filter.matches(&path);
+                    let is_excluded = may_be_a_record(&path) && filter.matches(&path);
                     match self.walk(path, &above, filter, found) {
                         Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
                         walked => walked,

@@ -10,12 +10,11 @@ use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::FileKind,
-    filter::Filter,
-    formats::{Excluded, Exclusions, Input, UsualEnds},
+    formats::{Excluded, Exclusions, UsualEnds},
     hashing::IndexedFile,
-    index::tar_indexes::STATS_ENDING,
+    index::tar_indexes,
     parallel::on_threads,
-    source::{File, Source},
+    source::Source,
 };
 
 /// By a shard's path, its number of samples and the name of the list that gives it.
@@ -43,29 +42,17 @@ impl Counts {
         struct Stats {
             successes: u64,
         }
-        let is_judged = |shard: &&File| corpus.kind(&shard.path).is_shard() && !corpus.is_waived(&shard.path);
-        let listed: BTreeMap<_, _> = corpus.records.iter().map(|it| (&it.path, it)).collect();
-        // Like any list, they count under `--exclude '*.json'`, and not under a glob that names them.
-        let are_named = corpus.selection.exclude.iter().any(|glob| glob.ends_with(STATS_ENDING));
-        // Not the corpus's own filter, which would count a glob as used for a file that need not exist.
-        let hidden = Filter::new("--exclude", &corpus.selection.exclude)?;
-        let read = |input: Input| if_readable(input.read(0..input.file.stamp.bytes));
-        let shards = corpus.files.iter().filter(is_judged).filter_map(|shard| {
-            Some((shard, [shard.path.strip_suffix(b".tar")?, STATS_ENDING.as_bytes()].concat()))
-        });
-        let counts = on_threads(corpus.source.useful_concurrency(), shards.collect(), |(shard, path)| {
-            let json = match listed.get(&path) {
-                Some(file) => read(corpus.input(file))?,
-                None if are_named || !hidden.matches(&path) => None,
-                None => match corpus.source.companion(&path)? {
-                    Some((source, file)) => read(Input::new(&*source, &file, corpus.meter))?,
-                    None => None,
-                },
-            };
+        let is_judged = |shard: &Vec<u8>| {
+            corpus.file(shard).is_some() && corpus.kind(shard).is_shard() && !corpus.is_waived(shard)
+        };
+        let stats = corpus
+            .records
+            .iter()
+            .filter_map(|it| Some((it, tar_indexes::counted_by(&it.path).filter(is_judged)?)));
+        let counts = on_threads(corpus.source.useful_concurrency(), stats.collect(), |(file, shard)| {
+            let json = if_readable(corpus.input(file).read(0..file.stamp.bytes))?;
             let stats = json.and_then(|json| serde_json::from_slice::<Stats>(&json).ok());
-            Ok::<_, CorpusError>(
-                stats.map(|it| (shard.path.clone(), (it.successes, corpus.source.name(&path)))),
-            )
+            Ok::<_, CorpusError>(stats.map(|it| (shard, (it.successes, corpus.source.name(&file.path)))))
         })?;
         // A list may have been made after the shards were filtered.
         counts.into_iter().flatten().for_each(|(shard, count)| _ = self.0.entry(shard).or_insert(count));
