@@ -127,10 +127,11 @@ def test_drops_may_be_repeated_as_one(up, tmp_path, tail, is_released):
 
 @pytest.mark.parametrize("kind", ["dataset", "loader", "stateful", "stream"])
 def test_an_addition_that_is_repeated_for_another_epoch_refuses_a_count(up, tmp_path, kind):
-    first, second = start(up, tmp_path), start(up, tmp_path)
+    first = start(up, tmp_path)
+    second = up(1, "--source", f"web={tmp_path}/web", "--job", "changing", "--readers", 8, corpus=tmp_path)
     first.epoch(0)
     add(first)
-    add(second)
+    second.command("corpus", "add", f"news={tmp_path}/news", "--on-disks-only")
     state = read(first, kind, stop=SAMPLES + 5 if kind == "stream" else 5, epoch=1)[1]
     with pytest.raises(reshuffle.StateMismatch, match="another order"):
         read(second, kind, state, 1, epoch=1)
@@ -211,6 +212,33 @@ def test_the_guides_place_without_pytorch_holds_across_a_drop(up, tmp_path):
     drop(job, map(number_of, [*keys[:30], keys[81], keys[84], keys[85]]))
     part = job.epoch(0)["w0"]
     assert list(part.keys)[guide["start_at"](part, *place) :] == keys[86:]
+
+
+@pytest.mark.parametrize(("which", "repeated"), [(0, 0), (1, 5), (2, 15)])
+def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token(up, tmp_path, which, repeated):
+    def up_to_the_third(pairs):
+        held = []
+        for tokens, mark in pairs:
+            held += tokens
+            if tokens[0] // 10 not in order[:2]:
+                yield held, mark
+                held = []
+
+    def tokens_of(number):
+        return list(range(10 * number, 10 * number + 10))
+
+    def open_stream():
+        dataset = Dataset(job.socket("w0"), tail="uneven", transform=lambda key, _: tokens_of(number_of(key)))
+        return Stream(dataset, up_to_the_third, reshuffle.pack(15, 1))
+
+    order = read(job := start(up, tmp_path), "dataset", stop=2)[0]
+    (stream := open_stream()).commit(next(stream.marked())[1])
+    state = stream.state_dict()
+    drop(job, [order[which]])
+    (stream := open_stream()).load_state_dict(state)
+    owed = [it for it in list(chain(*map(tokens_of, order)))[15:] if it // 10 != order[which]]
+    assert [it for batch in islice(stream, 4) for it in batch[0]][repeated:] == owed[: 60 - repeated]
+    stream.close()
 
 
 def test_a_drop_moves_no_sample_of_a_state_of_0_3_0(up, tmp_path):
