@@ -472,6 +472,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Senders that lost the master overran the rate](bug-cut-off-senders-overran-the-rate.md)
 - [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
+- [Dropped rows stayed in unfinished copies, and in those with other columns](bug-dropped-rows-stayed-in-other-copies.md)
 - [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](bug-dropped-samples-stayed-staged.md)
 - [Eviction misjudged the disks](bug-eviction-misjudged-the-disks.md)

@@ -2,6 +2,7 @@
 
 import fcntl
 import gzip
+import json
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -112,6 +113,39 @@ def test_a_copy_that_is_made_again_is_erased_again(tmp_path, job, staging, gone)
     wait_until(lambda: all(worker["ready"] for worker in job.status()["workers"]), "the job is idle")
     (tmp_path / "whole").rename(copy)
     wait_until(lambda: not holders(staging, gone), "the new copy is erased")
+
+
+def test_an_unfinished_copy_goes_once_nobody_writes_it(tmp_path, job, staging, gone):
+    (copy,) = holders(staging, gone)
+    (other := staging / "other").mkdir()
+    with open(other / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        shutil.copy(copy, other / "0.unfinished")
+        change(job, *keys_to_drop(tmp_path))
+        assert len(read(job, 1)) == len(read(job, 2)) == 15
+        assert (other / "0.unfinished").exists()
+    wait_until(lambda: not (other / "0.unfinished").exists(), "the abandoned copy is gone")
+    assert not holders(staging, gone)
+
+
+def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags):
+    texts = [random.Random(number).randbytes(16).hex() for number in range(20)]
+    (folder / "x.jsonl").write_text("".join(json.dumps({"id": 0, "text": it}) + "\n" for it in texts))
+    (tmp_path / "keys").write_text("x.jsonl#3")
+    command("index", folder, "--columns", "text", *flags)
+    with Cluster(folder, tmp_path / "run", 2, "--readers", "2") as job:
+        read(job, 0)
+        change(job, "drop", "--keys", tmp_path / "keys")
+        assert len(read(job, 1)) == len(read(job, 2)) == 19
+        assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == [texts[3]]
+
+
+def test_a_copy_with_other_columns_is_erased(tmp_path, folder):
+    drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder)
+
+
+def test_a_copy_with_other_columns_is_erased_though_its_manifest_lies_elsewhere(tmp_path, folder):
+    drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, "--manifest", tmp_path / "manifest")
 
 
 def test_a_machine_that_no_longer_runs_the_sender_erases_its_copies(tmp_path, site, folder, job, gone):

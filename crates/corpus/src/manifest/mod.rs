@@ -16,7 +16,9 @@ mod write;
 pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};
-pub use paths::{default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path};
+pub use paths::{
+    default_manifest_path, default_staging_root, earlier_manifest_paths, manifest_cache, staging_path,
+};
 pub use read::Manifest;
 pub(crate) use read::batches_of_ids;
 pub(crate) use scan::scan;

@@ -31,7 +31,11 @@ pub fn earlier_manifest_paths(location: &Location, selection: &Selection) -> Vec
 }
 
 fn cached_manifest_path(location: &Location, selection: &Selection, version: u8) -> PathBuf {
-    cache().join("manifests").join(format!("{}.manifest", local_name(location, selection, version)))
+    manifest_cache().join(format!("{}.manifest", local_name(location, selection, version)))
+}
+
+pub fn manifest_cache() -> PathBuf {
+    cache().join("manifests")
 }
 
 /// The default of `--staging`.

@@ -14,7 +14,11 @@ use reshuffle_folder::{belongs_to_another_user, no_follow, refuse_planted};
 use reshuffle_plan::SampleId;
 use rustc_hash::FxHashMap;
 
-use super::{StagingFolder, folder::entries};
+use super::{
+    StagingFolder,
+    folder::{entries, is_unfinished},
+    other_columns::OtherColumns,
+};
 use crate::{CorpusError, Manifest, locate, manifest::Origin, source::File};
 
 /// Whoever keeps samples erased in a folder has a shared lock on this file there.
@@ -28,18 +32,23 @@ const TIMES_SETTLE_IN: Duration = Duration::from_secs(2);
 pub struct Erasure {
     /// By the name of the copy, which is the same in every folder.
     ranges: FxHashMap<OsString, Vec<Range<u64>>>,
+    other_columns: OtherColumns,
     clean_folders: FxHashMap<PathBuf, SystemTime>,
     clean_copies: FxHashMap<PathBuf, Version>,
     locks: FxHashMap<PathBuf, fs::File>,
 }
 
 /// A file's inode, and the time of its last change.
-type Version = (u64, i64, i64);
+pub(super) type Version = (u64, i64, i64);
+
+pub(super) fn version_of(path: &Path) -> io::Result<Version> {
+    fs::metadata(path).map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
 
 impl Erasure {
     /// Forgets its samples, and keeps its locks.
     pub fn clear(&mut self) {
-        (self.ranges, self.clean_folders, self.clean_copies) = Default::default();
+        (self.ranges, self.other_columns, self.clean_folders, self.clean_copies) = Default::default();
     }
 
     /// For one that is new, or has just been cleared.
@@ -52,7 +61,10 @@ impl Erasure {
         let place = entry.place.ok_or_else(|| manifest.damaged_at(sample))?;
         let file = File { path: entry.key[..place.path_bytes].into(), stamp: place.stamp };
         let name = match files.staged_file(&file.path) {
-            Some(staged) => anywhere.path_of(&staged.copy),
+            Some(staged) => {
+                self.other_columns.add(staged, &entry.key);
+                anywhere.path_of(&staged.copy)
+            }
             None => anywhere.mirror_of(&file),
         };
         let (ranges, end) = (self.ranges.entry(name.into()).or_default(), place.offset + entry.size);
@@ -67,6 +79,13 @@ impl Erasure {
     /// nothing has changed since the last time.
     pub fn sweep(&mut self, roots: &[PathBuf], on_progress: &dyn Fn()) -> Vec<CorpusError> {
         let mut errors = Vec::new();
+        if self.ranges.is_empty() {
+            return errors;
+        }
+        for (name, range) in self.other_columns.find_new(on_progress) {
+            self.ranges.entry(name).or_default().push(range);
+            (self.clean_folders, self.clean_copies) = Default::default();
+        }
         for folder in roots.iter().flat_map(|root| entries(root)) {
             if folder.is_dir()
                 && refuse_planted(&folder).is_ok()
@@ -91,10 +110,11 @@ impl Erasure {
             return Ok(());
         }
         let is_settled = changed_at.elapsed().is_ok_and(|it| it >= TIMES_SETTLE_IN);
-        let mut is_locked = false;
+        let (mut is_locked, mut has_unfinished) = (false, false);
         for entry in fs::read_dir(folder)? {
             on_progress();
             let name = entry?.file_name();
+            has_unfinished |= is_unfinished(Path::new(&name));
             let Some(ranges) = self.ranges.get(&name) else { continue };
             // Anew, since the folder may be a new one. Without the lock, other jobs only stage more often.
             if !std::mem::replace(&mut is_locked, true)
@@ -104,8 +124,7 @@ impl Erasure {
                 self.locks.insert(folder.into(), lock);
             }
             let path = folder.join(name);
-            let outcome = fs::metadata(&path).and_then(|found| {
-                let version = (found.ino(), found.ctime(), found.ctime_nsec());
+            let outcome = version_of(&path).and_then(|version| {
                 if self.clean_copies.get(&path) != Some(&version) {
                     erase(&path, ranges.iter().cloned(), on_progress)?;
                     self.clean_copies.insert(path.clone(), version);
@@ -114,7 +133,9 @@ impl Erasure {
             });
             errors.extend(unless_gone(outcome).err().map(CorpusError::writing(&path)));
         }
-        if is_settled && errors.len() == errors_before {
+        if has_unfinished {
+            StagingFolder::new(folder).remove_abandoned()?;
+        } else if is_settled && errors.len() == errors_before {
             self.clean_folders.insert(folder.into(), changed_at);
         }
         Ok(())

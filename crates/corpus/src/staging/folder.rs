@@ -107,10 +107,21 @@ impl StagingFolder {
     /// For making one copy, beside others who do so.
     pub fn lock_shared(&self, corpus: &Location) -> Result<LockedFolder<'_>, CorpusError> {
         self.create(corpus)?;
-        let lock =
-            no_follow().read(true).write(true).create(true).truncate(false).open(self.path.join("lock"));
-        let lock = lock.and_then(|lock| lock.lock_shared().map(|()| lock));
+        let lock = self.open_lock().and_then(|lock| lock.lock_shared().map(|()| lock));
         Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.path))? })
+    }
+
+    /// Clears away what processes that died left unfinished, unless somebody is staging here.
+    pub fn remove_abandoned(&self) -> io::Result<()> {
+        let lock = self.open_lock()?;
+        if lock.try_lock().is_err() {
+            return Ok(());
+        }
+        entries(&self.path).filter(|it| is_unfinished(it)).try_for_each(fs::remove_file)
+    }
+
+    fn open_lock(&self) -> io::Result<fs::File> {
+        no_follow().read(true).write(true).create(true).truncate(false).open(self.path.join("lock"))
     }
 
     fn create(&self, corpus: &Location) -> Result<(), CorpusError> {
@@ -189,6 +200,10 @@ impl LockedFolder<'_> {
             }
         }
     }
+}
+
+pub(super) fn is_unfinished(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == UNFINISHED_EXTENSION)
 }
 
 pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -7,6 +7,7 @@ mod aside;
 mod erasure;
 mod folder;
 mod mirror;
+mod other_columns;
 mod restore;
 mod writer;
 
