@@ -537,4 +537,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
+- [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
 - [Which job is this?](which-job-is-this.md)

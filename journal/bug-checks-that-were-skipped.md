@@ -15,3 +15,6 @@ So the top 32 bits of its fingerprint now say which checks were made. A new job 
 
 **Tests.** `test_the_validation_split_is_checked_like_the_rest`, `test_a_cached_mixture_does_not_waive_a_gap_for_a_new_job` and
 `test_a_cached_manifest_from_before_a_check_does_not_vouch_for_a_new_job` in `tests/test_corpus_checks.py`.
+
+**What it bred.** A tester of stores found that an Energon job of 0.3.0 with an excluded validation shard becomes another job on all-new disks, or under a blank master, and its checkpoint is refused.
+With no record in sight, that launch is the same as a new job over an old cache, which must not validate on the excluded shard. The refusal is loud and the old manifest is set aside, so the fix stays, and the changelog has the upgrade step.

@@ -47,6 +47,8 @@ def run(argv, log):
 @pytest.mark.timeout(LIMIT_S + 60)
 @each(bug for bug in BUGS if bug.is_script)
 def test_script(bug, tmp_path):
+    for name in set(re.findall(r"OLD_\d_\d_\d", bug.file.read_text())) - set(os.environ):
+        pytest.skip(f"set {name} to a folder with that release's `reshuffle` and `python`")
     argv = ["OMP_NUM_THREADS=1", f"PYTHON_EXEC={sys.executable}", "RESHUFFLE_ON_DISKS_ONLY=1", sys.executable]
     code, printed = run([*argv, "-B", "-u", bug.file], tmp_path / "log")
     # Python also exits with 1 if the script itself is broken.
