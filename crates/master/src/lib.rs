@@ -219,7 +219,11 @@ impl Master {
                     self.keeping.look_again();
                 }
                 Movement::WorkerLeft(link) => self.council.closed(link),
-                Movement::NodeCame { term_seen } => _ = self.council.hear_claimed_term(None, term_seen),
+                Movement::NodeCame { link, term_seen } => {
+                    if !self.council.approach_term(term_seen) {
+                        self.director.hang_up(now, link, out);
+                    }
+                }
             }
         }
         let term = self.council.term();

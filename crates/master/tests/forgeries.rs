@@ -2,11 +2,12 @@
 
 mod common;
 
-use common::{Job, change, named, spec};
+use common::{Job, Stage, change, named, spec};
 use reshuffle_master::{MasterConfig, Sealer};
+use reshuffle_node::LinkId;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{BallotNumber, Generation, Release, RoleInfo, Term, ToMaster},
+    control::{BallotNumber, Generation, LinkSettings, Order, Release, RoleInfo, Term, ToMaster},
     frame::Incarnation,
     record::{JobHolder, JobRecord},
 };
@@ -151,6 +152,18 @@ fn no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhe
         job.route(&[liar], Some(1));
         assert!(!job.leads(1));
     }
+}
+
+#[test]
+fn a_relay_that_is_many_terms_ahead_is_welcomed_once_the_master_has_caught_up() {
+    let (mut stage, term_seen) = (Stage::new(1, LinkSettings::default()), Term(200_000));
+    stage.greet_as_worker(LinkId(1), "w0");
+    let first_welcome = (2..10).map(LinkId).find_map(|link| {
+        let (name, role) = ("r0".into(), RoleInfo::Relay { address: "r".into() }.into());
+        stage.say(link, &ToMaster::Hello { job: None, term_seen, name, incarnation: Incarnation(9), role });
+        stage.orders_to(link).any(|it| matches!(it, Order::Welcome { .. })).then(|| stage.status().term)
+    });
+    assert!(first_welcome >= Some(term_seen), "{first_welcome:?}");
 }
 
 #[test]

@@ -575,3 +575,8 @@ fn workers_gather_at_one_master_though_an_old_disk_has_brought_back_a_lost_run()
 fn a_worker_with_rounds_lists_only_intact_samples_on_a_disk_that_is_often_damaged() {
     assert_eq!(run(300_140_202_270).err(), None);
 }
+
+#[test]
+fn a_master_gives_no_order_to_a_sender_whose_term_it_has_yet_to_reach() {
+    assert_eq!(run(7_390_800_110).err(), None);
+}

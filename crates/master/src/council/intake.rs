@@ -165,6 +165,12 @@ impl Council {
         }
     }
 
+    /// Takes in the term that a sender or relay has seen, one step a hello, and returns whether all of it.
+    pub fn approach_term(&mut self, term: Term) -> bool {
+        self.hear_term(term.min(Term(self.term().0.saturating_add(MAX_STEP))));
+        term <= self.term()
+    }
+
     /// Takes in a node's word on a term, and returns whether all of it. A term that is out of all proportion is
     /// approached one hello at a time, unless a guest tells it to a leader.
     pub fn hear_claimed_term(&mut self, worker: Option<&str>, term: Term) -> bool {

@@ -78,6 +78,7 @@ pub enum Movement {
     WorkerLeft(LinkId),
     /// A sender or a relay of this job.
     NodeCame {
+        link: LinkId,
         term_seen: Term,
     },
 }

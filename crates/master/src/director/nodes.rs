@@ -61,7 +61,7 @@ impl Director {
         for (&link, node) in self.nodes.iter().filter(|(_, node)| !node.told.welcome) {
             let NodeHello { term_seen, corpus: theirs } = node.hello;
             if theirs.is_none_or(|theirs| theirs == corpus) {
-                self.movements.push(Movement::NodeCame { term_seen });
+                self.movements.push(Movement::NodeCame { link, term_seen });
                 continue;
             }
             let line = format!(
