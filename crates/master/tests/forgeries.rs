@@ -161,6 +161,7 @@ fn a_relay_that_is_many_terms_ahead_is_welcomed_once_the_master_has_caught_up() 
     let first_welcome = (2..10).map(LinkId).find_map(|link| {
         let (name, role) = ("r0".into(), RoleInfo::Relay { address: "r".into() }.into());
         stage.say(link, &ToMaster::Hello { job: None, term_seen, name, incarnation: Incarnation(9), role });
+        (0..10).for_each(|_| stage.say(LinkId(1), &ToMaster::Worker(Default::default())));
         stage.orders_to(link).any(|it| matches!(it, Order::Welcome { .. })).then(|| stage.status().term)
     });
     assert!(first_welcome >= Some(term_seen), "{first_welcome:?}");
