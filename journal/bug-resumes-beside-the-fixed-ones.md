@@ -9,7 +9,7 @@
 | Steps times batch size skipped a batch after bad files. | The count was guessed to be a sum of lengths. | Whole batches [are steps](resumes-that-cannot-be-told-apart.md). |
 | A state of 0.3.0 lost samples after a drop in its epoch. | Going back released the epoch with that drop. | Only drops of earlier epochs have filled holes. |
 | The JAX guide's resume skipped samples after a drop. | It saved a count. | It saves a step and its keys. |
-| A shuffling loader raised `StopIteration` in a shorter epoch. | torchdata winds on a finished pass. | Its counts are cleared, and its generator is kept. |
+| A shuffling loader raised `StopIteration` in a shorter epoch. | torchdata winds on a finished pass. | Its counts are cleared if they are too large. Always clearing them replayed a sampler with replacement. |
 | The Trainer replaced a subclass's schedule. | One from `create_optimizer` passed for the stock one. | That call is watched. |
 | A subclass's `create_scheduler` raised `TypeError`. | The refit passed an optimizer, which the stock Trainer does not. | It does only if the method takes one. |
 | A resume's first step had another rate. | The checkpoint's rate is of the last epoch's curve. | A resume always refits. |

@@ -12,6 +12,7 @@
 
 Filling a hole from its own round would need no fetch, but would change the batches of stored jobs. Nor can the worker tell a filler from the read of a rank that runs ahead, which should wait.
 
-**Cost.** A filler may cross the link twice.
+**Cost.** A filler may cross the link twice, where the dropped sample no longer does.
+At first an epoch with no spare and a tenth dropped cost 1.41 passes, since fillers pushed out the coming round and each other. Leaving a quarter of a round free gave 1.38. Leaving half of one, and keeping four fetches of unread fillers, gives 1.03.
 
 **Tests.** Those of `trainers/rounds.rs` in the worker, the two of holes in `test_rounds.py`, and `test_the_advised_rounds_allow_for_uneven_sizes`.

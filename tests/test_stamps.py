@@ -8,9 +8,11 @@ from itertools import chain, islice
 from pathlib import Path
 
 import pytest
+import torch
 import torch.distributed as dist
 from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
+from torchdata.stateful_dataloader.sampler import RandomSampler
 
 import reshuffle
 from cluster import in_parallel, output_of, write_corpus
@@ -202,6 +204,20 @@ def test_a_shuffling_loaders_finished_pass_resumes_in_a_shorter_epoch(up, tmp_pa
     drop(job, range(30))
     samples = read(job, "stateful", state, tail="drop", shuffle=True, epoch=1, **options)[0]
     assert sorted(samples) == sorted(read(job, "dataset", tail="drop", epoch=1)[0])
+
+
+def test_a_finished_pass_keeps_the_generator_of_a_sampler_with_replacement(up, tmp_path):
+    def open_loader():
+        (dataset := open_dataset(job)).set_epoch(0)
+        sampler = RandomSampler(dataset, replacement=True, generator=torch.Generator().manual_seed(1))
+        return StatefulDataLoader(dataset, 8, sampler=sampler, collate_fn=list)
+
+    job = start(up, tmp_path)
+    list(unbroken := open_loader())
+    load_loader_state(resumed := open_loader(), unbroken.state_dict())
+    for loader in unbroken, resumed:
+        loader.dataset.set_epoch(1)
+    assert list(resumed) == list(unbroken)
 
 
 def test_the_guides_place_without_pytorch_holds_across_a_drop(up, tmp_path):

@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import islice, takewhile
-from threading import Thread
+from threading import Thread, current_thread
 
 import pytest
 import torch.distributed as dist
@@ -180,6 +180,27 @@ def prefetch_unequally(rank, socket):
 
 def test_skipping_ranks_may_read_unequally_far_ahead(up, corpus):
     on_ranks(up(2), ["w0", "w0", "w1"], prefetch_unequally)
+
+
+def pause_before_accumulating(rank, socket):
+    def note_thread(pairs):
+        for pair in pairs:
+            threads.add(current_thread().name)
+            yield pair
+
+    laggards.IDLE_S, threads = 0.2, set()
+    batches = iter(stream := open_stream(socket, note_thread, PACK, laggards="skip"))
+    for _ in range(3):
+        list(islice(batches, 4))
+        dist.barrier()
+        time.sleep(0 if rank else 1)
+    stream.close()
+    dist.barrier()
+    return sorted(threads)
+
+
+def test_stages_stay_on_the_thread_of_a_rank_that_only_pauses(up, corpus):
+    assert on_ranks(up(2), ["w0", "w1"], pause_before_accumulating) == [["MainThread"]] * 2
 
 
 def jittered(batches, is_slow):

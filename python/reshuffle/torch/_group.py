@@ -4,9 +4,10 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 
@@ -26,6 +27,15 @@ def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:
     everyone = [own] * dist.get_world_size(group)
     dist.all_gather_object(everyone, own, group)
     return everyone
+
+
+def collectives_begun() -> dict[str, int]:
+    """How many collective calls this rank has begun, in each group whose backend counts them."""
+    counts = {}
+    for group, name in dist.distributed_c10d._world.pg_names.copy().items():
+        with suppress(AttributeError, RuntimeError):
+            counts[str(name)] = cast(Any, group)._get_sequence_number_for_group()
+    return counts
 
 
 @dataclass(frozen=True)

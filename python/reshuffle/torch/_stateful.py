@@ -44,11 +44,12 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         cast(Any, dataset).load_state_dict(own)
         return
     if not (state and isinstance(dataset, Dataset) and _reads_in_order(loader)):
-        load(_without_counts(state) if state and state["_iterator_finished"] else state)
+        load(state)
         if state:
             _tell_datasets(loader, state)
-        if state and not state["_iterator_finished"] and isinstance(loader.sampler, Sized):
-            cast(Any, loader)._get_iterator = partial(_first_iterator, loader, state)
+        if state and isinstance(loader.sampler, Sized):
+            first = _iterator_after_a_pass if state["_iterator_finished"] else _first_iterator
+            cast(Any, loader)._get_iterator = partial(first, loader, state)
             cast(Any, loader).state_dict = partial(_state_until_then, loader, state)
         return
     load({})
@@ -60,8 +61,20 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
         dataset.load_state_dict(_counted(state, loader))
 
 
+def _iterator_after_a_pass(loader: Any, state: Mapping[str, Any]) -> Any:
+    """The loader winds its sampler through that pass before it drops it, and this epoch may be shorter."""
+    del loader._get_iterator, loader.state_dict
+    main, indices = _parts(state)[1], loader._index_sampler
+    batches = main["_sampler_iter_yielded"] + state.get("_steps_since_snapshot", 0)
+    runs_out = (main["_sampler_iter_state"] or {}).get("samples_yielded", 0) > len(loader.sampler)
+    if loader.next_iter_state is state and (
+        runs_out or (isinstance(indices, Sized) and batches > len(indices))
+    ):
+        loader.next_iter_state = _without_counts(state)
+    return loader._get_iterator()
+
+
 def _without_counts(finished: Mapping[str, Any]) -> dict[str, Any]:
-    """The loader winds its sampler on by them before it drops that pass, and this epoch may be shorter."""
     state = deepcopy(dict(finished))
     main = _parts(state)[1]
     of_batches = main["_sampler_iter_state"] or {}

@@ -27,6 +27,8 @@ pub(super) struct Pins {
     /// Pinned samples that trainers have discarded, the first to go first.
     kept_discards: VecDeque<RecordId>,
     follow_the_stream: bool,
+    /// See [`DiskPlan::leave_room_for_fillers`].
+    pub filler_bytes: u64,
 }
 
 impl Pins {

@@ -83,6 +83,7 @@ impl DiskPlan {
         let kept_bytes = self.kept_room_bytes().saturating_add(self.totals().validation_missing_bytes());
         (self.totals().used_bytes() - self.totals().idle_bytes())
             .saturating_add(kept_bytes)
+            .saturating_add(self.pins.filler_bytes)
             .saturating_add(bytes)
             <= self.limit()
             && self.spares_what_is_kept(bytes)

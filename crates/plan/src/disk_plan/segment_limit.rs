@@ -50,7 +50,7 @@ impl DiskPlan {
         }
         let most = |record| self.sizes.bounds(record).1 as i128;
         let mut room = i128::from(self.limit()) - i128::from(self.totals().used_bytes());
-        room += i128::from(self.totals().dispensable_bytes());
+        room += i128::from(self.totals().dispensable_bytes()) - i128::from(self.pins.filler_bytes);
         if self.totals().to_fetch() > 0 || self.stream != Stream::Step {
             let is_unlisted = |(_, it): &(_, Entry)| {
                 (it.is_to_fetch() && !it.awaited)

@@ -353,6 +353,11 @@ impl SampleCache {
         self.awaited_by_reads = samples;
     }
 
+    /// See [`DiskPlan::leave_room_for_fillers`].
+    pub fn leave_room_for_fillers(&mut self, bytes: u64) {
+        self.contents.changes += u64::from(self.contents.plan.leave_room_for_fillers(bytes));
+    }
+
     /// See [`DiskPlan::unpin_until_all_fits`]. A sample that a read waits for stays. Otherwise two reads whose samples do
     /// not fit together could each push out the other's before it is durable, for ever.
     pub fn unpin_until_all_fits(&mut self, last_first: impl IntoIterator<Item = SampleId>) {

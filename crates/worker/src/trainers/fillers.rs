@@ -1,6 +1,6 @@
 //! The last samples of a slice, where trainers fill holes with them. With rounds, those are fetched out of turn.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 #[derive(Default)]
 pub struct Fillers {
@@ -24,9 +24,15 @@ impl Fillers {
     }
 
     /// Returns the positions that make way for these. A reader with few holes may not need its own for long.
-    pub fn note_fetch(&mut self, positions: &[usize]) -> Vec<usize> {
-        let old = self.fetched.drain(..self.fetched.len().saturating_sub(positions.len())).collect();
+    pub fn note_fetch(
+        &mut self,
+        positions: &[usize],
+        most: usize,
+        is_unread: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
+        let new = BTreeSet::from_iter(positions);
+        self.fetched.retain(|it| is_unread(*it) && !new.contains(it));
         self.fetched.extend(positions);
-        old
+        self.fetched.drain(..self.fetched.len().saturating_sub(most)).collect()
     }
 }

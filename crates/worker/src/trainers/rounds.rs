@@ -116,6 +116,9 @@ impl Rounds {
             self.passing_records = self.passing_records.saturating_add(arrived);
         }
         self.progress = is;
+        let has_fillers = self.fillers.first_if_among(slice.samples.len()).is_some();
+        let keeps_room = has_fillers && !has_left && self.waiting_since.is_none();
+        cache.leave_room_for_fillers(if keeps_room { 2 * AHEAD_BYTES } else { 0 });
         if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
             if has_left {
                 return cache.unpin_all();
@@ -230,7 +233,11 @@ impl Rounds {
         }
         if first_filler.is_some() {
             let just_pinned = BTreeSet::from_iter(pinned.iter().map(|&it| slice.samples[it]));
-            let old = self.fillers.note_fetch(&pinned).into_iter().filter(|&it| it >= slice.begun);
+            let old = self
+                .fillers
+                .note_fetch(&pinned, 4 * most, |it| !discards.contains(it))
+                .into_iter()
+                .filter(|&it| it >= slice.begun);
             old.map(|it| slice.samples[it])
                 .filter(|it| !just_pinned.contains(it))
                 .for_each(|it| cache.unpin(it));

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from reshuffle import Error, FellBehind, StateMismatch, Unreadable
+from reshuffle.torch._group import collectives_begun
 from reshuffle.torch._stream.board import Board, Wait
 
 Test = Callable[[], bool]
@@ -128,8 +129,11 @@ class Meetings:
             self._told = batches
 
     def is_awaited(self) -> bool:
-        """Whether some rank waits at a meeting that this one has not come to."""
-        return bool((self._board.get("awaited") or -1) > self._told)
+        """Whether some rank waits for this one's next batches, and has yet to join its collective call."""
+        batches, joined = self._board.get("awaited") or (-1, {})
+        return batches > self._told and any(
+            own > joined.get(it, own) for it, own in collectives_begun().items()
+        )
 
     def leading_epoch(self, batches: int, check: Callback) -> int:
         """The furthest rank's after so many batches. It is 0 if they do not meet then."""
@@ -147,7 +151,7 @@ class Meetings:
                 wait.go_on(whom)
                 if time.monotonic() > self._say_at:  # again, since a late note may have overwritten it
                     self._say_at = time.monotonic() + 100 * self._board.look_every_s
-                    self._board.overwrite("awaited", batches)
+                    self._board.overwrite("awaited", [batches, collectives_begun()])
 
             _, lead = self._board.await_note(f"lead/{batches}", on_wait)
             self._heard = batches
