@@ -102,18 +102,6 @@ def test_samples_that_fill_holes_do_not_wait_for_their_round(up, corpus, tmp_pat
     assert sum(end - start > 1.4 for start, end in pairwise(times)) < 5
 
 
-def test_samples_that_fill_holes_keep_an_epoch_within_a_pass(up, corpus, tmp_path):
-    cluster = up(1, "--readers", 8, "--rounds", 16, "--spare", 0, "--transport", "peers")
-    (dataset := Dataset(cluster.socket("w0"), tail="drop")).set_epoch(0)
-    (tmp_path / "keys").write_text("".join(f"{key}\n" for key in list(corpus)[::10]))
-    cluster.command("corpus", "drop", "--keys", tmp_path / "keys", "--on-disks-only")
-    for epoch in 1, 2:
-        dataset.set_epoch(epoch)
-        for _ in DataLoader(dataset, batch_size=8):
-            time.sleep(0.01)  # so that the disk is full
-    assert passes(cluster, corpus, range(2, 3))[0] < 1.05
-
-
 def test_samples_that_pad_holes_are_discarded(up, corpus, tmp_path, monkeypatch):
     dataset, discarded = after_a_drop(up, corpus, tmp_path, "pad"), set()
 

@@ -361,6 +361,34 @@ mod tests {
     }
 
     #[test]
+    fn unread_fillers_outlast_the_next_few_fetches() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 360, early: &[], open_round_start: None };
+        let ((mut rig, mut discards), mut rounds) = (full_disk(&samples), Rounds::default());
+        rounds.fillers.begin_at(900);
+        let is_kept = [999, 989, 979, 969, 959, 949].map(|position| {
+            rounds.admit(position, slice, &mut discards, &mut rig.cache);
+            rig.cache.plan().is_pinned(samples[990])
+        });
+        assert_eq!(is_kept, [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn the_coming_round_leaves_room_for_fillers() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 80, early: &[], open_round_start: None };
+        let (mut rig, mut rounds) = (Rig::new(MemoryDisk::new(), 1000, 100), Rounds::default());
+        rig.follow(Share { has_rounds: true, ..layout((0..80).map(|sample| (sample, 0))) }, 16_000, &[]);
+        rig.settle();
+        rounds.fillers.begin_at(900);
+        for has_left in [false, true] {
+            rounds.follow(ms(0), slice, has_left, &Discards::default(), &mut rig.cache);
+            assert!(rig.cache.plan().has_room_to_spare(12_000));
+            assert_eq!(rig.cache.plan().has_room_to_spare(12_100), has_left);
+        }
+    }
+
+    #[test]
     fn a_read_gets_room_on_a_file_system_that_is_smaller_than_the_budget() {
         let samples = Vec::from_iter((0..1000).map(SampleId));
         let (sizes, held) = (SizeProfile::of(1000, |_| 100), (0..10_u64).map(|it| (it.into(), 100)));

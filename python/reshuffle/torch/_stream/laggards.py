@@ -130,7 +130,9 @@ class Meetings:
 
     def is_awaited(self) -> bool:
         """Whether some rank waits for this one's next batches, and has yet to join its collective call."""
-        batches, joined = self._board.get("awaited") or (-1, {})
+        if not (note := self._board.get("awaited")):
+            return False
+        batches, joined = note
         return batches > self._told and any(
             own > joined.get(it, own) for it, own in collectives_begun().items()
         )
