@@ -488,6 +488,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
+- [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
 - [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -535,4 +537,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
+- [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
 - [Which job is this?](which-job-is-this.md)
