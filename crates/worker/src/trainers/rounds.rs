@@ -116,6 +116,9 @@ impl Rounds {
             self.passing_records = self.passing_records.saturating_add(arrived);
         }
         self.progress = is;
+        let has_fillers = self.fillers.first_if_among(slice.samples.len()).is_some();
+        let keeps_room = has_fillers && !has_left && self.waiting_since.is_none();
+        cache.leave_room_for_fillers(if keeps_room { 2 * AHEAD_BYTES } else { 0 });
         if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
             if has_left {
                 return cache.unpin_all();
@@ -230,7 +233,11 @@ impl Rounds {
         }
         if first_filler.is_some() {
             let just_pinned = BTreeSet::from_iter(pinned.iter().map(|&it| slice.samples[it]));
-            let old = self.fillers.note_fetch(&pinned).into_iter().filter(|&it| it >= slice.begun);
+            let old = self
+                .fillers
+                .note_fetch(&pinned, 4 * most, |it| !discards.contains(it))
+                .into_iter()
+                .filter(|&it| it >= slice.begun);
             old.map(|it| slice.samples[it])
                 .filter(|it| !just_pinned.contains(it))
                 .for_each(|it| cache.unpin(it));
@@ -351,6 +358,34 @@ mod tests {
         rounds.fillers.begin_at(900);
         assert!(matches!(rounds.admit(999, slice, &mut discards, &mut rig.cache), Admission::Answer));
         assert_eq!(rig.cache.plan().pinned(), [&samples[200..350], &samples[990..]].concat());
+    }
+
+    #[test]
+    fn unread_fillers_outlast_the_next_few_fetches() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 360, early: &[], open_round_start: None };
+        let ((mut rig, mut discards), mut rounds) = (full_disk(&samples), Rounds::default());
+        rounds.fillers.begin_at(900);
+        let is_kept = [999, 989, 979, 969, 959, 949].map(|position| {
+            rounds.admit(position, slice, &mut discards, &mut rig.cache);
+            rig.cache.plan().is_pinned(samples[990])
+        });
+        assert_eq!(is_kept, [true, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn the_coming_round_leaves_room_for_fillers() {
+        let samples = Vec::from_iter((0..1000).map(SampleId));
+        let slice = ArrivingSlice { samples: &samples, begun: 80, early: &[], open_round_start: None };
+        let (mut rig, mut rounds) = (Rig::new(MemoryDisk::new(), 1000, 100), Rounds::default());
+        rig.follow(Share { has_rounds: true, ..layout((0..80).map(|sample| (sample, 0))) }, 16_000, &[]);
+        rig.settle();
+        rounds.fillers.begin_at(900);
+        for has_left in [false, true] {
+            rounds.follow(ms(0), slice, has_left, &Discards::default(), &mut rig.cache);
+            assert!(rig.cache.plan().has_room_to_spare(12_000));
+            assert_eq!(rig.cache.plan().has_room_to_spare(12_100), has_left);
+        }
     }
 
     #[test]
