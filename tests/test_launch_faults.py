@@ -180,7 +180,7 @@ def test_a_machine_that_cannot_read_its_masters_record_takes_its_place_back_as_a
     train([*others, lost], 0, corpus)
     lost.cut_power()
     (record := lost.dir / "run-0/master/job.json").unlink(missing_ok=True)
-    record.symlink_to("/proc/self/mem")  # to read it gives EIO
+    record.symlink_to(record)  # Not EIO, since a master outlives a bad sector.
     back = site.start("c", "--masters", 3, NNODES=3, NODE_RANK=2)
     wait_until(lambda: "run-0/master" in back.log.read_text(), "it has tried that folder")
     assert "master is not started again" in back.log.read_text()
