@@ -24,7 +24,7 @@ EXCUSES = ["no file that is new", "once training has begun"]
 class Life:
     def __init__(self, folder: Path, seed: int) -> None:
         self.folder, self.random = folder, Random(seed)
-        self.files = 0
+        self.files, self.refusal, self.transport = 0, "", ""
         self.outage = (0.0, 0)
         self.samples: list[tuple[str, bytes]] = []
         self.write("corpus/books", 30)
@@ -62,8 +62,11 @@ class Life:
         if self.random.random() < 0.3 and self.judge.first_epochs.keys() >= {*self.samples_at("corpus")}:
             corpus = shutil.copytree(corpus, self.folder / f"copy-{number}")
         hosts, transport = "".join(self.random.sample("abcd", 2)), self.random.choice(["relay", "peers"])
-        line = Line(self.folder, hosts, transport, ["--job", "life", *self.manifest], corpus)
-        print(launcher.__name__, "on", hosts, "over", transport, "from", corpus.name)
+        # Until the first change, nothing tells new machines the job's scheme.
+        if number == 0 or self.judge.dropped or any(self.judge.first_epochs.values()):
+            self.transport = transport
+        line = Line(self.folder, hosts, self.transport, ["--job", "life", *self.manifest], corpus)
+        print(launcher.__name__, "on", hosts, "over", self.transport, "from", corpus.name)
         self.disturb_the_store()
         seed = self.random.random()
         try:
@@ -96,6 +99,8 @@ class Life:
         first = self.ask(launch, "add", f"source{PLACES.index(place)}={self.folder / place}")
         if first is not None:
             self.judge.note_addition(self.samples_at(place), first)
+        elif "no file that is new" in self.refusal:
+            assert self.judge.first_epochs.keys() >= {*self.samples_at(place)}, "new files were refused"
 
     def drop(self, launch: Launch) -> None:
         if chosen := dict(self.random.sample(self.samples, min(2, len(self.samples)))):
@@ -112,6 +117,7 @@ class Life:
             if done.returncode == 0:
                 return int(json.loads(done.stdout)["from_epoch"])
             if any(it in done.stderr for it in EXCUSES):
+                self.refusal = done.stderr
                 return None
             assert done.returncode == 1 or is_disturbed, done.stderr
             self.await_the_store()
