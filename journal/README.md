@@ -472,6 +472,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Senders that lost the master overran the rate](bug-cut-off-senders-overran-the-rate.md)
 - [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)
+- [Dropped rows stayed in unfinished copies, and in those with other columns](bug-dropped-rows-stayed-in-other-copies.md)
 - [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](bug-dropped-samples-stayed-staged.md)
 - [Eviction misjudged the disks](bug-eviction-misjudged-the-disks.md)
@@ -488,6 +489,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
+- [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
 - [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -535,4 +538,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
+- [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
 - [Which job is this?](which-job-is-this.md)
