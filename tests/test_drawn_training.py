@@ -66,10 +66,9 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
         books = write_source(tmp_path / "books", range(200, 230))
         flags += ["--source", books]
         weights = ["--repeat", f"books={rng.choice([0.55, 2.5])}"]
-    flags += ["--manifest", tmp_path / "manifest"]
-    output_of("index", *flags)
+    pinned = ["--manifest", tmp_path / "manifest"]
+    output_of("index", *flags, *pinned)
     flags += ["--job", "drawn", "--readers", READERS, *weights, *["--rounds", 2] * (rng.random() < 0.2)]
-    job = up(workers, *flags, corpus=tmp_path) if has_readers else up(workers, corpus=tmp_path / "web")
 
     kind = rng.choice(["drop", "drop", "add"]) if has_readers else None
     when = kind and rng.choice(["before", "during", "after", "after"])
@@ -78,6 +77,12 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
     change = (
         ["drop", "--keys", keys] if dropped else ["add", write_source(tmp_path / "news", range(300, 390))]
     )
+    # Only a job with no `--manifest` takes an addition before its first epoch.
+    if (kind, when) == ("add", "before"):
+        change.append("--on-disks-only")
+    else:
+        flags += pinned
+    job = up(workers, *flags, corpus=tmp_path) if has_readers else up(workers, corpus=tmp_path / "web")
 
     def shape():
         sockets = list(map(job.socket, rng.choice(LAYOUTS[workers])))
