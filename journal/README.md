@@ -401,6 +401,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Fixes and decisions since 0.3.0
 
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
+- [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)

@@ -152,7 +152,12 @@ impl SilenceWatch {
             "eviction: {master} evicts {evicted:?}, and leaves a minority of {:?}",
             base.voters.keys()
         );
-        let mean_slice = proposal.payload.spec.sizes.bytes() / u64::from(members.count());
+        let spec = &proposal.payload.spec;
+        // With readers, a worker holds one round of each reader that it has.
+        let mean_slice = spec.grid.as_ref().map_or(spec.sizes.bytes() / u64::from(members.count()), |grid| {
+            let of_a_reader = spec.epoch_bytes() / u64::from(grid.readers) / u64::from(grid.rounds);
+            of_a_reader * u64::from(grid.readers.div_ceil(members.count()))
+        });
         for name in members.names() {
             ensure!(
                 self.workers[name].disk_bytes.is_none_or(|disk| disk >= mean_slice),
