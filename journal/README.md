@@ -534,6 +534,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Two tests whose premises failed now and then](two-tests-whose-premises-failed.md)
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)

@@ -68,9 +68,9 @@ class Run:
 
     @cached_property
     def epochs(self):
-        """A resumed loop names only its first epoch, which is the least that a state may ask for."""
+        """A resumed loop names its first epoch only where the loader would raise otherwise."""
         first = self.loader.next_epoch
-        if self.saves is None:
+        if self.loader._course._awaits_loop:
             self.loader.set_epoch(first)
         return range(first, EPOCHS)
 

@@ -310,7 +310,8 @@ def with_wrappers(run):
         model.load_state_dict(saved["model"])
         loader.load_state_dict(saved["data"])
         epoch = chance.choice([saved["epoch"] if saved["counts"] else loader.next_epoch, loader.next_epoch])
-        loader.set_epoch(epoch)
+        if loader._course._awaits_loop:  # any other state must resume with no epoch named
+            loader.set_epoch(epoch)
 
     def visit(place):
         if run.is_stop(place):
@@ -358,8 +359,7 @@ def with_accelerate(run):
             raise Stop
 
     try:
-        for epoch in range(loader.next_epoch, EPOCHS):
-            loader.set_epoch(epoch)
+        for _ in range(loader.next_epoch, EPOCHS):
             left = loader.next_pass_length()
             # Only `peek` may look at all of a short rest.
             run.maybe_peek(loader if left > 3 else loader.peek(left), left)

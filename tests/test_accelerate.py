@@ -122,7 +122,8 @@ def program(
             optimizer.zero_grad()
 
     for epoch in range(loader.next_epoch, EPOCHS):
-        if tells:  # a loop that needs no commits of its own never owes an epoch's last batches
+        # Gradients may carry over, or the state may owe batches of a pass that ran out.
+        if (tells == "count" and accumulation > 1) or (tells and loader._course._awaits_loop):
             loader.set_epoch(epoch)
         if tells in ("one_for_one", "stage"):
             items = loader.through(wrap if tells == "stage" else one_for_one(wrap))

@@ -141,7 +141,9 @@ def test_rows_are_held_to_their_dataset_card(folder, word, newline):
     ],
 )
 def test_a_card_that_holds_nothing_out_changes_nothing(folder, header):
-    write(folder, {"a/x.jsonl": {"id": 1}, "b/x.jsonl": {"id": 2}})
+    write_files(folder, "a/x.jsonl b/x.jsonl")
+    if "config_name: b" in header:  # configurations that share rows are refused
+        write(folder, {"b/x.jsonl": {"id": 2}})
     (folder / "README.md").write_text(f"---\n{header}\n---\n")
     assert indexed(folder) == (2, "")
 

@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from functools import partial
 from itertools import chain, islice
 
 import pytest
@@ -10,6 +11,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, Stream
+from test_stream_ranks import on_ranks
 
 READERS, STEPS = 12, 19
 JOB = ("--readers", READERS)
@@ -151,6 +153,33 @@ def test_a_mixture_in_rounds_resumes_with_the_same_global_batches(up, corpus, tm
         assert cluster is not three or datasets[0].part.steps[0] == 2 * len(trained)
         trained += batches
     assert trained == expected
+
+
+def four_batches(state, _rank, socket):
+    """The slice's first step, and the state after them."""
+    dataset = Dataset(socket, tail="uneven", timeout=PATIENCE_S)
+    loader = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(24), collate_fn=list))
+    if state:
+        loader.load_state_dict(state)
+    loader.set_epoch(0)
+    for n, _ in enumerate(islice(loader, 4), 1):
+        loader.commit(n)
+    return dataset.part.steps[0], loader.state_dict()
+
+
+def test_in_rounds_a_process_group_asks_only_for_the_rest(up, corpus):
+    state = None
+    for first_step in (0, 8):
+        cluster = up(2, *JOB, "--rounds", 6, "--spare", 0.1)
+        steps, states = zip(*on_ranks(cluster, ["w0", "w1"], partial(four_batches, state)), strict=True)
+        assert set(steps) == {first_step}
+        state = states[0]
+
+
+def test_in_rounds_ranks_with_no_process_group_ask_only_for_the_rest(up, corpus):
+    first, second = (up(2, *JOB, "--rounds", 6, "--spare", 0.1) for _ in range(2))
+    state = train(first, [2, 2], "uneven", stop=4)[1]
+    assert train(second, [2, 2], "uneven", state=state, stop=1)[2][0].part.steps[0] == 8
 
 
 def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(up):

@@ -89,7 +89,7 @@ def test_with_no_place_for_a_change_the_command_and_the_next_checkpoint_tell(up,
     dataset.set_epoch(0)
     (tmp_path / "keys").write_text("class0/0.bin")
     done = command("corpus", first.run, "drop", "--keys", tmp_path / "keys")
-    assert (done.returncode, "own disks" in done.stderr) == (0, True)
+    assert (done.returncode, "own disks" in done.stderr, "with --manifest" in done.stderr) == (0, True, True)
     wait_until(lambda: "+" in dataset.state_dict(consumed=4)["job"], "the worker has heard")
     state, resumed = dataset.state_dict(consumed=4), Dataset(second.socket("w0"), tail="pad")
     resumed.load_state_dict(state)

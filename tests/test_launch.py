@@ -649,6 +649,12 @@ def test_machines_that_remember_the_same_names_from_different_launches_are_no_ti
     assert run_an_epoch(site, corpus, "abf")[0] == ["w2", "w1", "w3"]
 
 
+def test_the_same_names_from_launches_that_none_has_followed_outvote_other_names(site, corpus):
+    for hosts in ["abc", "def", "ghij", "hij"]:
+        run_an_epoch(site, corpus, hosts)
+    assert run_an_epoch(site, corpus, "aej")[0] == ["w0", "w1", "w2"]
+
+
 def test_a_machine_that_was_tested_alone_meanwhile_takes_its_place_back(site, corpus):
     *others, tested = machines = site.launch("abc")
     train(machines, 0, corpus)

@@ -259,6 +259,6 @@ def needs_operator(job, status, worker, all_caught_up_at):
     steady = [name for name in others - lost if job.restarted_at.get(name, 0) <= all_caught_up_at]
     folders = len(others - lost)
     are_enough = 2 * folders > len(voters) if job.etcd else 2 * (folders - 1) >= len(voters)
-    could_evict = are_enough and not lost - set(job.cluster.workers)
+    could_evict = are_enough and (job.etcd or not lost - set(job.cluster.workers))
     asks = (status["next"]["blocked"] or "").endswith(f" --force remove {worker}`")
     return asks and 2 * len(steady) <= len(voters) and not could_evict

@@ -339,7 +339,7 @@ def stays_down(job):
         bounce(job, name)
     time.sleep(1.5)
     # By the fault model: the lost worker may be the only one that knows of a later release.
-    takes_an_operator = restarted and len(others) < 3 and not job.settings["etcd"]
+    takes_an_operator = restarted == others and len(others) < 3 and not job.settings["etcd"]
     if takes_an_operator or not expect(job, "goes_on_alone", EVICT_AFTER + 20):
         expect(job, "advice_works", job.settings["bound"], follows_advice=True)
 

@@ -1,0 +1,43 @@
+# Tests that changed since 0.3.0
+
+A developer who had written none of these changes read each one to an existing test, judge or rig, also in Rust's unit tests. No test that passed in 0.3.0 has been deleted or marked as expected to fail.
+
+## Looser
+
+| Test | How | Now |
+|---|---|---|
+| `test_a_mixture_in_rounds_…` | No longer asks that a resume on as many new machines skips earlier rounds. With no process group it does not: a cost in bytes that the changelog has, and no test had. | **Open.** That check is a test of its own, expected to fail. Another holds a process group to it. |
+| `test_the_known_issues_tell_of_every_open_bug_…` | Every issue had to name a test. Those under "With no test yet" need not. | **Open**, until that section is empty. |
+| `loop_judge.py`, `stop_and_resume.py`, `test_accelerate.program` | Called `set_epoch` after every resume, so resumes without it went unjudged, though most states allow them. | Call it only where the loader would raise. |
+| `needs_operator` of the fault run | Under etcd, a master's lost record excused a missing eviction, though that folder is no ledger. | Strict again. |
+| `stays_down` of the check of promises | In a job of three, one restart excused a missing eviction. Larger jobs are held to more than before. | Strict again. |
+| `test_machines_that_remember_the_same_names_…` | Its new names [are right](bug-outdated-machines-outvoted-a-survivor.md), but it no longer reached the count by membership. | The next test does. |
+| `test_a_card_that_holds_nothing_out_…` | All seven cards lost their equal rows, though [only one needs that](bug-configurations-that-share-rows.md). | Six have them again. |
+| `test_with_no_place_for_a_change_…` | No longer asked that the warning names a remedy. | Asks again. |
+
+## Follow a change that was meant
+
+| Tests | Change |
+|---|---|
+| Two on `drop_last` in `test_dataset.py` | The last full batch ends the epoch. A loop that saves there and then reads the rest by hand used to work, and now raises. The changelog says so. |
+| Four in `test_epoch_loader.py`, three programs of `test_loops.py`, one test in `test_accelerate.py`, `torch_trainer.py` | [Owed batches need `set_epoch`](bug-reading-next-epoch-lost-an-epoch.md). The samples expected are the same. |
+| `--force` in `test_elastic.py`, the fault run, `evictions.rs` and `removing_a_majority.rs` | [A plain removal passes only where an eviction would](bug-a-removal-undid-a-confirmed-change.md). |
+| `test_a_newcomer_that_was_removed_leaves_…` | It asserted [the bug](bug-a-reboot-undid-a-removal.md). |
+| The file that keeps its size in `test_run.py` | It asserted [the bug](bug-a-new-job-trained-on-old-bytes.md). |
+| `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bug-a-failed-save-counted-as-a-vote.md). |
+| Two in `test_stored_state.py` | They name the stored `--corpus`, since [another place that is out of sight is unknown](which-job-is-this.md). |
+| `RESHUFFLE_ON_DISKS_ONLY` in `conftest.py`, and the flag in two rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). Only `accept_the_keeping` heeds it, but it would hide a needless refusal from every test that does not unset it. |
+| `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bug-an-addition-rewrote-released-epochs.md), and now from a second job. |
+| `test_the_samples_of_an_addition_that_was_overruled_…`, `test_between_peers_a_repeated_source_…` | [An exact copy cannot be added](bug-an-addition-doubled-files.md), so the bytes differ. |
+| `test_etcd_is_no_place_for_an_unnamed_job_…` | It gives `--etcd-job`. The next test refuses more without. |
+
+## As strict, or stricter
+
+| Tests | Why |
+|---|---|
+| The model of agreement | Every case now has an operator who removes workers, so the cases that went lie within others. A removal has left the list of what forks a job. |
+| The simulation's judges | A removal excuses no fork, and a failed disk no vote. The wider late quorum is the one that the model checks, and `eviction.rs` still judges silence. |
+| `a_record_is_confirmed_without_a_stopped_master_…` | Moved. It asks twenty times as often, and accepts an answer to any question of the latter second, since answers now wait for a quorum. |
+| [Two whose premises failed](two-tests-whose-premises-failed.md) | The assertions are the same, and the slower disk asks more. The first no longer has a sender that ran through the deletion. |
+| `test_lightning_takes_a_state_of_0_1_0_…`, `test_a_stream_that_is_copied_…`, one seed of `seeds.rs` | More is checked. |
+| All others | New fields, arguments and helpers. |
