@@ -14,6 +14,8 @@ A developer who had written none of these changes read each one to an existing t
 | `test_machines_that_remember_the_same_names_…` | Its new names [are right](bug-outdated-machines-outvoted-a-survivor.md), but it no longer reached the count by membership. | The next test does. |
 | `test_a_card_that_holds_nothing_out_…` | All seven cards lost their equal rows, though [only one needs that](bug-configurations-that-share-rows.md). | Six have them again. |
 | `test_with_no_place_for_a_change_…` | No longer asked that the warning names a remedy. | Asks again. |
+| `test_no_file_comes_twice_…` | No longer asked for the refusal's exit status. | Asks again. |
+| `RESHUFFLE_ON_DISKS_ONLY` in `conftest.py` | It also hid any needless refusal of a change to a job with `--manifest`. | Unset in `test_lives.py`, and for the pinned jobs of `test_confirmed_changes.py`. |
 
 ## Follow a change that was meant
 
@@ -26,7 +28,7 @@ A developer who had written none of these changes read each one to an existing t
 | The file that keeps its size in `test_run.py` | It asserted [the bug](bug-a-new-job-trained-on-old-bytes.md). |
 | `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bug-a-failed-save-counted-as-a-vote.md). |
 | Two in `test_stored_state.py` | They name the stored `--corpus`, since [another place that is out of sight is unknown](which-job-is-this.md). |
-| `RESHUFFLE_ON_DISKS_ONLY` in `conftest.py`, and the flag in two rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). Only `accept_the_keeping` heeds it, but it would hide a needless refusal from every test that does not unset it. |
+| `--on-disks-only` in the other tests and rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). The flag only lifts that refusal. |
 | `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bug-an-addition-rewrote-released-epochs.md), and now from a second job. |
 | `test_the_samples_of_an_addition_that_was_overruled_…`, `test_between_peers_a_repeated_source_…` | [An exact copy cannot be added](bug-an-addition-doubled-files.md), so the bytes differ. |
 | `test_etcd_is_no_place_for_an_unnamed_job_…` | It gives `--etcd-job`. The next test refuses more without. |
@@ -40,4 +42,5 @@ A developer who had written none of these changes read each one to an existing t
 | `a_record_is_confirmed_without_a_stopped_master_…` | Moved. It asks twenty times as often, and accepts an answer to any question of the latter second, since answers now wait for a quorum. |
 | [Two whose premises failed](two-tests-whose-premises-failed.md) | The assertions are the same, and the slower disk asks more. The first no longer has a sender that ran through the deletion. |
 | `test_lightning_takes_a_state_of_0_1_0_…`, `test_a_stream_that_is_copied_…`, one seed of `seeds.rs` | More is checked. |
+| `test_a_launch_that_is_cut_off_from_etcd_…` | It has a second form. |
 | All others | New fields, arguments and helpers. |

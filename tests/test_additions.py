@@ -60,7 +60,8 @@ def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
             (folder / place / f"to-{file.name}").symlink_to(file)
     first = change(job, "add", f"news={folder / place}")
     assert change(job, "add", f"news={folder / place}") == first
-    assert "no file that is new" in command("corpus", job.run, "add", f"again={folder}/a").stderr
+    again = command("corpus", job.run, "add", f"again={folder}/a")
+    assert (again.returncode, "no file that is new" in again.stderr) == (2, True)
     assert samples(job, first) == sorted([*corpus.values(), b"late"])
     forget_added_manifests(job)
     assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])

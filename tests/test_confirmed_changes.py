@@ -20,7 +20,8 @@ NEWS = "news=synthetic:samples=8,size=40"
 
 
 @pytest.fixture
-def pinned(tmp_path: Path, corpus: object, folder: Path) -> list[object]:
+def pinned(tmp_path: Path, corpus: object, folder: Path, monkeypatch: pytest.MonkeyPatch) -> list[object]:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
     output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "kept/job")
     return ["--readers", 4, "--manifest", tmp_path / "kept/job"]
 
@@ -95,7 +96,7 @@ def test_a_made_up_name_hides_no_change_and_a_copy_makes_none(
         assert drop(tmp_path, job.run, GONE).returncode == 0
     subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
     with up_in(tmp_path, "copy", *flags) as job:
-        assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+        assert drop(tmp_path, job.run, GONE_TOO, "--on-disks-only").returncode == 0
     with up_in(tmp_path, "new", *flags) as job:
         assert keys_in(job, 0) & {GONE, GONE_TOO} == {GONE_TOO}
 

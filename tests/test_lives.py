@@ -12,5 +12,8 @@ from lives.life import Life
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LIVES", "4"))))
-def test_a_whole_life_keeps_the_promises(tmp_path: Path, folder: Path, seed: int) -> None:
+def test_a_whole_life_keeps_the_promises(
+    tmp_path: Path, folder: Path, seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
     Life(tmp_path, seed).live()
