@@ -315,3 +315,41 @@ def test_a_typed_format_auto_is_a_format_of_its_own(up, folder):
         2,
     )
     assert samples(job, change(job, "add", f"b={folder}/b", "--format", "auto")) == [b"ab" * 8, b"text" * 8]
+
+
+def test_an_earlier_train_on_brings_no_dropped_bytes_back(up, folder):
+    write(folder, {"old/x": b"x", "old/y": b"taken down"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, {"crawl/p": b"p"})
+    change(job, "add", f"a={folder}", "--train-on", "crawl")
+    drop(job, "a/old/y")
+    write(folder, {"crawl/q": b"q", "crawl/r": b"taken down"})
+    assert samples(job, change(job, "add", f"a={folder}")) == [b"p", b"q", b"x"]
+
+
+def test_a_later_copy_gives_a_corrected_shard_and_is_refused_over_a_grown_one(up, folder):
+    write(folder, {"a/x.jsonl": rows(0), "a/y.jsonl": rows(90, 1), "a/one.jsonl": rows(24, 1)})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    write(folder, {"a/z.jsonl": rows(8)})
+    change(job, "add", f"a={folder}/a")
+    drop(job, "a/y.jsonl#0")
+    shutil.copytree(folder / "a", folder / "b")
+    write(folder, {"b/y.jsonl": rows(16), "b/z.jsonl": rows(8, 9), "b/again.jsonl": rows(24, 1)})
+    assert "z.jsonl may be a copy" in refusal("corpus", job.run, "add", f"b={folder}/b")
+    assert ids(job, change(job, "add", f"b={folder}/b", "--exclude", "z.jsonl")) == [*range(25)]
+
+
+@pytest.mark.parametrize("files", [{"new/label": b"dog"}, {"new/x": b"1", "new/y": b"1"}])
+def test_a_folder_of_mere_labels_that_equals_one_of_the_jobs_is_for_the_user_to_settle(up, folder, files):
+    write(folder, {"clip/label": b"dog", "labels/x": b"1", "labels/y": b"1"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, files)
+    assert "may be a copy" in refusal("corpus", job.run, "add", f"a={folder}")
+    assert len(read(job, change(job, "add", f"a={folder}", "--train-on", "new"))) == 3 + len(files)
+
+
+def test_folders_of_images_and_of_labels_are_no_classes(up, folder):
+    names = ["a/train/images/x.jpg", "a/train/labels/x.txt", "b/images/y.jpg", "b/labels/y.txt"]
+    write(folder, {name: name.encode() for name in names})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    assert len(read(job, change(job, "add", f"b={folder}/b"))) == 4

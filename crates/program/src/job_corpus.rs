@@ -81,9 +81,10 @@ impl JobManifests {
             let mut sources = self.sources_beside(&then, name, &corpus.location);
             sources.retain(|(number, _)| addition.extends.contains(number));
             if tried.insert(sources.iter().map(|it| it.1.dropped.len()).sum::<usize>()) {
-                outcome = adding(corpus, options.clone(), sources, |it| {
-                    it.index_again(addition.digest, addition.samples)
-                });
+                let mut options = options.clone();
+                options.inherited.extend(self.of_sources().flat_map(|it| it.selection().train_on));
+                outcome =
+                    adding(corpus, options, sources, |it| it.index_again(addition.digest, addition.samples));
             }
             if matches!(outcome, Ok(Some(_))) || then.grid.as_mut().and_then(|it| it.removals.pop()).is_none()
             {

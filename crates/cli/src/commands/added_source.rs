@@ -1,6 +1,11 @@
 //! The flags that select an addition's samples: those that were given, on top of those of its source or its job.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+    os::unix::ffi::OsStringExt,
+    path::PathBuf,
+};
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Format, Manifest, NamedSource, Selection, globs_for_own_files};
@@ -51,6 +56,7 @@ impl AddedFlags {
         };
         let own =
             source.selection(&beyond(given.selection.clone(), &of_the_job, is_of_its_own_kind), has, false);
+        let typed = &own.train_on - &source.selection(&of_the_job, has, true).train_on;
         let mut selection = own.on_top_of(earlier.clone());
         if selection.format == Format::Tokens {
             selection.window = selection.window.or(of_the_job.window);
@@ -61,7 +67,13 @@ impl AddedFlags {
             Vec::from_iter(places.flat_map(|it| globs_for_own_files(&given.location, &it.location())));
         selection.exclude.extend(own_files.clone());
         let globs = [earlier, source.selection(&of_the_job, has, true)].map(|it| [it.exclude, it.validation]);
-        let inherited = globs.into_iter().flatten().flatten().chain(own_files).collect();
+        let inherited = globs
+            .into_iter()
+            .flatten()
+            .flatten()
+            .chain(own_files)
+            .chain(&selection.train_on - &typed)
+            .collect();
         Ok(Self { corpus: CorpusSpec { selection, staging_root: None, ..given }, inherited, follows })
     }
 }
@@ -71,10 +83,17 @@ pub fn refuse_classes_at_another_depth(first: &Manifest, added: &Manifest) -> Re
     let (ours, theirs) = (first.classes(), added.classes());
     let names = BTreeSet::from_iter(ours.names.split_terminator('/'));
     let are_the_jobs = !first.parts().is_empty() && theirs.names.split('/').all(|it| names.contains(it));
+    // Folders such as images/ and labels/, which share no kind of file, are no classes.
+    let mut folders = BTreeMap::<_, BTreeSet<_>>::new();
+    for key in added.some_keys()?.into_iter().map(|it| PathBuf::from(OsString::from_vec(it))) {
+        let folder = key.iter().nth(theirs.depth as usize).map(OsString::from);
+        folders.entry(key.extension().map(OsString::from)).or_default().insert(folder);
+    }
+    let are_classes = folders.len() == 1 || folders.values().any(|it| it.len() > 1);
     ensure!(
-        !are_the_jobs || ours.depth == theirs.depth + 1,
+        !are_classes || !are_the_jobs || ours.depth == theirs.depth + 1,
         "this source has the job's classes below {} folders, and the job's sources below {}, so its samples would get \
-         no labels; name a folder that is laid out like theirs",
+         no labels; name a folder that is laid out like theirs, or give --train-on '*' if they need none",
         theirs.depth,
         ours.depth - 1
     );

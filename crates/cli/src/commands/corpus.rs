@@ -159,7 +159,9 @@ impl Args {
             outcome => outcome?,
         };
         let manifest = match (manifest, earlier) {
-            (Some(manifest), None) => refuse_classes_at_another_depth(first, &manifest).map(|()| manifest)?,
+            (Some(manifest), None) if !corpus.selection.train_on.contains("*") => {
+                refuse_classes_at_another_depth(first, &manifest).map(|()| manifest)?
+            }
             (Some(manifest), _) => manifest,
             // The request is being repeated. Its first ballot may not have passed, so it is put again.
             (None, Some((it, manifest))) if it.added_at.is_some() && it.name == name => {

@@ -64,9 +64,10 @@ impl Adding<'_> {
                 ));
             }
             self.refuse_other_types(offer)?;
-            let train_on = Filter::new("--train-on", &offer.indexed.selection.train_on)?;
-            let doubtful = overlaps.iter().flat_map(|it| &it.1.doubtful);
-            if let Some(path) = doubtful.filter(|it| new.contains_key(*it) && !train_on.matches(it)).min() {
+            let has_copies = overlaps.iter().any(|it| !it.1.copies.is_empty());
+            let namesakes = overlaps.iter().filter(|_| has_copies).flat_map(|it| &it.1.namesakes);
+            let doubtful = overlaps.iter().flat_map(|it| &it.1.doubtful).chain(namesakes);
+            if let Some(path) = doubtful.filter(|it| new.contains_key(*it) && !offer.wanted.matches(it)).min() {
                 return Err(CorpusError::unusable(
                     offer.source.name(path),
                     "may be a copy of a file of the job's, so nothing was added",
@@ -110,7 +111,11 @@ impl Adding<'_> {
         match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
                 let files = &IndexedFile::all_in(&whole, indexed)?;
-                work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files }))
+                let wanted = &Filter::new(
+                    "--train-on",
+                    &(&self.options.selection.train_on - &self.options.inherited),
+                )?;
+                work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files, wanted }))
             }
             _ => work(&whole, None),
         }

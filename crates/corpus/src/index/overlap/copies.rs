@@ -9,7 +9,6 @@ use super::{Overlap, Pair};
 use crate::{
     CorpusError, Manifest,
     file_kind::{file_name, folder_of},
-    filter::Filter,
     formats::Input,
     hashing::{ByPath, IndexedFile},
     manifest::{Tally, scan},
@@ -27,31 +26,34 @@ impl Pair<'_> {
         let open = Vec::from_iter(self.offer.files.values().filter(is_open));
         let mut by_contents = FxHashMap::<Tally, Vec<_>>::default();
         self.files.values().for_each(|it| by_contents.entry(it.samples).or_default().push(it));
-        let wanted = Filter::new(
-            "--train-on",
-            &(&self.offer.indexed.selection.train_on - &self.indexed.selection.train_on),
-        )?;
+        let mut by_name = FxHashMap::<_, Vec<_>>::default();
+        self.files
+            .values()
+            .for_each(|it| by_name.entry((it.samples, file_name(&it.file.path))).or_default().push(it));
+        let is_shard = |it: &IndexedFile| {
+            it.samples.count > 1 || it.copy.is_some() && !self.offer.wanted.matches(&it.file.path)
+        };
         // For each pair, how many files agree in their path, and in contents that no other file of the source has.
         let mut alike = BTreeMap::<Folders, usize>::from([((&b""[..], &b""[..]), 0)]);
         for (offered, twins) in open.iter().filter_map(|it| Some((it, by_contents.get(&it.samples)?))) {
             let path = &offered.file.path;
             let is_dropped =
                 offered.file.stamp.bytes > 0 && twins.iter().all(|it| self.spent.contains(&it.file.path));
-            if offered.samples.count > 1 {
+            if is_shard(offered) {
                 overlap.copies.insert(path.clone());
             } else if is_dropped {
-                overlap.dropped.extend((!wanted.matches(path)).then(|| path.clone()));
+                overlap.dropped.extend((!self.offer.wanted.matches(path)).then(|| path.clone()));
                 continue;
             }
-            if let [own] = twins[..] {
+            if let Some([own]) = by_name.get(&(offered.samples, file_name(path))).map(Vec::as_slice) {
                 folders_above_a_shared_end(&own.file.path, path)
                     .into_iter()
-                    .for_each(|it| *alike.entry(it).or_default() += 1);
+                    .for_each(|it| *alike.entry(it).or_default() += usize::from(twins.len() == 1));
             }
         }
         self.match_folders(alike, overlap);
         let shards = Vec::from_iter(
-            open.into_iter().filter(|it| it.samples.count > 1 && !overlap.copies.contains(&it.file.path)),
+            open.into_iter().filter(|it| is_shard(it) && !overlap.copies.contains(&it.file.path)),
         );
         self.match_shards_read_otherwise(&shards, overlap)?;
         self.match_repacked_tars(&shards, overlap)
@@ -74,11 +76,19 @@ impl Pair<'_> {
                 needed().filter(|(own, offered)| self.compare(own, offered) != Some(true)).count();
             let is_whole = needed().count() > 0
                 && ours.iter().filter(|it| is_needed(it)).nth(needed().count()).is_none();
-            let paths = namesakes.iter().map(|(_, offered)| offered.file.path.clone());
-            if is_whole && differing == 0 {
-                overlap.copies.extend(paths);
-            } else if agreeing > differing {
+            // What has taken a dropped file's name may be its correction.
+            let suspects = namesakes
+                .iter()
+                .filter(|(own, offered)| is_needed(own) || self.compare(own, offered) != Some(false));
+            let paths = suspects.map(|(_, offered)| offered.file.path.clone());
+            let is_proof = ours.len() == self.files.len() || agreeing > 0 && needed().count() > 1;
+            if is_whole && differing == 0 && is_proof {
+                overlap.copies.extend(paths.filter(|it| !self.offer.wanted.matches(it)));
+            } else if is_whole && differing == 0 || agreeing > differing {
                 overlap.doubtful.extend(paths);
+            } else {
+                let shards = needed().filter(|(own, _)| own.samples.count > 1);
+                overlap.namesakes.extend(shards.map(|(_, offered)| offered.file.path.clone()));
             }
         }
     }

@@ -32,6 +32,8 @@ pub struct Offer<'a> {
     pub manifest: &'a Manifest,
     pub indexed: &'a Files,
     pub files: &'a ByPath,
+    /// The `--train-on` of this very addition. One that was given earlier settles nothing.
+    pub wanted: &'a Filter,
 }
 
 /// What one of the job's sources has to do with an offer. The paths are the offer's.
@@ -47,6 +49,8 @@ pub struct Overlap {
     pub dropped: FxHashSet<Vec<u8>>,
     /// Files that may be copies, or alike by chance.
     pub doubtful: Vec<Vec<u8>>,
+    /// Other shards with the paths of its own. They are in doubt if the offer has copies of any source.
+    pub namesakes: Vec<Vec<u8>>,
     /// Other files that its `--validation` names.
     pub held_out: Vec<Vec<u8>>,
     /// Files that the job still needs. Their samples may now lie in other files.
