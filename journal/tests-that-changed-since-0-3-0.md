@@ -8,6 +8,7 @@ A developer who had written none of these changes read each one to an existing t
 |---|---|---|
 | `test_a_mixture_in_rounds_…` | No longer asks that a resume on as many new machines skips earlier rounds. With no process group it does not: a cost in bytes that the changelog has, and no test had. | **Open.** That check is a test of its own, expected to fail. Another holds a process group to it. |
 | `test_the_known_issues_tell_of_every_open_bug_…` | Every issue had to name a test. Those under "With no test yet" need not. | **Open**, until that section is empty. |
+| `lives/life.py` | Draws another transport only once the job has had a change, since nothing tells new machines its scheme before. | **Left so.** The test is newer than 0.3.0. |
 | `loop_judge.py`, `stop_and_resume.py`, `test_accelerate.program` | Called `set_epoch` after every resume, so resumes without it went unjudged, though most states allow them. | Call it only where the loader would raise. |
 | `needs_operator` of the fault run | Under etcd, a master's lost record excused a missing eviction, though that folder is no ledger. | Strict again. |
 | `stays_down` of the check of promises | In a job of three, one restart excused a missing eviction. Larger jobs are held to more than before. | Strict again. |
@@ -27,6 +28,8 @@ A developer who had written none of these changes read each one to an existing t
 | `test_a_newcomer_that_was_removed_leaves_…` | It asserted [the bug](bug-a-reboot-undid-a-removal.md). |
 | The file that keeps its size in `test_run.py` | It asserted [the bug](bug-a-new-job-trained-on-old-bytes.md). |
 | `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bug-a-failed-save-counted-as-a-vote.md). |
+| `test_a_machine_that_cannot_read_its_masters_record_…` | Its fault is a looping link, since [a master now outlives a bad sector](bug-a-bad-sector-kept-a-master-down.md). |
+| `test_drawn_training.py` | A job with `--manifest` takes no addition before its first release. |
 | Two in `test_stored_state.py` | They name the stored `--corpus`, since [another place that is out of sight is unknown](which-job-is-this.md). |
 | `--on-disks-only` in the other tests and rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). The flag only lifts that refusal. |
 | `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bug-an-addition-rewrote-released-epochs.md), and now from a second job. |
