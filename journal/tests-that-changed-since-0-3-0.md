@@ -15,6 +15,7 @@ A developer who had written none of these changes read each one to an existing t
 | `test_machines_that_remember_the_same_names_…` | Its new names [are right](bug-outdated-machines-outvoted-a-survivor.md), but it no longer reached the count by membership. | The next test does. |
 | `test_a_card_that_holds_nothing_out_…` | All seven cards lost their equal rows, though [only one needs that](bug-configurations-that-share-rows.md). | Six have them again. |
 | `test_with_no_place_for_a_change_…` | No longer asked that the warning names a remedy. | Asks again. |
+| `test_drawn_training.py` | Released epoch 0 first, so no addition came before a first epoch. | Strict again. |
 | `test_no_file_comes_twice_…` | No longer asked for the refusal's exit status. | Asks again. |
 | `RESHUFFLE_ON_DISKS_ONLY` in `conftest.py` | It also hid any needless refusal of a change to a job with `--manifest`. | Unset in `test_lives.py`, and for the pinned jobs of `test_confirmed_changes.py`. |
 
@@ -29,7 +30,7 @@ A developer who had written none of these changes read each one to an existing t
 | The file that keeps its size in `test_run.py` | It asserted [the bug](bug-a-new-job-trained-on-old-bytes.md). |
 | `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bug-a-failed-save-counted-as-a-vote.md). |
 | `test_a_machine_that_cannot_read_its_masters_record_…` | Its fault is a looping link, since [a master now outlives a bad sector](bug-a-bad-sector-kept-a-master-down.md). |
-| `test_drawn_training.py` | A job with `--manifest` takes no addition before its first release. |
+| `test_drawn_training.py` | A job with `--manifest` takes no addition before its first release, so that draw gives none. |
 | Two in `test_stored_state.py` | They name the stored `--corpus`, since [another place that is out of sight is unknown](which-job-is-this.md). |
 | `--on-disks-only` in the other tests and rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). The flag only lifts that refusal. |
 | `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bug-an-addition-rewrote-released-epochs.md), and now from a second job. |

@@ -97,8 +97,6 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
     print(flags, kind, when, first, second, sep="\n")
 
     if when == "before":
-        if kind == "add":  # A job with --manifest takes none before its first release.
-            job.epoch(0)
         job.command("corpus", *change)
     before = outcomes_of(first)
     assert {it.refusal for it in before} == {None}
