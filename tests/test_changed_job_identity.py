@@ -5,8 +5,10 @@ import socket
 
 import pytest
 
+from cluster import wait_until
+from launches import train
 from test_job_identity import NAMED, UNNAMED, refuse, run_and_drop, succeed
-from test_named_launch import go_on
+from test_named_launch import epochs_in, go_on
 
 
 @pytest.fixture
@@ -64,3 +66,58 @@ def test_a_trial_of_that_name_does_not_stand_in_for_the_job_that_is_being_named(
     refuse(site, "abt", "an unnamed one that has added or dropped samples", *NAMED)
     shutil.rmtree(tmp_path / "t/mine")
     go_on(site, left, "abt", 2, *NAMED)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_new_job_resumes_a_job_that_ties_with_a_later_trial(site, corpus, tmp_path, seed):
+    flags = [*NAMED, "--new-job", "--seed", seed]
+    left = run_and_drop(site, corpus, "a", *flags)
+    (tmp_path / "corpus" / min(corpus)).unlink()
+    go_on(site, left, "t", 0, *flags, XDG_CACHE_HOME=tmp_path / "empty")
+    go_on(site, left, "at", 2, *flags)
+    assert epochs_in(tmp_path / "a") == [0, 1, 2]
+
+
+def test_new_job_resumes_a_job_whose_corpus_has_moved_under_another_head(site, corpus, tmp_path):
+    left = run_and_drop(site, corpus, "ab", *NAMED)
+    (tmp_path / "corpus" / min(corpus)).unlink()
+    (tmp_path / "corpus").rename(tmp_path / "moved")
+    go_on(site, left, "ba", 2, *NAMED, "--new-job", "--corpus", "moved", XDG_CACHE_HOME=tmp_path / "empty")
+    assert epochs_in(tmp_path / "a") == [0, 1, 2]
+
+
+def test_a_job_that_starts_over_has_all_its_masters(site, corpus, tmp_path):
+    run_and_drop(site, corpus, "a", *NAMED)
+    (tmp_path / "corpus" / max(corpus)).write_bytes(b"other")
+    machines = site.launch("abc", *NAMED, "--new-job", "--masters", 3, XDG_CACHE_HOME=tmp_path / "empty")
+    train(machines, 0, corpus | {max(corpus): b"other"})
+    assert all("master" in machine.nodes() for machine in machines)
+
+
+def test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another(site, corpus, tmp_path):
+    go_on(site, corpus, "ab", 0, *NAMED)
+    run_and_drop(site, corpus, "ba", *NAMED, add=True)
+    (tmp_path / "corpus/added").unlink()
+    _, other = site.launch("ab", *NAMED, XDG_CACHE_HOME=tmp_path / "empty")
+    wait_until(lambda: "worker" in other.nodes(), "its nodes run")
+    assert "master" in other.nodes()
+
+
+def test_a_head_that_sets_a_trial_aside_keeps_the_manifest_that_both_share(site, corpus):
+    go_on(site, corpus, "t", 0, *NAMED, "--seed", 5)
+    go_on(site, corpus, "ab", 0, *NAMED)
+    go_on(site, corpus, "tab", 1, *NAMED)
+
+
+def test_replace_needs_no_corpus_for_a_job_with_a_manifest(site, corpus, pinned, tmp_path):
+    train(site.launch("a", *NAMED, *pinned), 0, corpus)
+    (tmp_path / "corpus").rename(tmp_path / "unmounted")
+    (tmp_path / "corpus").mkdir()
+    go_on(site, corpus, "a", 0, *NAMED, *pinned, "--replace")
+
+
+def test_new_job_writes_nothing_beside_the_changes_of_an_unrelated_job(site, corpus, pinned, tmp_path):
+    run_and_drop(site, corpus, "a", *UNNAMED, *pinned)
+    before = set(tmp_path.glob("manifest*"))
+    go_on(site, corpus, "b", 0, *NAMED, *pinned, "--seed", 6, "--new-job")
+    assert set(tmp_path.glob("manifest*")) == before

@@ -105,3 +105,18 @@ def test_only_the_launch_that_has_shrunk_waits_for_the_commands_of_the_last(site
         return "to stand still" in machines[0].log.read_text()
 
     assert [waits(hosts, epoch) for epoch, hosts in enumerate(["ab", "a", "a"])] == [False, True, False]
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_last_checkpoint_outlasts_a_silence_of_etcd(site, etcd, tmp_path):
+    saves = "echo saving; until [ -e saved ]; do sleep 0.1; done; exit 0"
+    command = ["sh", "-c", f"trap '{saves}' TERM; echo ready; while :; do sleep 0.1; done"]
+    machine = site.start("a", "--etcd", etcd.url, command=command)
+    machine.await_line("ready")
+    machine.process.terminate()
+    machine.await_line("saving")
+    etcd.process.send_signal(signal.SIGSTOP)
+    machine.await_line("the command is paused")
+    etcd.process.send_signal(signal.SIGCONT)
+    (tmp_path / "saved").touch()
+    assert machine.exit_code() == 0

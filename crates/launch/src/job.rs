@@ -193,7 +193,9 @@ impl Request {
         let is_in_its_place = origin.is_some_and(|it| it.has_the_place_of(&self.origin));
         match samples {
             Samples::Same if shuffles_alike => Verdict::Same,
-            Samples::Unchecked if shuffles_alike && is_in_its_place => Verdict::Unknown,
+            Samples::Unchecked if shuffles_alike && (is_in_its_place || self.names(origin)) => {
+                Verdict::Unknown
+            }
             _ if self.accepts_changes || !self.resembles(stored) => Verdict::Another,
             Samples::Other if !self.is_for(stored.job, origin) => Verdict::Another,
             _ => Verdict::Unknown,

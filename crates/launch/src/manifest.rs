@@ -225,16 +225,27 @@ impl Launch {
             |it: &&EarlierJob| it.origin.as_ref().is_some_and(|origin| request.shuffles_as(it.job, origin));
         let mut held = Vec::from_iter(stored.jobs.iter().filter(shuffles_alike));
         held.sort_by_key(|it| {
-            Reverse((it.machines, request.names(it.origin.as_ref()), request.resembles(it)))
+            Reverse((
+                it.machines,
+                request.names(it.origin.as_ref()),
+                request.resembles(it),
+                stored.has_changed(it.job) && !it.is_given_up,
+            ))
         });
         let (mut first, mut seen) = (None, Vec::new());
         for earlier in held {
             let is_named = request.names(earlier.origin.as_ref());
             let is_meant = request.is_for(earlier.job, earlier.origin.as_ref());
-            if seen.contains(&earlier.job) || first.is_some() && is_meant {
+            if seen.contains(&earlier.job) {
                 continue;
             }
             seen.push(earlier.job);
+            if first.is_some() && is_meant {
+                if stored.has_changed(earlier.job) && !earlier.is_given_up {
+                    others.push((earlier.job, Samples::Unchecked));
+                }
+                continue;
+            }
             let may_grow = (is_named || self.args.manifest.is_some()) && !self.args.new_job;
             let lines = Vec::from_iter(stored.jobs.iter().filter(|it| it.job == earlier.job));
             let strays = if may_grow && !self.has_moved(&lines) { Strays::Ignore } else { Strays::Refuse };
@@ -513,7 +524,7 @@ impl Launch {
 
 /// It holds nothing, or only a few notes that mark it, such as `NOT_MOUNTED` or a `README`. Any other file may be of
 /// a corpus that has taken the job's place.
-fn is_a_bare_mount_point(folder: &Path) -> bool {
+pub fn is_a_bare_mount_point(folder: &Path) -> bool {
     const MOST_NOTES: usize = 4;
     let is_a_note = |entry: DirEntry| {
         let name = entry.file_name().to_string_lossy().to_lowercase();

@@ -273,7 +273,7 @@ impl Launch {
         }
         if let Some(indexing) = found.indexing.take_if(|thread| thread.is_finished()) {
             found.indexed = indexing.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?;
-            if found.indexed.is_none() {
+            if found.indexed.is_none() && preparation.has_a_stand_in {
                 return Ok(Readiness::Reached(Stage::LacksManifest));
             }
         }
@@ -284,6 +284,9 @@ impl Launch {
         };
         let verdict_on = |earlier: &EarlierJob| match others.iter().find(|(job, _)| *job == earlier.job) {
             _ if self.resumes(earlier, manifest) => request.judge(earlier, Samples::Same),
+            Some((job, Samples::Unchecked)) if preparation.checked.contains(job) => {
+                request.judge(earlier, Samples::Unexplained)
+            }
             found => request.judge(earlier, found.map_or(Samples::Unexplained, |(_, samples)| *samples)),
         };
         // New machines remember no scheme, and the default may have changed with the transport.

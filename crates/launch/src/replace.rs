@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Strays};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Strays};
 use reshuffle_program::{
     kept_changes,
     pinning::{self, ManifestPlace},
@@ -18,6 +18,7 @@ use reshuffle_wire::{access::Role, control::JoiningId};
 use crate::{
     LaunchFlags,
     job::{Request, Samples, Verdict},
+    manifest::is_a_bare_mount_point,
     masters::{Asker, Reply},
     place::Place,
     rendezvous::protocol::LastLaunch,
@@ -46,7 +47,7 @@ impl LaunchFlags {
         }
         let request = Request::of(self);
         request.check_settings(&[earlier.as_earlier_job(1)])?;
-        let given = self.given_manifest(earlier)?;
+        self.check_given_manifest(earlier)?;
         let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
         if let Some(theirs) =
             theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)
@@ -62,13 +63,14 @@ impl LaunchFlags {
                 "--replace has not stopped the earlier launch, since this line may not give its samples",
             )?;
         } else if theirs.is_some() && request.is_for(earlier.job, theirs) {
-            return self.has_the_jobs_files(earlier, given.or_else(|| Manifest::open(manifest).ok()));
+            // A machine that has kept no manifest need not have the corpus.
+            return self.has_the_jobs_files(earlier, Manifest::open(manifest).ok());
         }
         Ok(true)
     }
 
-    /// That of `--manifest`, if it exists. Fails if the launch would be refused over it.
-    fn given_manifest(&self, earlier: &LastLaunch) -> Result<Option<Manifest>> {
+    /// Fails if the launch would be refused over `--manifest`.
+    fn check_given_manifest(&self, earlier: &LastLaunch) -> Result<()> {
         let given = match &self.manifest {
             // Other machines need not have it.
             Some(place @ ManifestPlace::Path(_))
@@ -84,7 +86,7 @@ impl LaunchFlags {
             !is_meant || given.as_ref().is_none_or(|it| self.gives(earlier, it)),
             "--manifest is not that of the job in --dir; give that job's, or --new-job to delete it and begin anew"
         );
-        Ok(given)
+        Ok(())
     }
 
     fn gives(&self, earlier: &LastLaunch, manifest: &Manifest) -> bool {
@@ -106,7 +108,15 @@ impl LaunchFlags {
         };
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
-        match pinning::resume(&self.selection.of(&self.location()), &manifest, may_grow) {
+        let corpus = self.selection.of(&self.location());
+        let is_unmounted =
+            |location: &Location| matches!(location, Location::Folder(it) if is_a_bare_mount_point(it));
+        if self.manifest.is_some()
+            && corpus.by_source(&manifest).iter().any(|(it, _)| is_unmounted(&it.location))
+        {
+            return Ok(true);
+        }
+        match pinning::resume(&corpus, &manifest, may_grow) {
             Err(CorpusError::Changed { name, change, .. }) => bail!(
                 "--replace has not stopped the earlier launch, since {name} {change} after the job began; {}, or \
                  give --new-job to delete the job and train on what is there",

@@ -39,8 +39,6 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
-/// How long a command that is paused, and is told to stop, waits for a permit before it is killed.
-const PERMIT_FOR_A_SAVE_WITHIN: Duration = Duration::from_secs(10);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// The nodes are killed when it is dropped.
@@ -320,14 +318,16 @@ impl<'a> Session<'a> {
             let may_save = was_stopped_in_time && have_left;
             let is_held = permit == Permit::Revoked || permit == Permit::Expired && !may_save;
             self.set_held(keeper, is_held);
-            if is_held && is_stopping && told_ago >= Some(PERMIT_FOR_A_SAVE_WITHIN) {
+            // One that was paused before it was told cannot obey.
+            if self.held_at.zip(told_ago).is_some_and(|(at, ago)| (STOP_WITHIN..at.elapsed()).contains(&ago))
+            {
                 keeper.kill();
             }
             if let Some(code) = keeper.exit_code(self.nodes.pids())? {
                 return Ok(code);
             }
             // A command that has been told to stop may be saving a checkpoint. Or it has ignored that, long ago.
-            let grace = if self.was_signalled() && !is_held {
+            let grace = if self.was_signalled() && permit != Permit::Revoked {
                 self.launch.args.launch_timeout
             } else {
                 Duration::ZERO

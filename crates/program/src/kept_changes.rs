@@ -90,7 +90,9 @@ impl KeptChanges {
         }
         let is_needed = |kept: &Self| match kept.entries_named(name).last() {
             Some((_, last)) => !last.is_same_job(spec),
-            None => kept.entries_named(None).next().is_some(),
+            None => kept
+                .entries_named(None)
+                .any(|(_, it)| JobSpec { scheme: spec.scheme, ..it.clone() }.is_same_job(spec)),
         };
         while is_needed(&kept) {
             kept.append(name, spec.clone())?;

@@ -13,7 +13,7 @@ use reshuffle_store::FolderDisk;
 use reshuffle_wire::access::Role;
 use reshuffle_worker::bequeath;
 
-use super::{LAST_LAUNCH, LOCK, LOGS, MANIFEST, MachineFolder, unless_missing};
+use super::{LAST_LAUNCH, LOCK, LOGS, MANIFEST, MachineFolder, link_or_copy, unless_missing};
 use crate::{
     job::{Request, Samples, Verdict},
     rendezvous::protocol::{LastLaunch, Start},
@@ -133,7 +133,10 @@ impl MachineFolder {
         )?;
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if [Role::Master.name(), Role::Worker.name(), LOGS].contains(&&*name)
+            if name == MANIFEST {
+                // The next job may be of the same corpus, and have no other copy.
+                link_or_copy(&self.manifest(), &aside.join(&name))?;
+            } else if [Role::Master.name(), Role::Worker.name(), LOGS].contains(&&*name)
                 || name.starts_with(MANIFEST)
             {
                 fs::rename(self.path.join(&name), aside.join(&name))?;

@@ -35,7 +35,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::{Folder, copy, create_folder, have_the_same_bytes, overwrite};
 use reshuffle_plan::{Epoch, JobSpec};
-use reshuffle_program::{host, logging};
+use reshuffle_program::{host, job_corpus::are_additions_beside, logging};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
@@ -270,8 +270,10 @@ impl MachineFolder {
     }
 
     pub fn has_the_last_manifest(&self) -> bool {
-        let of_the_job = self.job_record().map(|record| record.payload.spec.corpus);
-        Manifest::open(&self.last_manifest()).is_ok_and(|kept| Some(kept.digest()) == of_the_job)
+        let Some(spec) = self.job_record().map(|record| &record.payload.spec) else { return false };
+        let path = self.last_manifest();
+        Manifest::open(&path).is_ok_and(|kept| kept.digest() == spec.corpus)
+            && are_additions_beside(&path, spec)
     }
 
     pub fn node_dir(&self, role: Role) -> PathBuf {

@@ -3,7 +3,7 @@
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, FromHead, Stage};
+use super::protocol::{Arrival, FromHead, Job, Stage};
 
 /// A machine that is connected.
 pub struct Caller {
@@ -13,6 +13,8 @@ pub struct Caller {
     pub stage: Stage,
     /// It has at some time reported [`Stage::LacksManifest`].
     pub lacks_manifest: bool,
+    /// It has the manifests of its last job, and has found that the line gives that up.
+    pub gave_up: Option<Job>,
     pub arrived_at: Time,
     pub heard_at: Time,
     /// The last thing that its link carried, heartbeats aside.

@@ -149,7 +149,13 @@ impl Head {
         let as_they_came: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
         let counted = succession::without_strangers(&as_they_came);
         let arrivals: Vec<_> = counted.iter().map(|arrival| &**arrival).collect();
-        let stand_ins = assignment::roles(&arrivals, &self.settings, true).ok();
+        let checked = Vec::from_iter(machines.iter().filter_map(|(_, caller)| caller.gave_up));
+        let is_of_use = |it: &&Arrival| {
+            it.has_manifest && it.last.as_ref().is_some_and(|last| !checked.contains(&last.job))
+        };
+        let stand_ins = assignment::roles(&arrivals, &self.settings, true)
+            .ok()
+            .filter(|_| arrivals.iter().any(is_of_use));
         let has_stand_ins = stand_ins.is_some();
         let stand_ins = stand_ins.filter(|_| machines.iter().any(|(_, caller)| caller.lacks_manifest));
         let first_round = u64::from(stand_ins.is_some());
@@ -186,6 +192,7 @@ impl Head {
                     disks,
                     known_launches,
                     given_up: if is_a_reader { given_up.clone() } else { BTreeSet::new() },
+                    checked: if is_a_reader { checked.clone() } else { Vec::new() },
                     has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
@@ -333,6 +340,7 @@ impl Machine for Head {
                     launch,
                     stage: Stage::Waiting,
                     lacks_manifest: false,
+                    gave_up: None,
                     arrived_at: now,
                     heard_at: now,
                     told: None,
@@ -343,6 +351,10 @@ impl Machine for Head {
                 }
             }
             (Ok(ToHead::Report(stage)), Some(caller)) => {
+                if let Stage::Prepared { given_up, .. } = &stage {
+                    let own = caller.arrival.last.as_ref().filter(|_| caller.arrival.has_manifest);
+                    caller.gave_up = own.map(|last| last.job).filter(|job| given_up.contains(job));
+                }
                 caller.lacks_manifest |= stage == Stage::LacksManifest;
                 (caller.stage, caller.heard_at) = (stage, now);
             }

@@ -83,6 +83,9 @@ pub struct Preparation {
     /// Another machine has kept the job's manifests, so this one may answer with [`Stage::LacksManifest`].
     #[serde(default)]
     pub has_a_stand_in: bool,
+    /// The jobs that such a machine has held to their manifests, and that the line gives up.
+    #[serde(default)]
+    pub checked: Vec<Job>,
     /// The machine's last launch could release epochs without the machines that have come to this one.
     #[serde(default)]
     pub last_may_go_on: bool,
