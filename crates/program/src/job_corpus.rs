@@ -81,9 +81,10 @@ impl JobManifests {
             let mut sources = self.sources_beside(&then, name, &corpus.location);
             sources.retain(|(number, _)| addition.extends.contains(number));
             if tried.insert(sources.iter().map(|it| it.1.dropped.len()).sum::<usize>()) {
-                outcome = adding(corpus, options.clone(), sources, |it| {
-                    it.index_again(addition.digest, addition.samples)
-                });
+                let mut options = options.clone();
+                options.inherited.extend(self.of_sources().flat_map(|it| it.selection().train_on));
+                outcome =
+                    adding(corpus, options, sources, |it| it.index_again(addition.digest, addition.samples));
             }
             if matches!(outcome, Ok(Some(_))) || then.grid.as_mut().and_then(|it| it.removals.pop()).is_none()
             {
@@ -252,6 +253,11 @@ fn adding<T>(
 
 fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
     corpus.default_manifest_path().with_added_extension(suffix(digest))
+}
+
+/// Whether the manifests of all of the job's additions lie beside this copy of its first.
+pub fn are_additions_beside(first: &std::path::Path, spec: &JobSpec) -> bool {
+    spec.additions().iter().all(|it| Manifest::open(&first.with_added_extension(suffix(it.digest))).is_ok())
 }
 
 fn suffix(digest: [u8; 32]) -> String {
