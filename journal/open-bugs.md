@@ -1,24 +1,39 @@
 # Open bugs
 
 [The known issues](../README.md#known-issues) say when each strikes. A script in [tests/bugs](../tests/bugs) gives its own cause in its first lines.
-This page leads from the older tests in [the list](../tests/bugs/open.txt) to theirs.
+This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs.
 
 | test | cause |
 |---|---|
-| `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
-| `test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one` | A state has [only a digest](bug-resumes-beside-the-fixed-ones.md) of the drops that came before its epoch. |
-| `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
-| `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
-| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
+| `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). To rewrite the manifest at the first change has not been tried. |
+| `test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released` | [Nothing tells those machines](bug-an-addition-rewrote-released-epochs.md) how far the job had come. A write beside the manifest at each release has not been tried. |
+| `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
+| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bug-a-cut-off-launch-overwrote-checkpoints.md) needs etcd. A marker beside `--manifest` has not been tried. |
+| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bug-faults-that-only-a-neighbour-shows.md) shows the loss. |
+| `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
+| `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bug-faults-that-only-a-neighbour-shows.md). |
+| `test_a_copy_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only a copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
+| `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. A key for each worker has not been tried. |
+| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which covers every key and hash. No fix has been tried. |
+| `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
+| `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
+| `test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one` | A state has [only a digest](bug-resumes-beside-the-fixed-ones.md) of the drops that came before its epoch. |
+| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
-| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. It now lies outside the fault model, unless a list counts the shard's samples. |
 | `test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-nodes-gave-up-for-a-manifest.md), which a job's new master must outlast. |
+| `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
+| `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. For the second, a new kind of quorum is left to try. |
+| `test_a_job_with_no_spare_takes_short_rows_under_a_long_path` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. No fix has been tried. |
+| `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
+| `test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it` | Each process takes `NODE_RANK` for its machine's rank, so several try to listen on the head's port. |
+| `test_in_rounds_ranks_with_no_process_group_ask_only_for_the_rest` | All ranks must ask for the same steps, and with no group none can tell that the others resume with it. So each asks for the whole slice. |
 | `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
 | `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
 | `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
 | `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
 | `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
+| `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |
