@@ -1,0 +1,278 @@
+"""Known issues that lose data or answer wrongly. The README tells of each."""
+
+import io
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from itertools import chain, islice
+from urllib.parse import unquote, urlsplit
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import reshuffle
+import test_stamps as stamps
+from cluster import Cluster, Pid, run_reshuffle, wait_until, write_corpus
+from framework_runs import Linear, numbers_in
+from launches import train
+from loop_judge import Places
+from memory_bucket import bucket
+from reshuffle.torch import Dataset, EpochLoader, Stream
+from stored_state import EPOCH, WORKERS, unpack
+from test_accelerate import prepared
+from test_additions import ids, rows, samples
+from test_bad_files import tar_of
+from test_corpus_checks import card_of
+from test_corpus_checks import rows as long_rows
+from test_corpus_lists import write
+from test_epoch_loader import BY_A_BARS_TOTAL, MID_EPOCH, end_of_resumed, resumed_after
+from test_launch import cut_off, evicting_launch
+from test_launch_fence import Line, await_saves, saver
+from test_read_checks import ONE_EPOCH
+from test_unstepped_batches import moved_to
+
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("folder")]
+
+
+def assert_none_trains(machines, epoch):
+    for machine in machines:
+        machine.tell(epoch)
+    head, deadline = machines[0], time.monotonic() + 60
+    while head.process.poll() is None and time.monotonic() < deadline:
+        assert head.status()["epoch"] < epoch, "both sides of the cut have released the epoch"
+        time.sleep(0.2)
+
+
+def test_replace_during_a_partition_does_not_split_the_job(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "elastic")
+    left.pop("c").cut_power()
+    cut_off(network, "c", left)
+    train(network.launch("cd", "--replace"), 1, corpus)
+    assert_none_trains(list(left.values()), 1)
+
+
+def test_force_during_a_partition_does_not_split_the_job(network, corpus):
+    left = evicting_launch(network, corpus, "abc", "fixed")
+    alone = left.pop("b")
+    cut_off(network, "b", left)
+    remove = ["members", "b/run-0/master", "remove", "w0", "w2", "--force", "--credentials", "credentials"]
+    argv = [*network.prefix("b"), "reshuffle", *remove]
+    wait_until(lambda: subprocess.run(argv).returncode == 0, "the standby removes them")
+    train([alone], 1, corpus)
+    assert_none_trains(list(left.values()), 1)
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("fault", ["firewall", "paused_run", "waking", "signal"])
+def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd, tmp_path, request, fault):
+    line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
+    if fault != "firewall":
+        request.addfinalizer(line.close)
+    command = saver("old", after_a_signal="[ $RESHUFFLE_MACHINE_RANK = 0 ] || wait")
+    head, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=command)
+    await_saves(tmp_path, "old", 20)
+    line.is_cut = True
+    commands = ours = ()
+    if fault == "firewall":
+        line.close()
+    elif fault == "paused_run":
+        other.process.send_signal(signal.SIGSTOP)
+    elif fault == "waking":
+        ours = {Pid(other.process.pid), *other.nodes().values()}
+        commands = [it for it in other.signal_all(signal.SIGSTOP) if it not in ours]
+    else:
+        other.process.terminate()
+        head.process.terminate()
+        head.exit_code()
+    site.new_port()
+    site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
+    await_saves(tmp_path, "new", 1)
+    for woken in (commands, ours):  # A machine may wake them in this order.
+        for pid in woken:
+            with suppress(ProcessLookupError):
+                pid.send_signal(signal.SIGCONT)
+        await_saves(tmp_path, "new", 40)
+    assert (tmp_path / "saves").read_text().count("new\nold") == 0
+
+
+@pytest.mark.parametrize("mistake", ["shuffle_buffer", "look"])
+def test_a_resume_misses_no_sample_that_a_commit_passed_over(open_dataset, order, mistake):
+    loader, resumed = (EpochLoader(DataLoader(open_dataset(), 8)) for _ in range(2))
+    with suppress(reshuffle.PositionUnknown, reshuffle.EpochRepeated):
+        if mistake == "look":
+            list(loader.marked())
+        *_held, (batch, mark) = islice(loader.marked(), 1 if mistake == "look" else 3)
+        loader.commit(mark)
+        resumed.load_state_dict(loader.state_dict())
+        rest = [it for _ in range(resumed.next_epoch, 2) for it in numbers_in(resumed)]
+        assert len(numbers_in([batch]) + rest) == len(order)
+
+
+def test_a_resume_holds_though_the_loops_count_of_epochs_is_one_behind(open_dataset, order):
+    loader, resumed = (EpochLoader(DataLoader(open_dataset(), 8)) for _ in range(2))
+    for number, _ in enumerate(loader, 1):
+        loader.commit(number)
+        saved_epoch, state = 0, loader.state_dict()
+    with suppress(reshuffle.PositionUnknown):
+        resumed.load_state_dict(state)
+        assert [it for _ in range(saved_epoch, 2) for it in numbers_in(resumed)] == order[101:]
+
+
+def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dataset, order, tmp_path):
+    (saver, loader), model = prepared(open_dataset()), Linear()
+    optimizer = saver.prepare(torch.optim.SGD(model.parameters()))
+    for batch in islice(loader, 1):
+        saver.backward(model(batch["x"][:4])["loss"])
+        optimizer.step()
+        saver.save_state(tmp_path / "saved")
+    resumer, resumed = prepared(open_dataset())
+    with suppress(reshuffle.PositionUnknown):
+        resumer.load_state(tmp_path / "saved")
+        assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
+
+
+def test_accelerate_takes_a_checkpoint_of_0_1_0_back_to_its_last_step(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    saver, resumer = (Accelerator(cpu=True, gradient_accumulation_steps=4) for _ in range(2))
+    loader, resumed = (prepare(it, DataLoader(open_dataset(), 8)) for it in (saver, resumer))
+    optimizer = saver.prepare(torch.optim.SGD((model := Linear()).parameters()))
+    for batch in islice(loader, 7):
+        with saver.accumulate(model):
+            saver.backward(model(**batch)["loss"])
+            optimizer.step()
+    saver.save_state(tmp_path / "old")
+    torch.save(moved_to(loader.state_dict(), 56), tmp_path / "old/custom_checkpoint_0.pkl")
+    with suppress(reshuffle.PositionUnknown):
+        resumer.load_state(tmp_path / "old")
+        assert numbers_in(resumed) == order[32:101]
+
+
+def test_a_drop_inside_a_merged_item_that_pack_has_cut_repeats_no_token(up, tmp_path):
+    def up_to_the_third(pairs):
+        held = []
+        for tokens, mark in pairs:
+            held += tokens
+            if tokens[0] // 10 not in order[:2]:
+                yield held, mark
+                held = []
+
+    def tokens_of(key, _sample):
+        return [10 * stamps.number_of(key) + place for place in range(10)]
+
+    def open_stream():
+        dataset = Dataset(job.socket("w0"), tail="uneven", transform=tokens_of)
+        return Stream(dataset, up_to_the_third, reshuffle.pack(15, 1))
+
+    order = stamps.read(job := stamps.start(up, tmp_path), "dataset", stop=2)[0]
+    trained, mark = next((stream := open_stream()).marked())
+    stream.commit(mark)
+    state = stream.state_dict()
+    stamps.drop(job, [order[1]])
+    with suppress(reshuffle.PositionUnknown):
+        (stream := open_stream()).load_state_dict(state)
+        following = next(iter(stream))
+        stream.close()
+        assert set(chain(*trained)) & set(chain(*following)) == set()
+
+
+def test_corpus_add_leaves_out_a_renamed_copy_of_a_loose_file(up, folder):
+    corpus = write_corpus(folder, 8)
+    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
+    shutil.copy(folder / "class0/0.bin", folder / "class0/renamed.bin")
+    run_reshuffle("corpus", job.run, "add", f"web={folder}")
+    assert samples(job, 3).count(corpus["class0/0.bin"]) == 1
+
+
+def test_corpus_add_leaves_out_rows_that_were_rewritten_into_other_shards(up, folder):
+    write(folder, {"a.jsonl": rows(0), "b.jsonl": rows(8)})
+    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
+    write(folder, {"merged.jsonl": rows(0, 16)})
+    run_reshuffle("corpus", job.run, "add", f"web={folder}")
+    assert ids(job, 3) == [*range(16)]
+
+
+def test_configurations_that_share_a_few_rows_are_refused(folder):
+    files = {"default.jsonl": long_rows(range(2000)), "more.jsonl": long_rows(range(1990, 4000))}
+    write(folder, files | card_of("default", "more"))
+    assert run_reshuffle("index", folder).returncode == 2
+
+
+def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_read(monkeypatch):
+    def deny(request):
+        return None if "t/day=1" in unquote(request.path) else (403, b"", {})
+
+    pq.write_table(pa.table({"id": [1]}), file := io.BytesIO())
+    objects = {f"t/day=1/{name}.parquet": file.getvalue() for name in ("deleted", "kept")}
+    objects[f"t/_delta_log/{0:020}.json"] = b'{"remove": {"path": "day=1/deleted.parquet"}}'
+    with bucket(monkeypatch, objects, interfere=deny):
+        done = run_reshuffle("index", "s3://bucket/t/day=1")
+    assert (done.returncode, "table" in done.stderr) == (2, True)
+
+
+def test_a_sample_that_energon_excludes_is_left_out_though_the_list_lies_above_a_link(folder):
+    splits = {"split_parts": {"train": ["shards/0.tar"]}, "exclude": ["shards/0.tar/b"]}
+    shard = tar_of({f"{stem}.txt": stem.encode() for stem in "abc"})
+    write(folder, {"elsewhere/0.tar": shard, "set/.nv-meta/split.yaml": splits})
+    (folder / "set/shards").symlink_to(folder / "elsewhere")
+    done = run_reshuffle("index", folder / "set/shards")
+    if "split.yaml" not in done.stderr or not done.returncode:
+        assert int(done.stdout.split()[0]) == 2
+
+
+def test_slice_does_not_divide_an_epoch_with_no_figures_among_later_members(up):
+    job, pair = up(3), ["w0", "w1"]
+    keys = list(job.epoch(0)["w0"].keys)
+    job.command("members", "remove", "w2")
+    job.epoch(1, pair)
+    job.wipe("m0")
+    job.epoch(2, pair)
+    done = run_reshuffle("slice", job.run, "--worker", "w0", "--epoch", 0)
+    if "give --members" not in done.stderr:
+        assert list(map(json.loads, done.stdout.splitlines())) == keys
+
+
+def test_damage_in_a_record_of_0_1_0_is_not_believed_though_no_worker_has_a_copy(tmp_path):
+    saved = unpack("0.1.0", tmp_path)["up"]["slices"]
+    record = json.loads((ledger := tmp_path / "up/masters/m0/job.json").read_text())
+    record["state"]["release"]["members"][0] = "v0"
+    ledger.write_text(json.dumps(record))
+    shutil.rmtree(tmp_path / "up/workers")
+    with Cluster(tmp_path / "corpus", tmp_path / "up", WORKERS, "--seed", 7) as job:
+        wait_until(lambda: all(job.worker_status(it).get("presence") == "live" for it in saved), "all are up")
+        for name, keys in saved.items():
+            done = run_reshuffle("slice", job.run, "--worker", name, "--epoch", EPOCH)
+            assert done.returncode or list(map(json.loads, done.stdout.splitlines())) == keys
+
+
+AT_EXIT = "this process will exit with status 1"
+
+
+def test_a_shuffled_division_in_a_jobs_only_epoch_shows_before_the_exit(up, folder):
+    write_corpus(folder, 2000, 16)
+    (job := up(2, corpus=folder)).epoch(0)
+    argv = [sys.executable, "-c", ONE_EPOCH + "train()", job.socket("w0"), "2"]
+    assert AT_EXIT not in subprocess.run(argv, capture_output=True, text=True).stderr
+
+
+def test_batches_that_a_state_of_0_2_0_owes_after_the_last_epoch_show_before_the_exit(up):
+    socket = up(1).socket("w0")
+    dataset = json.dumps({"job": Places(socket)._await_job().id, "loop_epoch": 1} | MID_EPOCH)
+    state = {"epoch": 0, "is_over": False, "dataset": dataset, "turn": 0, "layout": ""}
+    _, log = end_of_resumed(socket, state, "for _ in range(loader.next_epoch, 1): list(loader)")
+    assert AT_EXIT not in log
+
+
+def test_a_last_step_that_waits_for_a_progress_bars_total_shows_before_the_exit(up):
+    socket = up(1).socket("w0")
+    _, log = end_of_resumed(socket, resumed_after(socket, 8, every=4).state_dict(), BY_A_BARS_TOTAL)
+    assert AT_EXIT not in log
