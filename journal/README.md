@@ -522,10 +522,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Strangers held a sender's sharing port](bug-strangers-held-the-sharing-port.md)
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
+- [The eraser deleted files of the user's](bug-the-eraser-deleted-a-users-files.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
 - [Two arrivals gave a job an id that no launch could follow](bug-two-arrivals-poisoned-launch-ids.md)

@@ -6,3 +6,5 @@ Under rounds the sender is still at work when the file is deleted, so it had pre
 
 **`test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back`** checks that its slow disk held the launch up for over 15 s. Once it took 14.1 s, and the launch had rightly gone on.
 Each read is now delayed by 600 ms, not 400, which asks more of the launch.
+
+The Trainer's test program had a race of its own: rank 0 renamed a checkpoint's folder while rank 1 still wrote into it. It now waits for all ranks first.

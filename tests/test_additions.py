@@ -61,7 +61,9 @@ def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
     first = change(job, "add", f"news={folder / place}")
     assert change(job, "add", f"news={folder / place}") == first
     again = command("corpus", job.run, "add", f"again={folder}/a")
-    assert (again.returncode, "no file that is new" in again.stderr) == (2, True)
+    # One equal file in another place may be alike by chance.
+    why = "late.bin may be a copy" if place.startswith("copy") else "no file that is new"
+    assert (again.returncode, why in again.stderr) == (2, True)
     assert samples(job, first) == sorted([*corpus.values(), b"late"])
     forget_added_manifests(job)
     assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])
@@ -354,3 +356,29 @@ def test_folders_of_images_and_of_labels_are_no_classes(up, folder):
     write(folder, {name: name.encode() for name in names})
     job = up(1, "--readers", 1, "--source", f"a={folder}/a")
     assert len(read(job, change(job, "add", f"b={folder}/b"))) == 4
+
+
+def test_a_wholly_dropped_shard_that_has_grown_in_a_copy_is_for_the_user_to_settle(up, folder):
+    write(folder, {"a/x.jsonl": rows(0), "a/y.jsonl": rows(8), "b/x.jsonl": rows(0), "b/y.jsonl": rows(8, 9)})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, *[f"a/y.jsonl#{it}" for it in range(8)])
+    assert "y.jsonl may be a copy" in refusal("corpus", job.run, "add", f"b={folder}/b")
+
+
+def test_a_source_that_needs_only_one_label_proves_no_equal_label_a_copy(up, folder):
+    write(folder, {"a/x": b"x", "b/label": b"cat", "b/video": b"1", "c/label": b"cat", "c/video": b"2"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a", "--source", f"b={folder}/b")
+    drop(job, "b/video")
+    assert "label may be a copy" in refusal("corpus", job.run, "add", f"c={folder}/c")
+    epoch = change(job, "add", f"c={folder}/c", "--train-on", "label")
+    assert samples(job, epoch) == [b"2", b"cat", b"cat", b"x"]
+
+
+def test_a_train_on_for_everything_brings_no_copy_or_dropped_file_back(up, folder):
+    write(folder / "a", {name: name.encode() for name in ["cat/x", "cat/y", "dog/x", "dog/y"]})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, "a/cat/x")
+    shutil.copytree(folder / "a", folder / "b/train")
+    write(folder, {"b/train/cat/new": b"new", "b/train/dog/newer": b"newer"})
+    epoch = change(job, "add", f"b={folder}/b", "--train-on", "*")
+    assert samples(job, epoch) == [b"cat/y", b"dog/x", b"dog/y", b"new", b"newer"]

@@ -120,12 +120,22 @@ def test_an_unfinished_copy_goes_once_nobody_writes_it(tmp_path, job, staging, g
     (other := staging / "other").mkdir()
     with open(other / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_SH)
-        shutil.copy(copy, other / "0.unfinished")
+        shutil.copy(copy, other / "0123456789abcdef.unfinished")
         change(job, *keys_to_drop(tmp_path))
         assert len(read(job, 1)) == len(read(job, 2)) == 15
-        assert (other / "0.unfinished").exists()
-    wait_until(lambda: not (other / "0.unfinished").exists(), "the abandoned copy is gone")
+        assert (other / "0123456789abcdef.unfinished").exists()
+    wait_until(lambda: not (other / "0123456789abcdef.unfinished").exists(), "the abandoned copy is gone")
     assert not holders(staging, gone)
+
+
+def test_the_users_own_unfinished_files_beside_the_staging_folder_stay(tmp_path, job, staging):
+    own = [staging / it for it in ["a/step-900.unfinished", "a/lock", "b/0123456789abcdef.unfinished"]]
+    for path in own:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("mine")
+    change(job, *keys_to_drop(tmp_path))
+    assert len(read(job, 1)) == len(read(job, 2)) == 15
+    assert set(staging.glob("[ab]/*")) == set(own)
 
 
 def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags):

@@ -179,6 +179,7 @@ def program(
     def save(path):
         """As on SIGTERM, under `enable_jit_checkpoint`."""
         trainer._save_checkpoint(trainer.model, None)
+        trainer.accelerator.wait_for_everyone()  # Each rank writes into the folder.
         if trainer.args.should_save:
             (run.folder / f"checkpoint-{trainer.state.global_step}").rename(path)
         trainer.accelerator.wait_for_everyone()

@@ -1,7 +1,7 @@
 """A master started by hand on a blank disk turns away the workers of an Energon job of 0.3.0, whose
 manifest is in its cache.
 
-Promise: B4, S31; "A job that began with [an excluded validation shard] goes on with its manifest"
+Promise: "A job that began with [an excluded validation shard] goes on with its manifest"
 (CHANGELOG.md).
 
 Cause: the blank master calls `index` with has_begun=false (master/identity.rs), which checks the cached

@@ -111,10 +111,10 @@ impl Adding<'_> {
         match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
                 let files = &IndexedFile::all_in(&whole, indexed)?;
-                let wanted = &Filter::new(
-                    "--train-on",
-                    &(&self.options.selection.train_on - &self.options.inherited),
-                )?;
+                let mut globs = &self.options.selection.train_on - &self.options.inherited;
+                // It names no file, and is given for other ends.
+                globs.remove("*");
+                let wanted = &Filter::new("--train-on", &globs)?;
                 work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files, wanted }))
             }
             _ => work(&whole, None),

@@ -133,7 +133,8 @@ impl Erasure {
             });
             errors.extend(unless_gone(outcome).err().map(CorpusError::writing(&path)));
         }
-        if has_unfinished {
+        // Whoever stages makes the lock first.
+        if has_unfinished && folder.join("lock").exists() {
             StagingFolder::new(folder).remove_abandoned()?;
         } else if is_settled && errors.len() == errors_before {
             self.clean_folders.insert(folder.into(), changed_at);

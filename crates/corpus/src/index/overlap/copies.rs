@@ -51,7 +51,8 @@ impl Pair<'_> {
                     .for_each(|it| *alike.entry(it).or_default() += usize::from(twins.len() == 1));
             }
         }
-        self.match_folders(alike, overlap);
+        let successors = self.match_folders(alike, overlap);
+        self.match_successors(&successors, overlap)?;
         let shards = Vec::from_iter(
             open.into_iter().filter(|it| is_shard(it) && !overlap.copies.contains(&it.file.path)),
         );
@@ -59,7 +60,9 @@ impl Pair<'_> {
         self.match_repacked_tars(&shards, overlap)
     }
 
-    fn match_folders(&self, alike: BTreeMap<Folders, usize>, overlap: &mut Overlap) {
+    /// Returns each dropped shard of the job's with the other file that has taken its name.
+    fn match_folders(&self, alike: BTreeMap<Folders, usize>, overlap: &mut Overlap) -> Vec<[&[u8]; 2]> {
+        let mut successors = Vec::new();
         let [ours, theirs] = [&self.files, self.offer.files].map(sorted);
         for ((own_folder, folder), agreeing) in alike {
             let (ours, theirs) = (under(&ours, own_folder), under(&theirs, folder));
@@ -77,11 +80,14 @@ impl Pair<'_> {
             let is_whole = needed().count() > 0
                 && ours.iter().filter(|it| is_needed(it)).nth(needed().count()).is_none();
             // What has taken a dropped file's name may be its correction.
-            let suspects = namesakes
+            let (suspects, others): (Vec<_>, Vec<_>) = namesakes
                 .iter()
-                .filter(|(own, offered)| is_needed(own) || self.compare(own, offered) != Some(false));
-            let paths = suspects.map(|(_, offered)| offered.file.path.clone());
-            let is_proof = ours.len() == self.files.len() || agreeing > 0 && needed().count() > 1;
+                .copied()
+                .partition(|(own, offered)| is_needed(own) || self.compare(own, offered) != Some(false));
+            let shards = others.into_iter().filter(|(_, offered)| offered.samples.count > 1);
+            successors.extend(shards.map(|(own, offered)| [&own.file.path[..], &offered.file.path]));
+            let paths = suspects.iter().map(|(_, offered)| offered.file.path.clone());
+            let is_proof = (ours.len() == self.files.len() || agreeing > 0) && needed().count() > 1;
             if is_whole && differing == 0 && is_proof {
                 overlap.copies.extend(paths.filter(|it| !self.offer.wanted.matches(it)));
             } else if is_whole && differing == 0 || agreeing > differing {
@@ -91,6 +97,18 @@ impl Pair<'_> {
                 overlap.namesakes.extend(shards.map(|(_, offered)| offered.file.path.clone()));
             }
         }
+        successors
+    }
+
+    /// A dropped shard's successor is in doubt if it still has any of its samples.
+    fn match_successors(&self, pairs: &[[&[u8]; 2]], overlap: &mut Overlap) -> Result<(), CorpusError> {
+        if !pairs.is_empty() {
+            let ours = hashes(self.manifest, pairs.iter().map(|[own, _]| *own))?;
+            let theirs = hashes(self.offer.manifest, pairs.iter().map(|[_, offered]| *offered))?;
+            let sharing = pairs.iter().filter(|[own, offered]| !ours[own].is_disjoint(&theirs[offered]));
+            overlap.doubtful.extend(sharing.map(|[_, offered]| offered.to_vec()));
+        }
+        Ok(())
     }
 
     /// A shard's rows also depend on its folder, its neighbours and the flags. So it is read as the job's own was.
@@ -154,6 +172,22 @@ impl Pair<'_> {
         }
         Ok(())
     }
+}
+
+/// The hashes of these files' samples.
+fn hashes<'a>(
+    manifest: &Manifest,
+    paths: impl Iterator<Item = &'a [u8]>,
+) -> Result<FxHashMap<&'a [u8], FxHashSet<[u8; 32]>>, CorpusError> {
+    let mut hashes = FxHashMap::from_iter(paths.map(|path| (path, FxHashSet::default())));
+    for batch in scan(manifest) {
+        for (file, sample) in batch? {
+            if let Some((&path, _)) = hashes.get_key_value(&file.path[..]) {
+                hashes.entry(path).or_default().insert(sample.hash);
+            }
+        }
+    }
+    Ok(hashes)
 }
 
 /// For each file, a checksum of its samples' names and sizes.
