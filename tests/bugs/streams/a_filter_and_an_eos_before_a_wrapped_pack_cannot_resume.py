@@ -6,7 +6,11 @@ as here. 0.3.0 resumes. `_note_hidden_mergers` looks at all stages as one. Contr
 Stream bare.
 """
 
-from _rig import *  # noqa: F403
+import json
+import pickle
+from pathlib import Path
+
+from _rig import CONTROL, begin, command, finish, write
 
 PROGRAM = """
 import sys, os, pickle, numpy as np, torch.distributed as dist, reshuffle, reshuffle.torch as rt
@@ -27,27 +31,26 @@ if not resumes: pickle.dump(stream.state_dict(), open("state", "wb"))
 pickle.dump(seen, open(f"seen-{resumes}-{dist.get_rank()}", "wb"))
 dist.destroy_process_group()
 """
-begin()  # noqa: F405
-write(  # noqa: F405
+begin()
+write(
     {
         "t.py": PROGRAM.encode(),
         "a/x.jsonl": "".join(
-            json.dumps({"t": [*range(n * 100, n * 100 + 30)]}) + "\n"
-            for n in range(400)  # noqa: F405
+            json.dumps({"t": [*range(n * 100, n * 100 + 30)]}) + "\n" for n in range(400)
         ).encode(),
     }
 )
 for ranks in 1, 2:
-    code, said = command(  # noqa: F405
-        f"run --job j --readers 2 --corpus a --dir disk -- python -m torch.distributed.run --master-addr 127.0.0.1 --nproc-per-node {ranks} t.py {CONTROL}",  # noqa: F405
+    code, said = command(
+        f"run --job j --readers 2 --corpus a --dir disk -- python -m torch.distributed.run --master-addr 127.0.0.1 --nproc-per-node {ranks} t.py {CONTROL}",
         GLOO_SOCKET_IFNAME="lo",
     )
     if "may have merged" in said:
-        finish(True, next(it for it in said.splitlines() if "may have merged" in it))  # noqa: F405
+        finish(True, next(it for it in said.splitlines() if "may have merged" in it))
     assert code == 0, [it for it in said.splitlines() if "rank0" in it or "rror" in it]
-seen = [it for path in Path().glob("seen-*") for it in pickle.loads(path.read_bytes()) if it >= 0]  # noqa: F405
-cut = pickle.loads(Path("seen-False-0").read_bytes())[-1]  # noqa: F405
-finish(  # noqa: F405
+seen = [it for path in Path().glob("seen-*") for it in pickle.loads(path.read_bytes()) if it >= 0]
+cut = pickle.loads(Path("seen-False-0").read_bytes())[-1]
+finish(
     len(seen) != len({*seen}) or cut + 1 not in seen,
     f"resumed: {len(seen)} tokens, {len({*seen})} distinct; the cut sample went on: {cut + 1 in seen}",
 )
