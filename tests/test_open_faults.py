@@ -1,0 +1,400 @@
+"""Leaks, hangs, needless refusals and missed promises. Each test is one of the README's known issues."""
+
+import contextlib
+import gzip
+import json
+import math
+import pickle
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+import zlib
+from itertools import islice
+from pathlib import Path
+
+import msgpack
+import pytest
+import torch
+import torch.distributed as dist
+
+import reshuffle
+from cluster import (
+    PATIENCE_S,
+    TORCH_VARIABLES,
+    free_port,
+    output_of,
+    run_reshuffle,
+    wait_until,
+    write_corpus,
+)
+from launches import train
+from memory_bucket import bucket
+from recipes import read
+from reshuffle.torch._stream import laggards, share
+from streams import PACK, open_stream, write_documents
+from test_additions import drop, ids, rows
+from test_corpus_changes import change
+from test_corpus_lists import write
+from test_job_identity import write_later
+from test_job_names import nodes  # noqa: F401
+from test_logins import OBJECTS, cloud, export  # noqa: F401
+from test_named_launch import go_on
+from test_other_users import socket_of_another_user
+from test_shares import write_rows
+from test_stream_ranks import on_ranks
+from test_two_masters import slices_within
+
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("folder")]
+
+NAMED = ("--job", "mine")
+
+
+def test_no_error_quotes_a_secret_of_a_failing_credential_process(cloud, monkeypatch):  # noqa: F811
+    (trace := cloud.home / "trace").write_text("+ secret=hunter2")
+    export(monkeypatch, cloud.config(f"credential_process = cat '{trace}' >&2 && false"))
+    assert "hunter2" not in run_reshuffle("index", f"s3://{OBJECTS}").stderr
+
+
+# A direct child would inherit the peak of pytest's own process.
+PRINTS_PEAK_MEMORY = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:])
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
+"""
+
+
+def test_a_huge_change_file_is_not_read_whole(site, corpus, tmp_path):
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    with (tmp_path / "manifest.change-1").open("wb") as sparse:
+        sparse.truncate(size := 512 << 20)
+    flags = ("--readers", 2, "--manifest", tmp_path / "manifest")
+    machine = site.start("a", *flags, command=["true"], prefix=[sys.executable, "-c", PRINTS_PEAK_MEMORY])
+    machine.exit_code()
+    assert int(machine.log.read_text().split()[-1]) < size
+
+
+def receive(link):
+    """A frame's version and message."""
+    with link.makefile("rb") as incoming:
+        body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
+    return body[:2], msgpack.unpackb(body[2:-4])
+
+
+def test_a_master_keeps_no_guests_among_its_ended_workers(site, corpus, processes, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        processes.start("status", ["reshuffle", "status", f"127.0.0.1:{listener.getsockname()[1]}"])
+        with listener.accept()[0] as link:
+            version, _ = receive(link)
+        processes.kill("status")
+    train(site.launch("ab"), 0, corpus)
+    launch_id = json.loads((tmp_path / "a/run-0/launch.json").read_text())["id"]
+
+    def report_end(name):
+        question = {"launch": launch_id, "worker": name, "joining": None, "has_ended": True}
+        body = version + msgpack.packb({"AskLaunch": question})
+        body += struct.pack("<I", zlib.crc32(body))
+        with socket.create_connection(("127.0.0.1", site.port), PATIENCE_S) as link:
+            link.sendall(struct.pack("<I", len(body)) + body)
+            return receive(link)[1]["order"]["Launch"]
+
+    for name in ("guest0", "guest1", "guest2"):
+        place = ["--name", name, "--dir", name, "--master", f"127.0.0.1:{site.port}"]
+        processes.start(name, ["reshuffle", "worker", *place])
+        wait_until(lambda it=name: not report_end(it)["is_worker_silent"], "the guest is heard")
+        processes.kill(name)
+        wait_until(
+            lambda it=name: (
+                not any(w["name"] == it and w["connected"] for w in site.machines[0].status()["workers"])
+            ),
+            "it has gone",
+        )
+    assert report_end("nobody")["ended"] == []
+
+
+def test_no_job_runs_under_a_folder_that_anybody_may_rename(site, corpus, tmp_path):
+    (tmp_path / "open/ours").mkdir(parents=True)
+    (tmp_path / "open").chmod(0o777)
+    place = ("--dir", tmp_path / "open/ours/job", "--port", site.port)
+    assert run_reshuffle("run", "--corpus", tmp_path / "corpus", *place, "--", "true").returncode == 2
+
+
+@pytest.mark.root
+def test_metrics_on_loopback_are_closed_to_other_users(up):
+    cluster = up(1)
+    cluster.epoch(0)
+    with socket_of_another_user() as link:
+        link.connect(("127.0.0.1", int(cluster.nodes["m0"]["metrics"].rpartition(":")[2])))
+        link.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert not link.recv(1000).startswith(b"HTTP/1.1 200")
+
+
+def test_one_init_is_enough_though_a_listed_master_is_silent(nodes):  # noqa: F811
+    nodes.master(*NAMED, "--corpus", "corpus")
+    wait_until(lambda: "begins once" in nodes.command("init").stdout, "the master has taken it")
+    masters = ("--master", f"{nodes.address},127.0.0.1:{free_port()}", *NAMED)
+    nodes.start("sender", "s0", *masters, "--corpus", "corpus")
+    for name in ("w0", "w1"):
+        nodes.start("worker", name, *masters, "--dir", name)
+    with contextlib.suppress(reshuffle.Timeout):
+        nodes.epoch(0, timeout=20)
+    assert nodes.status()["epoch"] == 0, nodes.status()["next"]["blocked"]
+
+
+def test_a_member_whose_folder_is_of_a_lost_run_is_taken_in(up):
+    lost, job = up(3, *NAMED), up(3, *NAMED)
+    lost.epoch(0)
+    lost.stop()
+    job.epoch(0)
+    job.kill("w2")
+    shutil.rmtree(job.nodes["w2"]["dir"])
+    shutil.move(lost.nodes["w2"]["dir"], job.nodes["w2"]["dir"])
+    job.restart("w2")
+    assert all(slices_within(job, 1, job.workers, 20)), job.status()["next"]["blocked"]
+
+
+def test_replace_from_a_new_head_stops_no_launch_for_a_line_that_is_refused(network, corpus, tmp_path):
+    train(machines := network.launch("abcd", *NAMED, "--senders", 1), 0, corpus)
+    (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
+    for machine in network.launch("dcba", *NAMED, "--senders", 1, "--replace", "--launch-timeout", "15s"):
+        machine.exit_code()
+    assert "has replaced this one" not in machines[0].log.read_text()
+
+
+def test_a_lost_manifest_is_made_again_though_the_times_in_a_grown_corpus_mislead(site, corpus, tmp_path):
+    go_on(site, corpus, "a", 0, *NAMED)
+    write_later(tmp_path / "corpus/class3/new.bin", b"new")
+    write_later(tmp_path / "corpus" / min(corpus), corpus[min(corpus)])
+    shutil.rmtree(tmp_path / "cache")
+    (tmp_path / "a/mine/manifest").unlink()
+    machine = site.start("a", *NAMED, command=["true"])
+    assert machine.exit_code() == 0, machine.log.read_text()
+
+
+def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, monkeypatch):
+    samples, is_slow = write_rows(folder), threading.Event()
+    objects, one_at_a_time = {path.name: path.read_bytes() for path in folder.iterdir()}, threading.Lock()
+
+    def delay(request):
+        if request.path.endswith(".gz"):
+            with one_at_a_time:
+                time.sleep(3 * is_slow.is_set())
+
+    with bucket(monkeypatch, objects, interfere=delay):
+        flags = ("--scheme", "uncoded", "--spare", 0, "--transport", "relay", "--senders", 1)
+        machines = site.launch("ab", *flags, "--launch-timeout", "10s", RESHUFFLE_CORPUS="s3://bucket")
+        train(machines, 0, samples)
+        is_slow.set()
+        shutil.rmtree(site.folder / "cache/reshuffle/staged")
+        machines[0].nodes()["sender"].send_signal(signal.SIGKILL)
+        try:
+            train(machines, 5, samples)
+        finally:
+            is_slow.clear()
+
+
+def test_machines_with_a_cache_each_begin_though_a_file_comes_between_their_listings(
+    site, folder, monkeypatch
+):
+    write_rows(folder)
+    objects = {path.name: path.read_bytes() for path in folder.iterdir()}
+    is_added = threading.Event()
+
+    def add_a_file(request):
+        if request.path.endswith(".jsonl.gz"):
+            objects["late.jsonl.gz"] = gzip.compress(b'{"text": "late"}', mtime=0)
+            is_added.set()
+        elif "SECOND" in request.headers.get("Authorization", ""):
+            is_added.wait(PATIENCE_S)
+
+    with bucket(monkeypatch, objects, interfere=add_a_file):
+        place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "RESHUFFLE_CORPUS": "s3://bucket"}
+        for rank, host in enumerate(["FIRST", "SECOND"]):
+            own = {"NODE_RANK": rank, "XDG_CACHE_HOME": site.folder / f"cache-{host}"}
+            keys = {"AWS_ACCESS_KEY_ID": host, "AWS_SECRET_ACCESS_KEY": "x", "AWS_SKIP_SIGNATURE": "false"}
+            site.start(host, "--senders", 2, command=["true"], **place, **own, **keys)
+        assert [it.exit_code() for it in site.machines] == [0, 0], site.machines[0].log.read_text()
+
+
+def outrun_a_rank_with_no_memory(rank, worker):
+    laggards.IDLE_S, share.MEMORY_FRACTION, error = 0.5, 0, None
+    batches = iter(open_stream(worker, transform=lambda key, _: key))
+    next(batches)
+    for turn in range(2):
+        try:
+            list(islice(batches, 79 * (turn == rank)))
+        except reshuffle.Error as raised:
+            error = str(raised)
+        dist.barrier()
+    return error
+
+
+def test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory(up, folder):
+    write_documents(folder / "documents")
+    cluster = up(2, corpus=folder / "documents")
+    assert on_ranks(cluster, ["w0", "w1"], outrun_a_rank_with_no_memory) == [None, None]
+
+
+def time_two_iterators(rank, worker):
+    laggards.IDLE_S, seconds = 10, []
+    stream = open_stream(worker, PACK, laggards="skip")
+    for _ in range(2):
+        pairs, held, began = stream.marked(), [], time.monotonic()
+        for _ in range(8):
+            held += islice(pairs, 1 + 3 * rank - len(held))
+            dist.all_reduce(torch.zeros(1))
+            stream.commit(held.pop(0)[1])
+        seconds.append(time.monotonic() - began)
+    stream.close()
+    return seconds
+
+
+def test_skipping_ranks_behind_unequal_prefetchers_pause_only_once(up, folder):
+    write_documents(folder / "documents")
+    seconds, _ = on_ranks(up(2, corpus=folder / "documents"), ["w0", "w1"], time_two_iterators)
+    assert seconds[1] < 10, seconds
+
+
+LOSES_RANK_0 = """
+import itertools, os, sys, reshuffle, torch.distributed as dist
+from reshuffle.torch import Dataset, Stream
+dist.init_process_group("gloo")
+batches = iter(Stream(Dataset(sys.argv[1], tail="drop", timeout=20), laggards="skip"))
+next(batches)
+dist.barrier()
+print("has begun", flush=True)
+sys.stdin.read()
+try:
+    list(itertools.islice(batches, 500))
+except Exception as error:
+    print("raised", type(error), flush=True)
+os._exit(0)
+"""
+
+
+def test_a_stream_raises_an_error_of_ours_once_rank_0_is_dead(up, processes, tmp_path):
+    cluster = up(2)
+    place = TORCH_VARIABLES | {"WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}
+    for rank, name in enumerate(cluster.workers):
+        argv, log = [sys.executable, "-c", LOSES_RANK_0, cluster.socket(name)], tmp_path / f"rank{rank}.log"
+        processes.start(rank, argv, variables=place | {"RANK": rank}, log=log, stdin=subprocess.PIPE)
+    processes[1].await_line("has begun")
+    processes.kill(0)
+    processes[1].communicate(timeout=PATIENCE_S)
+    raised = [line for line in processes[1].log.read_text().splitlines() if line.startswith("raised")]
+    assert "reshuffle" in raised[0]
+
+
+LEAVES_A_SLICE = """
+import pickle, reshuffle, sys
+worker = reshuffle.connect(sys.argv[1])
+pickle.dump(worker.epoch(0), sys.stdout.buffer)
+worker.epoch(1)
+"""
+
+
+def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_path):
+    cluster = up(1)
+    argv = [sys.executable, "-c", LEAVES_A_SLICE, cluster.socket("w0")]
+    old = subprocess.check_output(argv, timeout=PATIENCE_S)
+    with pytest.raises(reshuffle.SliceExpired):
+        pickle.loads(old)[0]
+    cluster.wipe("w0")
+    wait_until(Path(cluster.socket("w0")).exists, "the worker is back")
+    argv = [sys.executable, "-c", f"import pickle; pickle.loads({old!r})[0]"]
+    reader = processes.start("reader", argv, log=tmp_path / "reader.log")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        reader.wait(20)
+    assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
+
+
+def test_a_mislabelled_image_can_be_dropped_and_added_to_its_right_class(up, folder):
+    write(folder, {name: name.encode() for name in ["cat/1.jpg", "cat/2.jpg", "dog/3.jpg", "dog/4.jpg"]})
+    job = up(1, "--readers", 1, "--source", f"pets={folder}")
+    drop(job, "pets/cat/2.jpg")
+    (folder / "cat/2.jpg").rename(folder / "dog/2.jpg")
+    assert "pets/dog/2.jpg" in dict(read(job, change(job, "add", f"pets={folder}")))
+
+
+def save_labels(folder, labels):
+    folder.mkdir()
+    pytest.importorskip("pandas").DataFrame({"label": labels}).to_parquet(folder / "rows.parquet")
+
+
+def test_a_source_can_grow_once_its_only_partition_with_a_word_is_deleted(up, folder):
+    save_labels(folder / "code=en", [1])
+    save_labels(folder / "code=1", [2, 3])
+    job = up(1, "--readers", 1, "--source", f"shop={folder}")
+    drop(job, "shop/code=en/rows.parquet#0")
+    shutil.rmtree(folder / "code=en")
+    save_labels(folder / "code=2", [4, 5])
+    assert len(read(job, change(job, "add", f"shop={folder}"))) == 4
+
+
+def test_a_shard_that_was_dropped_and_deleted_is_not_missing(up, folder):
+    write(folder, {f"shard-{it:05}.jsonl": rows(8 * it) for it in range(3)})
+    job = up(1, "--readers", 1, "--source", f"web={folder}")
+    drop(job, *(f"web/shard-00001.jsonl#{it}" for it in range(8)))
+    (folder / "shard-00001.jsonl").unlink()
+    write(folder, {"shard-00003.jsonl": rows(24)})
+    assert ids(job, change(job, "add", f"web={folder}")) == [*range(8), *range(16, 32)]
+
+
+def test_a_file_that_was_excluded_by_its_path_is_not_added_under_another_source(up, folder):
+    write(folder, {"web/good.jsonl": rows(0), "web/bad.jsonl": rows(100)})
+    job = up(1, "--readers", 1, "--source", f"a={folder}", "--exclude", "a/web/bad.jsonl")
+    write(folder, {"web/new.jsonl": rows(8)})
+    assert ids(job, 0) == [*range(8)]
+    assert ids(job, change(job, "add", f"b={folder}/web")) == [*range(16)]
+
+
+def test_added_integers_become_floats_where_their_source_has_those(up, folder):
+    save_labels(folder / "old", [3, None])
+    job = up(1, "--readers", 1, "--source", f"shop={folder}")
+    save_labels(folder / "new", [1, 2])
+    labels = [reshuffle.row(it)["label"] for _, it in read(job, change(job, "add", f"shop={folder}"))]
+    assert len({type(it) for it in labels if it is not None}) == 1, labels
+
+
+def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):
+    write_corpus(folder, 240, 50_000)
+    cluster, budget = up(6, corpus=folder), 3_000_000
+    cluster.epoch(0)
+    cluster.epoch(1)
+    cluster.kill("w0")
+    node = cluster.nodes["w0"]
+    node["argv"] = ["prlimit", "--fsize=0:", *node["argv"], "--disk", budget]
+    cluster.restart("w0")
+    cluster.connect("w0").epoch(1, PATIENCE_S)
+    time.sleep(10)
+    assert Path(node["dir"], "reshuffle.data").stat().st_size <= budget
+
+
+def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch):  # noqa: F811
+    export(monkeypatch, cloud.log_in("gs impersonated"))
+    refused = []
+
+    def throttle(request):
+        now = time.monotonic()
+        if "generateAccessToken" in request.path and (left := min(refused, default=now) + 12 - now) > 0:
+            refused.append(now)
+            return 429, b"", {"Retry-After": math.ceil(left)}
+
+    cloud.quota = throttle
+    output_of("index", f"gs://{OBJECTS}")
+    assert len(refused) == 1
+
+
+def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
+    machines = network.launch("ab", "--transport", "multicast", "--senders", 1, "--spare", 0)
+    train(machines, 0, corpus)
+    network.sh("a", "ip link set eth0 mtu 1200")
+    for epoch in (10, 20, 30):
+        time.sleep(3)
+        train(machines, epoch, corpus)
+    last = machines[0].status()["epochs"][-1]
+    assert last["repair_bytes"] < last["payload_bytes"] / 2
