@@ -19,7 +19,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 import test_stamps as stamps
-from cluster import Cluster, Pid, run_reshuffle, wait_until, write_corpus
+from cluster import Cluster, Pid, describe_copy, run_reshuffle, set_flag, wait_until, write_corpus
 from framework_runs import Linear, numbers_in
 from launches import train
 from loop_judge import Places
@@ -36,6 +36,11 @@ from test_epoch_loader import BY_A_BARS_TOTAL, MID_EPOCH, end_of_resumed, resume
 from test_launch import cut_off, evicting_launch
 from test_launch_fence import Line, await_saves, saver
 from test_read_checks import ONE_EPOCH
+from test_two_masters import (
+    EVICTING,
+    restart,
+    slices_within,
+)
 from test_unstepped_batches import moved_to
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("folder")]
@@ -67,6 +72,28 @@ def test_force_during_a_partition_does_not_split_the_job(network, corpus):
     wait_until(lambda: subprocess.run(argv).returncode == 0, "the standby removes them")
     train([alone], 1, corpus)
     assert_none_trains(list(left.values()), 1)
+
+
+def test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its_record(up, tmp_path):
+    job, old, new = up(3), ["w1", "w2"], ["new1", "new2"]
+    job.epoch(1)
+    for name, copy in zip(old, new, strict=True):
+        job.signal(name, signal.SIGSTOP)
+        describe_copy(job, name, copy, name=name, dir=tmp_path / copy)
+        job.nodes[copy]["socket"] = tmp_path / copy / "worker.sock"
+    for copy in new:
+        job.restart(copy)
+    first = job.epoch(2, ["w0", *new])["w0"].members
+
+    for name in ("m0", "w0", *new):
+        job.signal(name, signal.SIGSTOP)
+    for name in ("r0", "s0"):
+        restart(job, name)
+    set_flag(job, "m0", *EVICTING)
+    job.wipe("m0")
+    for name in old:
+        job.signal(name, signal.SIGCONT)
+    assert [it.members for it in slices_within(job, 2, old, 90) if it and it.members != first] == []
 
 
 @pytest.mark.usefixtures("corpus")
