@@ -409,6 +409,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
+- [A filter and a change passed for a merger](bug-a-filter-and-a-change-passed-for-a-merger.md)
 - [A job's first name hid its record in etcd](bug-a-first-name-hid-the-record-in-etcd.md)
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)

@@ -48,3 +48,5 @@ A developer who had written none of these changes read each one to an existing t
 | `test_lightning_takes_a_state_of_0_1_0_…`, `test_a_stream_that_is_copied_…`, one seed of `seeds.rs` | More is checked. |
 | `test_a_launch_that_is_cut_off_from_etcd_…` | It has a second form. |
 | All others | New fields, arguments and helpers. |
+
+Two later changes have had no second reader: the Trainer's test program waits for all ranks before it renames a checkpoint, and `test_no_file_comes_twice_and_no_dropped_one_returns` expects another refusal for a lone equal file in another place.

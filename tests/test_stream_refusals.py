@@ -79,6 +79,25 @@ def test_a_merger_is_noticed_in_a_stage_that_calls_pack_itself(up, first):
         other.load_state_dict(stream.state_dict())
 
 
+@pytest.mark.parametrize("first", [merge, thin])
+def test_stages_before_one_that_calls_pack_itself_are_judged_one_by_one(up, first):
+    def lengthen(pairs):
+        return (([*item, 0], mark) for item, mark in pairs)
+
+    def packed(pairs):
+        yield from reshuffle.pack(5, 1)(pairs)
+
+    job = up(1)
+    stream, other = (open_stream(job, first, lengthen, packed, elastic=True, local=(0, it)) for it in (1, 2))
+    for _, mark in islice(stream.marked(), 12):
+        stream.commit(mark)
+        if first is thin:
+            other.load_state_dict(stream.state_dict())
+        elif mark._used_tokens:
+            with pytest.raises(reshuffle.PositionUnknown, match="merged"):
+                other.load_state_dict(stream.state_dict())
+
+
 def test_a_batch_of_an_overtaken_iterator_does_not_count(up):
     has_begun, may_end = threading.Event(), threading.Event()
 

@@ -14,7 +14,7 @@ from functools import partial
 from itertools import chain
 from typing import Any
 
-from reshuffle._marks import Mark, checked_pair, through
+from reshuffle._marks import Mark, checked_pair
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
 from reshuffle.errors import Error
 
@@ -52,7 +52,7 @@ def bucket(
 def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any], Any]]:
     """The same stages, but those before `pack` note in an item's mark whether they may have merged it."""
     if stages and not any(isinstance(it, _HoldingStage) for it in stages):
-        return [partial(_note_hidden_mergers, stages)]
+        return [partial(_note_hidden_mergers, partial(_note_mergers, it)) for it in stages]
     before = next((at for at, it in enumerate(stages) if isinstance(it, _Pack)), 0)
     return [*(partial(_note_mergers, it) for it in stages[:before]), *stages[before:]]
 
@@ -70,11 +70,11 @@ def _note_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator
         (item, mark), sources = checked_pair(pair, StreamMark), []
         while read and read[0][1]._drawn <= mark._drawn:
             sources.append(read.popleft()[0])
-        mark._is_merged |= len(sources) > 1 and item is not sources[-1]
+        mark._is_merged |= mark._owed is None and len(sources) > 1 and item is not sources[-1]
         yield pair
 
 
-def _note_hidden_mergers(stages: Sequence[Callable[[Any], Any]], pairs: Iterator[Any]) -> Iterator[Any]:
+def _note_hidden_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
     """A stage may call `pack` itself. Only the length then shows that a cut item is not its last sample."""
     # For each sample: its draws, the draws before it, and its length.
     read: deque[tuple[int, int, int]] = deque()
@@ -82,17 +82,18 @@ def _note_hidden_mergers(stages: Sequence[Callable[[Any], Any]], pairs: Iterator
     def inputs() -> Iterator[Any]:
         before = 0
         for item, mark in pairs:
-            read.append((mark._drawn, before, operator.length_hint(item)))
+            if mark._owed is None:
+                read.append((mark._drawn, before, operator.length_hint(item)))
             before = mark._drawn
             yield item, mark
 
-    for pair in through(inputs(), stages):
+    for pair in stage(inputs()):
         mark = checked_pair(pair, StreamMark)[1]
         while len(read) > 1 and read[1][0] <= mark._drawn:
             read.popleft()
-        if mark._used_tokens and mark._owed:
+        if read and mark._used_tokens and mark._owed:
             (draws,), (_, before, length) = mark._owed, read[0]
-            mark._is_merged = before > draws.start and length != mark._item_tokens
+            mark._is_merged |= before > draws.start and length != mark._item_tokens
         yield pair
 
 
