@@ -15,7 +15,7 @@ Control: the stage joins every two documents, whatever their lengths.
 
 from itertools import islice
 
-from _rig import Job, main
+from _ranks import Job, main
 
 import reshuffle
 import reshuffle.torch
