@@ -10,4 +10,5 @@
 
 **Tests.** The three from `test_a_wholly_dropped_shard_that_has_grown_in_a_copy_is_for_the_user_to_settle` on, in `tests/test_additions.py`.
 
-Three testers in a row have broken the matching by contents, while the matching by place has held. If a fourth does, the design to try is one rule: refuse any offered file that shares a sample with the job, until it is named.
+A fourth tester found that a dropped shard which was cut to one row came back, which is fixed and in the first test. Two finds are open: a shard that has both grown and been gzipped, and two equal labels in place of one.
+So four testers in a row have broken the matching by contents, while the matching by place has held. The design to try is one rule: refuse any offered file that shares a sample with the job, until it is named.

@@ -49,4 +49,5 @@ A developer who had written none of these changes read each one to an existing t
 | `test_a_launch_that_is_cut_off_from_etcd_…` | It has a second form. |
 | All others | New fields, arguments and helpers. |
 
-Two later changes have had no second reader: the Trainer's test program waits for all ranks before it renames a checkpoint, and `test_no_file_comes_twice_and_no_dropped_one_returns` expects another refusal for a lone equal file in another place.
+A later reader checked two more: the Trainer's test program waits for all ranks before it renames a checkpoint, and `test_no_file_comes_twice_and_no_dropped_one_returns` expects another refusal for a lone equal file in another place.
+The first is as strict. The second was looser, and now also checks that no other file counts as new.

@@ -64,6 +64,9 @@ def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
     # One equal file in another place may be alike by chance.
     why = "late.bin may be a copy" if place.startswith("copy") else "no file that is new"
     assert (again.returncode, why in again.stderr) == (2, True)
+    if place.startswith("copy"):
+        rest = command("corpus", job.run, "add", f"again={folder}/a", "--exclude", "late.bin")
+        assert (rest.returncode, "no file that is new" in rest.stderr) == (2, True)
     assert samples(job, first) == sorted([*corpus.values(), b"late"])
     forget_added_manifests(job)
     assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])
@@ -358,8 +361,12 @@ def test_folders_of_images_and_of_labels_are_no_classes(up, folder):
     assert len(read(job, change(job, "add", f"b={folder}/b"))) == 4
 
 
-def test_a_wholly_dropped_shard_that_has_grown_in_a_copy_is_for_the_user_to_settle(up, folder):
-    write(folder, {"a/x.jsonl": rows(0), "a/y.jsonl": rows(8), "b/x.jsonl": rows(0), "b/y.jsonl": rows(8, 9)})
+@pytest.mark.parametrize("count", [9, 1], ids=["grown", "cut"])
+def test_a_wholly_dropped_shard_that_has_grown_in_a_copy_is_for_the_user_to_settle(up, folder, count):
+    write(
+        folder,
+        {"a/x.jsonl": rows(0), "a/y.jsonl": rows(8), "b/x.jsonl": rows(0), "b/y.jsonl": rows(8, count)},
+    )
     job = up(1, "--readers", 1, "--source", f"a={folder}/a")
     drop(job, *[f"a/y.jsonl#{it}" for it in range(8)])
     assert "y.jsonl may be a copy" in refusal("corpus", job.run, "add", f"b={folder}/b")

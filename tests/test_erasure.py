@@ -115,16 +115,17 @@ def test_a_copy_that_is_made_again_is_erased_again(tmp_path, job, staging, gone)
     wait_until(lambda: not holders(staging, gone), "the new copy is erased")
 
 
-def test_an_unfinished_copy_goes_once_nobody_writes_it(tmp_path, job, staging, gone):
+@pytest.mark.parametrize("name", [f"{'a' * digits}.unfinished" for digits in (16, 32)])
+def test_an_unfinished_copy_goes_once_nobody_writes_it(tmp_path, job, staging, gone, name):
     (copy,) = holders(staging, gone)
     (other := staging / "other").mkdir()
     with open(other / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_SH)
-        shutil.copy(copy, other / "0123456789abcdef.unfinished")
+        shutil.copy(copy, other / name)
         change(job, *keys_to_drop(tmp_path))
         assert len(read(job, 1)) == len(read(job, 2)) == 15
-        assert (other / "0123456789abcdef.unfinished").exists()
-    wait_until(lambda: not (other / "0123456789abcdef.unfinished").exists(), "the abandoned copy is gone")
+        assert (other / name).exists()
+    wait_until(lambda: not (other / name).exists(), "the abandoned copy is gone")
     assert not holders(staging, gone)
 
 

@@ -203,10 +203,11 @@ impl LockedFolder<'_> {
 }
 
 /// Only by a name that [`LockedFolder::unfinished_path`] gives, since a user's own folders may lie under `--staging`.
+/// Release 0.2.0 gave 32 digits.
 pub(super) fn is_unfinished(path: &Path) -> bool {
     let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
     path.extension().is_some_and(|it| it == UNFINISHED_EXTENSION)
-        && stem.len() == 16
+        && matches!(stem.len(), 16 | 32)
         && stem.iter().all(u8::is_ascii_hexdigit)
 }
 

@@ -84,7 +84,8 @@ impl Pair<'_> {
                 .iter()
                 .copied()
                 .partition(|(own, offered)| is_needed(own) || self.compare(own, offered) != Some(false));
-            let shards = others.into_iter().filter(|(_, offered)| offered.samples.count > 1);
+            let shards =
+                others.into_iter().filter(|(own, offered)| own.samples.count.max(offered.samples.count) > 1);
             successors.extend(shards.map(|(own, offered)| [&own.file.path[..], &offered.file.path]));
             let paths = suspects.iter().map(|(_, offered)| offered.file.path.clone());
             let is_proof = (ours.len() == self.files.len() || agreeing > 0) && needed().count() > 1;
