@@ -427,6 +427,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
+- [A peer that gave nothing was waited for again and again](bug-a-peer-was-waited-for-again-and-again.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
 - [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
 - [A relaunch needed a sound disk with room](bug-a-relaunch-needed-a-sound-disk.md)
@@ -506,6 +507,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](bug-overlapping-indexing-lost-a-manifest.md)
 - [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
+- [Parity for one slow port filled the link](bug-parity-for-one-slow-port.md)
 - [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)

@@ -6,6 +6,6 @@ Found by a tester of the transports. After a sender's interface had come back wi
 
 **Fix.** A node looks once a second whether its interface has a new index. A sender then opens its sockets again, and a worker joins again.
 
-**Left.** A sender keeps the MTU that it began with. If its interface's is lowered, it serves by unicast until it is restarted.
+**A new MTU** was the same: a sender kept the one that it began with, and served by unicast once its interface took less. The same look now compares the MTU. Blocks that were planned before still go by unicast.
 
-**Test.** `test_multicast_returns_after_an_interface_is_made_anew`, for a sender and for a worker.
+**Test.** `test_multicast_returns_after_an_interface_is_made_anew`, for a sender and for a worker; `test_multicast_goes_on_after_the_senders_mtu_is_lowered`.

@@ -102,6 +102,19 @@ def black_hole_at_an_owner(transport):
     assert job.fabric.link_bytes() - before < 0.08 * 9_000_000  # others need two ninths from it
 
 
+def black_hole_out_of_an_owner(transport):
+    """The port drops only what the worker sends, so its links to the sender never stall."""
+    job = Job(transport, 3, 90, 100_000, "--spare", 0.5, network="--mtu 9000")
+    job.add_sender()
+    job.epoch(0)
+    run("tc -n w0 qdisc replace dev eth0 root tbf rate 1gbit burst 8000 limit 10m")
+    for epoch in [1, 2]:
+        job.epoch(epoch)
+    before = job.fabric.link_bytes()
+    job.epoch(3)
+    assert job.fabric.link_bytes() - before < 0.08 * 9_000_000
+
+
 def new_address(transport):
     """The machine runs the sender and a worker. Only a sender can refill the other worker."""
     job = Job(transport, 2, 20, 10_000, "--scheme", "uncoded", "--spare", 0)

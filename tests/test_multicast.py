@@ -5,6 +5,7 @@ import json
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -139,3 +140,14 @@ def test_multicast_returns_after_an_interface_is_made_anew(network, corpus, host
     network.plug_in(host)
     train(machines, next(epochs), corpus)
     wait_until(a_jump_comes_by_multicast, "multicast is back")
+
+
+def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
+    machines = network.launch("ab", "--transport", "multicast", "--senders", 1, "--spare", 0)
+    train(machines, 0, corpus)
+    network.sh("a", "ip link set eth0 mtu 1200")
+    for epoch in (10, 20, 30):
+        time.sleep(3)
+        train(machines, epoch, corpus)
+    last = machines[0].status()["epochs"][-1]
+    assert last["repair_bytes"] < last["payload_bytes"] / 2

@@ -38,3 +38,7 @@ def test_the_way_to_a_standby_has_no_say_in_where_a_sender_listens(case):
 @pytest.mark.parametrize("transport", ["peers", "multicast"])
 def test_a_machine_that_gets_a_new_address_is_dialled_there(transport):
     run_case("new_address", transport)
+
+
+def test_workers_copy_from_one_whose_port_drops_only_the_large_packets_that_it_sends():
+    run_case("black_hole_out_of_an_owner", "peers")

@@ -387,14 +387,3 @@ def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch): 
     cloud.quota = throttle
     output_of("index", f"gs://{OBJECTS}")
     assert len(refused) == 1
-
-
-def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
-    machines = network.launch("ab", "--transport", "multicast", "--senders", 1, "--spare", 0)
-    train(machines, 0, corpus)
-    network.sh("a", "ip link set eth0 mtu 1200")
-    for epoch in (10, 20, 30):
-        time.sleep(3)
-        train(machines, epoch, corpus)
-    last = machines[0].status()["epochs"][-1]
-    assert last["repair_bytes"] < last["payload_bytes"] / 2

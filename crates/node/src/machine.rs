@@ -94,6 +94,8 @@ pub enum Action {
     /// Links to a live peer keep stalling. Unless the master's did too, those that are opened from now on keep to
     /// packets that any Ethernet carries, both ways.
     TrySmallPackets,
+    /// From now on, links that are dialled to this address keep to such packets.
+    UseSmallPacketsWith(String),
     /// Listens for workers, unless the node does already. The link brings one
     /// [`Listening`](reshuffle_wire::peer::Listening), and another whenever the node's address has changed.
     Listen(LinkId),

@@ -83,6 +83,7 @@ pub struct Network {
     /// The link to that master, and when it was welcomed.
     followed: Option<(LinkId, Time)>,
     uses_small_packets: bool,
+    uses_small_packets_with: BTreeSet<String>,
     gathers_messages: bool,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
@@ -126,6 +127,7 @@ impl Network {
             master_host: None,
             followed: None,
             uses_small_packets: false,
+            uses_small_packets_with: BTreeSet::new(),
             gathers_messages: false,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
@@ -485,9 +487,10 @@ impl Network {
     }
 
     /// Multicast sockets do not outlive their interface. A sender's are opened again, and a worker is told to join again.
+    /// That is also how the machine learns of a new MTU.
     fn follow_new_interface(&mut self, machine: &mut dyn Machine, now: Time) {
         let (Some(multicast), Some(old)) = (&self.multicast, &self.multicast_interface) else { return };
-        if !self.own_interface().is_ok_and(|it| it.replaces(old)) {
+        if !self.own_interface().is_ok_and(|it| it.replaces(old) || multicast.has_other_mtu_than(&it)) {
             return;
         }
         let link = multicast.id;
@@ -594,6 +597,7 @@ impl Network {
                     self.followed = Some((link, now));
                 }
                 Action::TrySmallPackets => self.try_small_packets(now),
+                Action::UseSmallPacketsWith(address) => _ = self.uses_small_packets_with.insert(address),
                 Action::Listen(link) => self.answer_listen(link),
                 Action::OpenMulticast { link, socket } => {
                     let opened = self.open_multicast(link, socket.clone());
@@ -629,7 +633,10 @@ impl Network {
 
     fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
         // Only a master can say whether the job multicasts, and its link carries little.
-        let is_small = dial.peer == Role::Master || self.multicast.is_some() || self.uses_small_packets;
+        let is_small = dial.peer == Role::Master
+            || self.multicast.is_some()
+            || self.uses_small_packets
+            || self.uses_small_packets_with.contains(&dial.address);
         let mtu = is_small.then_some(CONNECTION_MTU);
         let connected = address.and_then(|address| {
             let stream = socket::connect(dial, address, mtu, &self.security)?;

@@ -2,13 +2,16 @@
 //!
 //! A master cannot tell silent workers from its own loss of the network. So silence counts only while it has a quorum.
 
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::cadence::Cadence;
 
-use super::{Director, callers::WorkerSlot};
+use super::{
+    Director,
+    callers::{NODE_GONE_AFTER, WorkerSlot},
+};
 use crate::advice::removal_command;
 
 /// A lull lasts until a worker has surely dialled anew, and so much longer for a queue to drain and a handshake.
@@ -21,15 +24,17 @@ pub struct Eviction {
     had_quorum: bool,
     /// As of then.
     pub is_in_a_lull: bool,
+    /// The silences that call for a lull. An eviction is due at their end.
+    lull: Range<Duration>,
 }
 
 impl Eviction {
     pub fn new(after: Duration) -> Self {
-        Self { after, had_quorum: false, is_in_a_lull: false }
+        Self { after, had_quorum: false, is_in_a_lull: false, lull: after..after }
     }
 
     fn is_due(&self, now: Time, slot: &WorkerSlot) -> bool {
-        slot.silence >= self.after && !slot.is_live(now)
+        slot.silence >= self.lull.end && !slot.is_live(now)
     }
 }
 
@@ -83,18 +88,24 @@ impl Director {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
             }
         }
-        self.eviction.is_in_a_lull = self.wants_a_lull(now);
+        let lull = self.lull();
+        self.eviction.is_in_a_lull = has_quorum
+            && !lull.is_empty()
+            && self.members().any(|(_, slot)| lull.contains(&slot.silence) && slot.is_gone(now));
+        self.eviction.lull = lull;
     }
 
-    /// Whether multicast should all but stop, because a member is about to be evicted. Datagrams do not yield, so they
-    /// may have kept its port too full for any connection.
-    fn wants_a_lull(&self, now: Time) -> bool {
+    /// Multicast all but stops before a member is evicted. Datagrams do not yield, so they may have kept its port too
+    /// full for any connection. The eviction waits for a whole lull, however short `--evict-after` is.
+    fn lull(&self) -> Range<Duration> {
+        let after = self.eviction.after;
+        if self.log.link.multicast.is_none() {
+            return after..after;
+        }
         let call = Cadence::from(self.state.roster.members.count()).give_up_after(u32::MAX);
-        let Eviction { after, had_quorum, .. } = self.eviction;
-        let lull = after.saturating_sub(call + LULL_OUTLASTS_A_CALL_BY)..after;
-        self.log.link.multicast.is_some()
-            && had_quorum
-            && self.members().any(|(_, slot)| lull.contains(&slot.silence) && slot.is_gone(now))
+        let lasts = call + LULL_OUTLASTS_A_CALL_BY;
+        let start = after.saturating_sub(lasts).max(NODE_GONE_AFTER);
+        start..start + lasts
     }
 
     /// Whether each member that is to stay among these is heard, or overdue.

@@ -28,7 +28,11 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(workers: usize, link: LinkSettings) -> Self {
-        let (link, evict_after) = (Arc::new(move |_: &_| link.clone()), Duration::from_secs(600));
+        Self::evicting_after(Duration::from_secs(600), workers, link)
+    }
+
+    pub fn evicting_after(evict_after: Duration, workers: usize, link: LinkSettings) -> Self {
+        let link = Arc::new(move |_: &_| link.clone());
         let config = MasterConfig { link, evict_after, ..config(workers) };
         let (out, now, holders, seen) = Default::default();
         Self { master: start_master(config, spec(), &TestLedger::default(), now), out, now, holders, seen }

@@ -17,7 +17,7 @@ use crate::route::Route;
 
 pub struct DatagramSender {
     groups: Groups,
-    mtu: u16,
+    pub mtu: u16,
     sealer: Sealer,
     names: BTreeMap<LinkId, String>,
     /// Made anew when it is next needed, since workers come in crowds.
@@ -33,10 +33,6 @@ struct Directory {
 impl DatagramSender {
     pub fn new(groups: Groups, mtu: u16, secret: [u8; 20]) -> Self {
         Self { groups, mtu, sealer: Sealer::new(secret), names: BTreeMap::new(), directory: None }
-    }
-
-    pub fn mtu(&self) -> u16 {
-        self.mtu
     }
 
     pub fn key(&self) -> [u8; 20] {

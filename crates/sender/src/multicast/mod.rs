@@ -141,16 +141,19 @@ impl MulticastTransport {
     }
 
     fn receive_socket_report(&mut self, now: Time, body: &[u8], out: &mut Outbox) {
+        let usable = |mtu: u16| mtu.min(self.settings.mtu).max(MIN_MTU);
         match message::decode(body) {
             Ok(SocketReport::Sending { address, mtu, secret }) if self.open.is_none() => {
-                let mtu = mtu.min(self.settings.mtu).max(MIN_MTU);
+                let mtu = usable(mtu);
                 tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
                 let datagrams = DatagramSender::new(self.groups, mtu, secret);
                 self.open = Some(Open { address, datagrams });
                 self.links.expect_workers(now);
             }
-            Ok(SocketReport::Sending { address, .. }) => {
-                tracing::info!(address, "sending by multicast from a new address or interface");
+            Ok(SocketReport::Sending { address, mtu, .. }) => {
+                let mtu = usable(mtu);
+                self.datagrams().mtu = mtu;
+                tracing::info!(address, mtu, "sending by multicast from a new address or interface");
                 self.open = self.open.take().map(|open| Open { address, ..open });
                 self.departures.count_all_as_sent();
                 self.links.expect_workers(now);
@@ -169,7 +172,7 @@ impl MulticastTransport {
         let Some(Open { datagrams, .. }) = &mut self.open else { return self.hang_up(now, link, out) };
         datagrams.add_worker(link, name);
         self.receiver_pace.add(link);
-        let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu() };
+        let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu };
         self.send_to(link, &key, out);
     }
 
@@ -461,7 +464,7 @@ impl Transport for MulticastTransport {
     }
 
     fn mtu(&self) -> Option<u16> {
-        Some(self.open.as_ref()?.datagrams.mtu())
+        Some(self.open.as_ref()?.datagrams.mtu)
     }
 
     fn has_room_for_stream(&self) -> bool {

@@ -28,6 +28,8 @@ pub struct MulticastLink {
     state: State,
     /// The first message, until the machine has it.
     report: Option<SocketReport>,
+    /// A group, and the MTU of the route to it when the sockets were opened.
+    route: Option<(Ipv4Addr, u16)>,
 }
 
 enum State {
@@ -40,7 +42,7 @@ enum State {
 
 impl MulticastLink {
     pub fn failed(id: LinkId, error: io::Error) -> Self {
-        Self { id, state: State::Failed, report: Some(SocketReport::Failed(error.to_string())) }
+        Self { id, state: State::Failed, report: Some(SocketReport::Failed(error.to_string())), route: None }
     }
 
     /// Workers can dial the sender at `address`.
@@ -54,7 +56,7 @@ impl MulticastLink {
     ) -> io::Result<Self> {
         let mut secret = [0; 20];
         getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
-        let report = SocketReport::Sending { address, mtu: mtu_of(interface, group)?, secret };
+        let mtu = mtu_of(interface, group)?;
         Ok(Self {
             id,
             state: State::Sending(SendingLanes::start(
@@ -62,7 +64,8 @@ impl MulticastLink {
                 outlet,
                 &waker,
             )),
-            report: Some(report),
+            report: Some(SocketReport::Sending { address, mtu, secret }),
+            route: Some((group, mtu)),
         })
     }
 
@@ -73,7 +76,8 @@ impl MulticastLink {
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
         let (done, outcome) = mpsc::channel();
-        let mtu = mtu_of(&interface, *groups.first().ok_or(io::ErrorKind::InvalidInput)?)?;
+        let group = *groups.first().ok_or(io::ErrorKind::InvalidInput)?;
+        let mtu = mtu_of(&interface, group)?;
         thread::Builder::new().name("intake".into()).spawn(move || {
             let joined =
                 MulticastReceiver::join(&interface, &groups, port, receiver).map(Intake::new).map(Arc::new);
@@ -82,7 +86,11 @@ impl MulticastLink {
             _ = waker.wake();
             Intake::run(&intake, &waker);
         })?;
-        Ok(Self { id, state: State::Joining(outcome), report: None })
+        Ok(Self { id, state: State::Joining(outcome), report: None, route: Some((group, mtu)) })
+    }
+
+    pub fn has_other_mtu_than(&self, interface: &Interface) -> bool {
+        self.route.is_some_and(|(group, mtu)| mtu_of(interface, group).is_ok_and(|it| it != mtu))
     }
 
     pub fn has_work(&self) -> bool {

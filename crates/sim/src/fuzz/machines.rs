@@ -110,7 +110,8 @@ pub fn feed(host: Host, pieces: &Pieces) {
                 Action::Send { .. }
                 | Action::Multicast { .. }
                 | Action::Follow(_)
-                | Action::TrySmallPackets => {}
+                | Action::TrySmallPackets
+                | Action::UseSmallPacketsWith(_) => {}
                 Action::Exit(why) => {
                     // A master's word can end a node; nobody's may end a master.
                     assert!(!matches!(host, Host::Master(_)), "the master gave up: {why}");

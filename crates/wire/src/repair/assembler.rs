@@ -26,7 +26,7 @@ const MAX_PARTIAL_BYTES: usize = 64 << 20;
 const MAX_PARTIAL_BLOCKS: usize = 1024;
 /// A block is also given up after this many requests in a row have brought nothing new.
 const MAX_FRUITLESS_REQUESTS: u32 = 6;
-/// Parity comes as datagrams too. After this many requests in vain, frames are asked for over the connection.
+/// Parity comes as datagrams too. After this many requests have mostly been in vain, frames are asked for over the connection.
 const MAX_FRUITLESS_PARITY_REQUESTS: u32 = 2;
 const REMEMBERED_BLOCKS: usize = 1024;
 
@@ -54,8 +54,12 @@ struct Partial {
     awaits_answer: bool,
     /// Requests since the last useful frame.
     fruitless_requests: u32,
-    /// If no datagram of it comes, parity would not come either.
+    /// If most of its datagrams are lost, most parity would be too.
     doubts_datagrams: bool,
+    /// As of the last request, or else of the start.
+    shards_asked: u16,
+    /// How often in a row most of the parity was lost.
+    heavy_losses: u32,
     /// One past the last parity shard that was asked for.
     parity_asked_to: u16,
 }
@@ -93,7 +97,7 @@ impl Assembler {
         }
     }
 
-    /// If none of this block's datagrams comes, its frames are asked for over the connection at once.
+    /// If most of this block's datagrams are lost, its frames are asked for over the connection at once.
     pub fn doubt_datagrams(&mut self, block: BlockId) {
         if let Some(partial) = self.partial.get_mut(&block) {
             partial.doubts_datagrams = true;
@@ -170,6 +174,8 @@ impl Assembler {
             awaits_answer: sharding.is_for_datagrams(),
             fruitless_requests: 0,
             doubts_datagrams: false,
+            shards_asked: sharding.originals,
+            heavy_losses: 0,
             parity_asked_to: 0,
         };
         self.partial.insert(block, partial);
@@ -208,9 +214,10 @@ impl Partial {
     }
 
     fn ask(&mut self, block: BlockId) -> RepairRequest {
+        let is_heavy = self.shards_needed > std::mem::replace(&mut self.shards_asked, self.shards_needed) / 2;
+        self.heavy_losses = if is_heavy && self.parity_asked_to > 0 { self.heavy_losses + 1 } else { 0 };
         let hears_no_datagrams = self.sharding.is_for_datagrams()
-            && ((self.doubts_datagrams && self.shards_needed == self.sharding.originals)
-                || self.fruitless_requests >= MAX_FRUITLESS_PARITY_REQUESTS);
+            && ((self.doubts_datagrams && is_heavy) || self.heavy_losses >= MAX_FRUITLESS_PARITY_REQUESTS);
         let parity_from =
             if hears_no_datagrams { NO_PARITY } else { self.parity_from.max(self.parity_asked_to) };
         self.parity_asked_to = parity_from.saturating_add(self.shards_needed);

@@ -140,3 +140,27 @@ proptest! {
         deliver(bytes, loss, if resend { RepairMode::Resend } else { RepairMode::Parity }, seed);
     }
 }
+
+#[test]
+fn a_receiver_that_loses_most_datagrams_stops_asking_for_parity() {
+    let rounds_of_parity = [false, true].map(|has_doubts| {
+        let (id, pool) = (BlockId { sender: Incarnation(1), number: 2 }, Pool::default());
+        let (sharding, mut assembler) = (Sharding::for_datagrams(40_000, 7).unwrap(), Assembler::default());
+        let mut sent = SentBlock::sharded(id, &[7; 40_000], sharding, &pool);
+        assembler.expect(Duration::ZERO, id, sharding, &pool);
+        if has_doubts {
+            assembler.doubt_datagrams(id);
+        }
+        let mut message = sent.message().clone();
+        let asks_for_parity = |_: &u32| {
+            let first = frames(decode_head::<FromRelay>(&message[LENGTH_BYTES..]).unwrap().1).next();
+            assembler.accept(Duration::ZERO, first.unwrap().unwrap().sent_by(id.sender), &pool);
+            assembler.answered(..);
+            let request = assembler.requests().remove(0);
+            message = sent.repair(&request, RepairMode::Parity).unwrap().1;
+            request.parity_from != NO_PARITY
+        };
+        (0..10).take_while(asks_for_parity).count()
+    });
+    assert_eq!(rounds_of_parity, [2, 0]);
+}

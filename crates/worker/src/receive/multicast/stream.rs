@@ -25,9 +25,9 @@ use super::{
 };
 use crate::cache::SampleCache;
 
-/// A block of which nothing came was either dropped by a full queue, and then one lot of parity serves all its
+/// A block that was mostly lost was either dropped by a full queue, and then one lot of parity serves all its
 /// receivers, or multicast does not bring it here. After parity has failed so often in a row, the latter is assumed.
-const MAX_UNANSWERED_WHOLE_LOSSES: u32 = 4;
+const MAX_UNMENDED_LOSSES: u32 = 4;
 /// Parity is then still tried for one block in so many.
 const TRY_PARITY_EVERY: u32 = 32;
 
@@ -43,8 +43,8 @@ pub struct DatagramStream {
     reordering: Reordering,
     /// When the sender said that it had sent all of a block, earliest first.
     answers: VecDeque<(Time, u32)>,
-    /// Blocks of which nothing came, since parity last came for such a one.
-    unanswered_whole_losses: u32,
+    /// Blocks that were mostly lost, since most of the first parity last came for such a one.
+    unmended_losses: u32,
     /// How the latest blocks came, until it is passed on.
     heard: Vec<Heard>,
 }
@@ -53,14 +53,14 @@ struct Awaited {
     announcement: Announcement,
     announced_at: Time,
     loss: BlockLoss,
+    /// Absent until it is asked for. If it was mostly lost, so many more frames would be most of its first parity.
+    parity_to_trust: Option<usize>,
 }
 
 /// What its requests have shown so far.
 #[derive(Clone, Copy, PartialEq)]
 enum BlockLoss {
     Partial,
-    /// No datagram has come, and parity is asked for.
-    Whole,
     /// No datagram has come, and the frames are asked for over the connection.
     Unreached,
 }
@@ -77,7 +77,7 @@ impl DatagramStream {
             awaited,
             reordering,
             answers,
-            unanswered_whole_losses: 0,
+            unmended_losses: 0,
             heard,
         }
     }
@@ -104,8 +104,13 @@ impl DatagramStream {
         // Parity is sent only once it is asked for, so its delay says nothing of the network.
         if frame.shard < frame.sharding.originals {
             self.reordering.arrived(now, frame.block.number);
-        } else if self.awaited.get(&frame.block.number).is_some_and(|it| it.loss == BlockLoss::Whole) {
-            self.unanswered_whole_losses = 0;
+        } else if let Some(Awaited { parity_to_trust: Some(frames @ 1..), .. }) =
+            self.awaited.get_mut(&frame.block.number)
+        {
+            *frames -= 1;
+            if *frames == 0 {
+                self.unmended_losses = 0;
+            }
         }
         self.accept(now, frame, cache);
     }
@@ -144,11 +149,13 @@ impl DatagramStream {
             deliver(block, announcement, cache);
         } else {
             self.assembler.expect(now, self.id(number), sharding, cache.buffers());
-            if self.unanswered_whole_losses >= MAX_UNANSWERED_WHOLE_LOSSES && number % TRY_PARITY_EVERY != 0 {
+            if self.unmended_losses >= MAX_UNMENDED_LOSSES && number % TRY_PARITY_EVERY != 0 {
                 self.assembler.doubt_datagrams(self.id(number));
             }
-            self.awaited
-                .insert(number, Awaited { announcement, announced_at: now, loss: BlockLoss::Partial });
+            self.awaited.insert(
+                number,
+                Awaited { announcement, announced_at: now, loss: BlockLoss::Partial, parity_to_trust: None },
+            );
             self.reordering.overtaken(now, number);
             self.answered(now, number);
         }
@@ -192,19 +199,17 @@ impl DatagramStream {
     }
 
     fn note_request(&mut self, request: &RepairRequest) {
-        let Some(Awaited { announcement, loss, .. }) = self.awaited.get_mut(&request.block.number) else {
-            return;
-        };
-        let Some(sharding) =
-            announcement.sharding().filter(|it| request.missing.len() == usize::from(it.originals))
+        let Some(Awaited { announcement, loss, parity_to_trust, .. }) =
+            self.awaited.get_mut(&request.block.number)
         else {
             return;
         };
-        if *loss == BlockLoss::Partial {
-            self.unanswered_whole_losses = self.unanswered_whole_losses.saturating_add(1);
-            *loss = BlockLoss::Whole;
-        }
-        if *loss == BlockLoss::Whole && request.parity_from == NO_PARITY {
+        let Some(sharding) = announcement.sharding() else { return };
+        let (missing, all) = (request.missing.len(), usize::from(sharding.originals));
+        let is_mostly_lost = parity_to_trust.is_none() && missing > all / 2;
+        *parity_to_trust = Some(if is_mostly_lost { missing.div_ceil(2) } else { 0 });
+        self.unmended_losses = self.unmended_losses.saturating_add(is_mostly_lost.into());
+        if *loss == BlockLoss::Partial && missing == all && request.parity_from == NO_PARITY {
             self.heard.push(Heard::NothingOfBlock(sharding.shard_bytes));
             *loss = BlockLoss::Unreached;
         }

@@ -24,7 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_node::{LinkId, Outbox, Time, machine::ms, pacer::Pacer};
+use reshuffle_node::{Action, LinkId, Outbox, Time, machine::ms, pacer::Pacer};
 use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
 use reshuffle_wire::{
     access::Role,
@@ -72,6 +72,8 @@ pub struct PeerTransport {
     addresses: BTreeMap<String, String>,
     pacer: Pacer,
     exchange: Option<Exchange>,
+    /// When each owner was last given up, unless it has answered since.
+    given_up_at: BTreeMap<String, Time>,
     /// The messages of blocks that peers have sent since this was last reset.
     pub received_bytes: u64,
 }
@@ -88,6 +90,8 @@ struct Exchange {
     quarantine: Quarantine,
     /// What its owners have had no room to keep.
     lacked: FxHashSet<SampleId>,
+    /// The owners that were given up since the last poll.
+    given_up: Vec<String>,
     /// Blocks before this came under an earlier plan, and take room that nobody has counted.
     begun_at: Mark,
     /// As of the last poll.
@@ -122,7 +126,12 @@ impl PeerTransport {
             out.close(link);
         }
         if let (None, Some(plan)) = (&self.exchange, plan) {
-            self.exchange = Some(Exchange::new(now, job(), plan.clone(), cache));
+            let exchange = self.exchange.insert(Exchange::new(now, job(), plan.clone(), cache));
+            for owner in exchange.waiting.iter_mut().filter(|_| cache.plan().has_rounds()) {
+                if let Some(&at) = self.given_up_at.get(&owner.name) {
+                    owner.recall_giving_up(now.saturating_sub(at));
+                }
+            }
         }
     }
 
@@ -175,6 +184,12 @@ impl PeerTransport {
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
                 if exchange.plan.owners_may_lack {
                     exchange.lacked.extend(&answer.lacked);
+                }
+                if let Some((name, _)) = self.given_up_at.remove_entry(&visit.owner.name) {
+                    let owners = exchange.visits.values_mut().map(|it| &mut it.owner);
+                    for owner in owners.chain(&mut exchange.waiting).filter(|it| it.name == name) {
+                        owner.lag = Duration::ZERO;
+                    }
                 }
                 exchange.turn_to_second_holders(link, &mut answer, cache);
                 exchange.quarantine.push(answer);
@@ -285,6 +300,11 @@ impl PeerTransport {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
         }
         exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
+        for name in exchange.given_up.drain(..) {
+            // Its port may drop only the large packets that it sends, which it cannot notice.
+            out.actions.extend(self.addresses.get(&name).cloned().map(Action::UseSmallPacketsWith));
+            self.given_up_at.insert(name, now);
+        }
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.sync_soon();
         }
@@ -305,7 +325,7 @@ impl Exchange {
         {
             waiting.push_back(half);
         }
-        let (visits, speeds, quarantine, lacked) = Default::default();
+        let (visits, speeds, quarantine, lacked, given_up) = Default::default();
         Self {
             job,
             plan,
@@ -315,6 +335,7 @@ impl Exchange {
             speeds,
             quarantine,
             lacked,
+            given_up,
             begun_at: cache.mark(),
             lacks_room: false,
             polled_at: now,
@@ -483,6 +504,7 @@ impl Exchange {
         let (later, others): (VecDeque<_>, _) =
             mem::take(&mut self.waiting).into_iter().partition(|it| it.name == name);
         self.waiting = others;
+        self.given_up.push(name);
         for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
             cache.stop_awaiting(part.sample);
         }

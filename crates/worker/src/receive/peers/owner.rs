@@ -21,6 +21,9 @@ use crate::{
 /// Time for a worker to restart. The release waits for a member anyway, and a former one is most likely gone.
 const MEMBER_MAY_LAG: Duration = ms(8000);
 const FORMER_MEMBER_MAY_LAG: Duration = ms(2000);
+/// Each round is an exchange. An owner that was given up in an earlier one may lag by this part of the time since then.
+const MAY_LAG_AGAIN_DIVISOR: u32 = 10;
+const MAY_LAG_AGAIN_AT_LEAST: Duration = ms(250);
 /// The pause after a failed visit doubles between these. An owner is often busy for just a moment.
 const SHORTEST_PAUSE: Duration = ms(10);
 const LONGEST_PAUSE: Duration = ms(250);
@@ -124,6 +127,11 @@ impl Owner {
     /// `allowance` is the time for what it has been asked and has yet to answer.
     pub fn lags_too_far(&self, allowance: Duration) -> bool {
         self.lag > self.most_lag + allowance
+    }
+
+    /// It was given up so long `ago`, and has given nothing since.
+    pub fn recall_giving_up(&mut self, ago: Duration) {
+        self.lag = self.most_lag.saturating_sub(MAY_LAG_AGAIN_AT_LEAST.max(ago / MAY_LAG_AGAIN_DIVISOR));
     }
 
     /// A visit has ended early, or could not begin.

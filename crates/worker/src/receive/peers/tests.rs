@@ -212,3 +212,35 @@ fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
         assert_eq!((owners.len(), asked), (connections, all));
     }
 }
+
+#[test]
+fn a_silent_owner_is_waited_for_in_one_round_and_not_in_each() {
+    let (mut taker, out) =
+        (Receiver::connected(&mut Rig::wanting(Share::NONE, 1, 1)), &mut Outbox::default());
+    taker.peers.learn_addresses(vec![("w1".into(), "address".into())]);
+    let mut now = Time::ZERO;
+    let seconds_waited = [0, 0, 0, 100].map(|pause| {
+        let share = Share { stream: Stream::Exchange, has_rounds: true, ..slice_of(1) };
+        let cache = &mut Rig::wanting(share, 1, 100).cache;
+        let source =
+            Source { name: "w1".into(), is_member: true, samples: vec![SampleId(0)], ..Source::default() };
+        let plan = Arc::new(ExchangePlan {
+            id: EXCHANGE,
+            workers: 2,
+            owners: 2,
+            sources: vec![source],
+            second_holders: None,
+            unkept: Vec::new(),
+            owners_may_lack: true,
+        });
+        now += Time::from_secs(pause);
+        let began_at = now;
+        taker.peers.follow(now, || JobId([0; 16]), Some(&plan), cache, out);
+        while cache.plan().awaits(SampleId(0)) {
+            now += STEP;
+            taker.peers.poll(now, 0, cache, &mut taker.transport, out);
+        }
+        (now - began_at).as_secs()
+    });
+    assert_eq!(seconds_waited, [8, 0, 0, 8]);
+}
