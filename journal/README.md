@@ -437,6 +437,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
 - [A resume laid its epoch out anew](bug-a-resume-laid-its-epoch-out-anew.md)
 - [A save overtook another rank's word that it had lost count](bug-a-save-overtook-a-lost-count.md)
+- [A signalled command saved after its successor](bug-a-signal-lifted-the-fence.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)

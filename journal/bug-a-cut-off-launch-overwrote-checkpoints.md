@@ -15,13 +15,13 @@ A later launch's commands start 16 s after it has taken effect, unless it has al
 
 **Cost.** Those 16 s. While etcd is silent or has no quorum, training stands still, where it used to finish the epoch. A command that is paused when its launch ends is killed, and saves nothing.
 
-**What is left.** Only the checkpoints' store could close these: a write that is under way; the 20 ms after a suspended machine wakes; a `run` that alone is paused; a firewall that rejects calls to etcd, as an etcd that is down does; and a command that saves after a signal, on a machine that has seen the masters leave and cannot reach etcd.
+**What is left.** Only the checkpoints' store could close these: a write that is under way; the 20 ms after a suspended machine wakes; a `run` that alone is paused; and a firewall that rejects calls to etcd, as an etcd that is down does.
 
 **What the first fence got wrong,** by a tester of it:
 
 | how it showed | fix |
 |---|---|
-| Any signal lifted it, also behind a cut or after a suspension. | Only one that came under a permit does, and only once the masters were seen to leave. |
+| Any signal lifted it, also behind a cut or after a suspension. | [None does](bug-a-signal-lifted-the-fence.md). |
 | One refusing address behind etcd's name, or a worker's own loopback, counted as an etcd that is down. | All addresses must refuse, and loopback counts only beside a master. |
 | A paused agent of elastic torchrun admitted no machine ever after. | Only its ranks are paused. |
 | A slow call to etcd kept a machine from asking the new leader. | Each has its own thread. |

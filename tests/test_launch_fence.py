@@ -27,7 +27,7 @@ def saver(name, after_a_signal="exit"):
     return [
         "sh",
         "-c",
-        f"trap '{save}; {after_a_signal}' TERM; setsid sh -c 'while {save}; do sleep 0.05; done' & wait",
+        f"trap '{save}; {after_a_signal}' TERM; setsid sh -c 'while {save}; do sleep 0.05; done' & echo ready; wait",
     ]
 
 
@@ -60,6 +60,43 @@ def test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor(
     if not is_signalled:
         assert_refused_by_all(old, "a later launch")
     assert "new\nold" not in (tmp_path / "saves").read_text()
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("signalled", ["ab", "a"])
+def test_a_command_that_outlasts_its_head_behind_a_cut_never_saves_after_its_successor(
+    site, etcd, tmp_path, request, signalled
+):
+    line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
+    request.addfinalizer(line.close)
+    command = saver("old", after_a_signal="echo told; [ $RESHUFFLE_MACHINE_RANK = 0 ] || wait")
+    head, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=command)
+    for machine in (head, other):
+        machine.await_line("ready")
+    line.is_cut = True
+    if "b" in signalled:
+        other.process.terminate()
+        other.await_line("told")
+    head.process.terminate()
+    site.new_port()
+    site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
+    await_saves(tmp_path, "new", 40)
+    assert "new\nold" not in (tmp_path / "saves").read_text()
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_master_stays_for_the_last_checkpoint_of_another_machine(site, etcd, tmp_path):
+    saves = "echo told; until [ $RESHUFFLE_MACHINE_RANK = 0 -o -e saved ]; do sleep 0.1; done; exit 0"
+    head, other = site.launch("ab", "--etcd", etcd.url, command=saver("only", after_a_signal=saves))
+    for machine in (head, other):
+        machine.await_line("ready")
+    for machine in (other, head):
+        machine.process.terminate()
+        machine.await_line("told")
+        await_saves(tmp_path, "only", 100)
+    assert head.process.poll() is None and "master" in head.nodes()
+    (tmp_path / "saved").touch()
+    assert [head.exit_code(), other.exit_code()] == [0, 0]
 
 
 def test_a_command_that_was_paused_while_etcd_was_silent_goes_on(site, corpus, etcd):

@@ -97,13 +97,12 @@ def test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its
 
 
 @pytest.mark.usefixtures("corpus")
-@pytest.mark.parametrize("fault", ["firewall", "paused_run", "waking", "signal"])
+@pytest.mark.parametrize("fault", ["firewall", "paused_run", "waking"])
 def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd, tmp_path, request, fault):
     line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
     if fault != "firewall":
         request.addfinalizer(line.close)
-    command = saver("old", after_a_signal="[ $RESHUFFLE_MACHINE_RANK = 0 ] || wait")
-    head, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=command)
+    _, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("old"))
     await_saves(tmp_path, "old", 20)
     line.is_cut = True
     commands = ours = ()
@@ -111,13 +110,9 @@ def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd,
         line.close()
     elif fault == "paused_run":
         other.process.send_signal(signal.SIGSTOP)
-    elif fault == "waking":
+    else:
         ours = {Pid(other.process.pid), *other.nodes().values()}
         commands = [it for it in other.signal_all(signal.SIGSTOP) if it not in ours]
-    else:
-        other.process.terminate()
-        head.process.terminate()
-        head.exit_code()
     site.new_port()
     site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
     await_saves(tmp_path, "new", 1)

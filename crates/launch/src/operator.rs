@@ -48,8 +48,6 @@ pub struct Look {
     pub reports: Vec<LaunchReport>,
     /// The number of the one that leads.
     pub leader: Option<usize>,
-    /// All their machines answer that they do not run.
-    pub are_gone: bool,
     /// Only a master's machine may read it.
     pub status: Option<Status>,
     /// They have been told that the command has ended.
@@ -87,7 +85,6 @@ impl Lookout {
                 let look = Look {
                     has_told_of_end,
                     reports: replies.iter().filter_map(Reply::report).cloned().collect(),
-                    are_gone: replies.iter().all(|it| matches!(it, Reply::Gone)),
                     leader: replies.iter().position(|it| it.report().is_some_and(|report| report.leads)),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };

@@ -59,7 +59,6 @@ pub struct Session<'a> {
     signalled_at: Option<Time>,
     /// Its master leads, and the machine of the first is not there to write the report.
     inherits_the_report: bool,
-    are_masters_gone: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
@@ -106,7 +105,6 @@ impl<'a> Session<'a> {
             held_at: None,
             signalled_at: None,
             inherits_the_report: false,
-            are_masters_gone: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
             others_ran_at: Time::ZERO,
             have_all_ended: false,
@@ -161,7 +159,10 @@ impl<'a> Session<'a> {
         }
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         let outcome = match self.await_command(&mut keeper) {
-            Ok(code) if self.was_signalled() => Ok(code),
+            Ok(code) if self.was_signalled() => {
+                self.serve_those_that_save();
+                Ok(code)
+            }
             Ok(code) => {
                 self.serve_the_others(code);
                 Ok(code)
@@ -249,8 +250,7 @@ impl<'a> Session<'a> {
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
-    fn take_look(&mut self, Look { reports, leader, are_gone, status, has_told_of_end }: Look) {
-        self.are_masters_gone = are_gone;
+    fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
         if let Some(report) = reports.iter().find(|report| report.leads) {
             if self.start.is_head {
                 self.attendee.report_outsiders(Outsiders {
@@ -279,10 +279,13 @@ impl<'a> Session<'a> {
         self.fence.as_mut().map_or(Permit::Valid, Fence::permit)
     }
 
-    fn set_held(&mut self, keeper: &mut Keeper, is_held: bool) {
+    /// The command runs only under a valid permit, even to save after a signal.
+    fn obey_the_fence(&mut self, keeper: &mut Keeper) -> Permit {
+        let permit = self.permit();
+        let is_held = permit != Permit::Valid;
         if is_held && self.held_at.is_none_or(|at| at.elapsed() >= HOLD_AGAIN_AFTER) {
             keeper.hold();
-            if self.held_at.replace(Instant::now()).is_none() && self.permit() == Permit::Expired {
+            if self.held_at.replace(Instant::now()).is_none() && permit == Permit::Expired {
                 logging::warning(
                     "the command is paused until a master or etcd answers, since a later launch may have begun",
                 );
@@ -291,10 +294,11 @@ impl<'a> Session<'a> {
             keeper.release();
             logging::notice("no later launch has begun, and the command goes on");
         }
+        permit
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
-        let (mut was_stopping, mut was_stopped_in_time, mut failure) = (false, false, None);
+        let (mut was_stopping, mut failure) = (false, None);
         loop {
             if let Err(error) = self.tend() {
                 failure.get_or_insert((error, self.attendee.now()));
@@ -310,14 +314,7 @@ impl<'a> Session<'a> {
             if is_stopping != std::mem::replace(&mut was_stopping, is_stopping) {
                 self.attendee.report(if is_stopping { Stage::Stopping } else { Stage::Running });
             }
-            // The masters may well leave before a last checkpoint is saved.
-            let permit = self.permit();
-            was_stopped_in_time = is_stopping && (was_stopped_in_time || permit == Permit::Valid);
-            let have_left =
-                self.attendee.is_dismissed() || self.are_masters_gone && self.situation.is_head_silent;
-            let may_save = was_stopped_in_time && have_left;
-            let is_held = permit == Permit::Revoked || permit == Permit::Expired && !may_save;
-            self.set_held(keeper, is_held);
+            let permit = self.obey_the_fence(keeper);
             // One that was paused before it was told cannot obey.
             if self.held_at.zip(told_ago).is_some_and(|(at, ago)| (STOP_WITHIN..at.elapsed()).contains(&ago))
             {
@@ -353,11 +350,24 @@ impl<'a> Session<'a> {
                 self.signalled_at = Some(self.attendee.now());
                 patience = patience.max(self.launch.args.launch_timeout);
             }
-            if began.elapsed() >= patience || self.permit() == Permit::Revoked {
+            if self.obey_the_fence(&mut keeper) == Permit::Revoked || began.elapsed() >= patience {
                 keeper.kill();
             }
         }
         Ok(())
+    }
+
+    /// Keeps a master running while other machines' commands save after a signal. One that may not ask etcd has its
+    /// permit from the masters alone.
+    fn serve_those_that_save(&mut self) {
+        self.attendee.report(Stage::Stopped);
+        while self.fence.as_mut().map(Fence::permit) == Some(Permit::Valid)
+            && self.attendee.roll().stopping.iter().any(|worker| *worker != self.start.worker)
+            && !self.attendee.is_dismissed()
+            && !self.situation.is_head_silent
+            && self.tend().is_ok()
+            && !self.signals.pending().any(|signal| signal.is_to_stop())
+        {}
     }
 
     /// Keeps the nodes running for as long as other machines' commands do.

@@ -271,6 +271,8 @@ pub enum Stage {
     Running,
     /// Its command has been told to stop, and may be saving a checkpoint.
     Stopping,
+    /// The command has obeyed.
+    Stopped,
     /// Its command has ended with code 0.
     Succeeded,
     /// Its command has ended otherwise.
@@ -364,6 +366,9 @@ pub struct Roll {
     /// The head does not hear their `run`, and so would not hear that their commands have ended.
     #[serde(default)]
     pub silent: Vec<String>,
+    /// Their commands have been told to stop, and may be saving.
+    #[serde(default)]
+    pub stopping: Vec<String>,
     /// The masters whose machines' places were taken by machines that do not run them, by their numbers.
     pub lost_masters: Vec<usize>,
 }

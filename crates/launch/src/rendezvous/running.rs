@@ -51,9 +51,9 @@ pub struct Participant {
     has_nodes: bool,
     /// Its command has started, so the launch has taken effect.
     has_begun: bool,
-    /// [`Stage::Stopping`] counts as [`Stage::Running`], and sets the flag.
+    /// [`Stage::Stopping`] and [`Stage::Stopped`] count as [`Stage::Running`], and are kept in `stop`.
     stage: Stage,
-    is_stopping: bool,
+    stop: Option<Stage>,
     heard_at: Time,
     /// When it last had a link, and that link if it still has.
     linked_at: Time,
@@ -70,7 +70,7 @@ impl Participant {
             has_nodes: false,
             has_begun: false,
             stage: Stage::Running,
-            is_stopping: false,
+            stop: None,
             heard_at: now,
             linked_at: now,
             link: None,
@@ -189,15 +189,17 @@ impl Running {
                 continue;
             };
             (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
-            machine.has_begun |=
-                matches!(caller.stage, Stage::Running | Stage::Stopping | Stage::Succeeded | Stage::Failed);
-            machine.is_stopping = caller.stage == Stage::Stopping;
+            machine.stop =
+                matches!(caller.stage, Stage::Stopping | Stage::Stopped).then(|| caller.stage.clone());
+            machine.has_begun |= machine.stop.is_some()
+                || matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
             match caller.stage {
                 Stage::Waiting
                 | Stage::Ready
                 | Stage::LacksManifest
                 | Stage::Prepared { .. }
-                | Stage::Stopping => {}
+                | Stage::Stopping
+                | Stage::Stopped => {}
                 Stage::Started { has_master, has_sender } => {
                     machine.has_nodes = true;
                     machine.start.roles.0.retain(|(kind, _)| has_master || *kind != NodeKind::Master);
@@ -241,7 +243,10 @@ impl Running {
             self.machines.values().filter(|it| it.has_nodes && !it.start.roles.has(NodeKind::Master));
         let master_of =
             |it: &Participant| it.start.beside_masters.iter().position(|name| *name == it.start.worker);
+        let stopping =
+            self.machines.values().filter(|it| it.stop == Some(Stage::Stopping) && !it.is_absent(now));
         Roll {
+            stopping: stopping.map(|machine| machine.start.worker.clone()).collect(),
             joined: joined.filter_map(joining).collect(),
             ended: self
                 .machines
@@ -299,7 +304,7 @@ impl Running {
         let is_full = self.machines.len() >= self.count.max;
         let ends_the_launch =
             |it: &Participant| self.has_ended(it) || it.incarnation == self.own && it.stage != Stage::Running;
-        if self.head().is_stopping || self.members().any(ends_the_launch) {
+        if self.head().stop.is_some() || self.members().any(ends_the_launch) {
             return Err(NEXT_LAUNCH);
         }
         // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.
