@@ -15,7 +15,14 @@ A later launch's commands start 16 s after it has taken effect, unless it has al
 
 **Cost.** Those 16 s. While etcd is silent or has no quorum, training stands still, where it used to finish the epoch. A command that is paused when its launch ends is killed, and saves nothing.
 
-**What is left.** Only the checkpoints' store could close these: a write that is under way; the 20 ms after a suspended machine wakes; a `run` that alone is paused; and a firewall that rejects calls to etcd, as an etcd that is down does.
+`run` and its keeper each enforce the permit (`launch/src/pause.rs`), so that neither's pause lifts it. It runs on the clock that counts a machine's sleep.
+
+**What is left,** which only the checkpoints' store could close:
+
+| form | why no launcher can |
+|---|---|
+| a write that is under way, and the 20 ms after a whole machine wakes | The command may be frozen between the last check and its `rename`. If the kernel wakes it first, nothing of ours has run since before the successor began. |
+| a firewall that rejects calls to etcd | The machine gets the very packets that a stopped etcd causes. With etcd down, the epoch must go on by promise; behind the firewall it must not. |
 
 **What the first fence got wrong,** by a tester of it:
 

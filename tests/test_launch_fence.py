@@ -24,11 +24,8 @@ class Line(Tap):
 def saver(name, after_a_signal="exit"):
     """As under torchrun, the process that saves has a session of its own. SIGTERM causes a save too."""
     save = f"echo {name} >> saves"
-    return [
-        "sh",
-        "-c",
-        f"trap '{save}; {after_a_signal}' TERM; setsid sh -c 'while {save}; do sleep 0.05; done' & echo ready; wait",
-    ]
+    loop = f"setsid sh -c 'while {save}; do sleep 0.05; done'"
+    return ["sh", "-c", f"trap '{save}; {after_a_signal}' TERM; {loop} & echo ready; wait"]
 
 
 def await_saves(folder, name, count):
@@ -85,6 +82,20 @@ def test_a_command_that_outlasts_its_head_behind_a_cut_never_saves_after_its_suc
 
 
 @pytest.mark.usefixtures("corpus")
+def test_a_command_whose_run_alone_is_paused_never_saves_after_its_successor(site, etcd, tmp_path):
+    [old] = site.launch("a", "--job", "j", "--etcd", etcd.url, command=saver("old"))
+    await_saves(tmp_path, "old", 20)
+    for process in (old.nodes()["master"], old.process):
+        process.send_signal(signal.SIGSTOP)
+    site.new_port()
+    site.launch("c", "--job", "j", "--etcd", etcd.url, "--replace", command=saver("new"))
+    await_saves(tmp_path, "new", 20)
+    old.process.send_signal(signal.SIGCONT)
+    assert_refused_by_all([old], "a later launch")
+    assert "new\nold" not in (tmp_path / "saves").read_text()
+
+
+@pytest.mark.usefixtures("corpus")
 def test_a_master_stays_for_the_last_checkpoint_of_another_machine(site, etcd, tmp_path):
     saves = "echo told; until [ $RESHUFFLE_MACHINE_RANK = 0 -o -e saved ]; do sleep 0.1; done; exit 0"
     head, other = site.launch("ab", "--etcd", etcd.url, command=saver("only", after_a_signal=saves))
@@ -94,7 +105,8 @@ def test_a_master_stays_for_the_last_checkpoint_of_another_machine(site, etcd, t
         machine.process.terminate()
         machine.await_line("told")
         await_saves(tmp_path, "only", 100)
-    assert head.process.poll() is None and "master" in head.nodes()
+    assert head.process.poll() is None
+    assert "master" in head.nodes()
     (tmp_path / "saved").touch()
     assert [head.exit_code(), other.exit_code()] == [0, 0]
 

@@ -97,7 +97,7 @@ def test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its
 
 
 @pytest.mark.usefixtures("corpus")
-@pytest.mark.parametrize("fault", ["firewall", "paused_run", "waking"])
+@pytest.mark.parametrize("fault", ["firewall", "waking"])
 def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd, tmp_path, request, fault):
     line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
     if fault != "firewall":
@@ -108,8 +108,6 @@ def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd,
     commands = ours = ()
     if fault == "firewall":
         line.close()
-    elif fault == "paused_run":
-        other.process.send_signal(signal.SIGSTOP)
     else:
         ours = {Pid(other.process.pid), *other.nodes().values()}
         commands = [it for it in other.signal_all(signal.SIGSTOP) if it not in ours]

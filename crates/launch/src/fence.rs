@@ -7,7 +7,7 @@
 use std::{
     sync::mpsc::{self, Receiver, SyncSender},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -17,6 +17,7 @@ use reshuffle_wire::control::LaunchId;
 use super::{
     Launch,
     masters::{Reply, pause_among},
+    pause::{Uptime, uptime},
     rendezvous::protocol::{LastLaunch, NodeKind, Start},
 };
 
@@ -37,9 +38,9 @@ pub enum Permit {
 }
 
 pub struct Fence {
-    findings: Receiver<(Instant, Permit)>,
+    findings: Receiver<(Uptime, Permit)>,
     term: Duration,
-    valid_until: Instant,
+    valid_until: Uptime,
     is_revoked: bool,
 }
 
@@ -64,18 +65,16 @@ impl Fence {
             start.roles.has(NodeKind::Master) || start.masters.iter().any(|it| it.ip() == start.address);
         let (id, from_etcd, (ask_etcd, questions)) = (start.launch, send.clone(), mpsc::sync_channel(1));
         thread::spawn(move || {
-            questions
-                .iter()
-                .try_for_each(|()| from_etcd.send((Instant::now(), by_etcd(&etcd, id, may_be_local))))
+            questions.iter().try_for_each(|()| from_etcd.send((uptime(), by_etcd(&etcd, id, may_be_local))))
         });
         // The masters come first, and never wait for etcd, which a machine that has only a worker need not reach.
         thread::spawn(move || {
-            while send.send((Instant::now(), by_the_masters(&record, &security, &ask_etcd))).is_ok() {
+            while send.send((uptime(), by_the_masters(&record, &security, &ask_etcd))).is_ok() {
                 thread::sleep(record.pause(RENEW_EVERY));
             }
         });
         let term = term_among(start.members.count());
-        Ok(Some(Self { findings, term, valid_until: Instant::now(), is_revoked: false }))
+        Ok(Some(Self { findings, term, valid_until: uptime(), is_revoked: false }))
     }
 
     pub fn permit(&mut self) -> Permit {
@@ -86,10 +85,14 @@ impl Fence {
             }
         }
         match () {
-            () if Instant::now() < self.valid_until => Permit::Valid,
+            () if uptime() < self.valid_until => Permit::Valid,
             () if self.is_revoked => Permit::Revoked,
             () => Permit::Expired,
         }
+    }
+
+    pub fn valid_until(&self) -> Uptime {
+        self.valid_until
     }
 
     /// Whether a later launch has begun. A command may save for as long as its last permit holds.

@@ -30,7 +30,10 @@ use rustix::{
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
-use super::witness::Witness;
+use super::{
+    pause::{Pause, Uptime},
+    witness::Witness,
+};
 
 pub const SUBCOMMAND: &str = "keep-command";
 /// Has a value of its own under each `run`.
@@ -107,13 +110,14 @@ pub struct Keeper {
     process: Child,
     /// Carries the numbers of the signals to pass on. As signals, they could merge with those that the keeper is sent too.
     signals: PipeWriter,
+    /// Carries the deadline of each permit, in milliseconds.
+    permits: PipeWriter,
     /// The variable, with its value, that the command's processes inherit.
     mark: String,
     /// The process groups of `run`, and of the children that its process had before it was `run`.
     scripts_groups: Vec<Option<Pid>>,
     seen_awake_at: Instant,
-    /// The command's processes, each after its parent, while they are kept from running.
-    held: Vec<Pid>,
+    pause: Pause,
 }
 
 impl Keeper {
@@ -123,20 +127,18 @@ impl Keeper {
         set_child_subreaper(Some(getpid()))?;
         let mut keeper = Command::new(host::program()?);
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
-        let (keepers_end, signals) = io::pipe()?;
-        keeper.args(["--signals", &keepers_end.as_raw_fd().to_string()]);
-        // SAFETY: it makes one system call, and allocates nothing.
-        unsafe { keeper.pre_exec(move || Ok(fcntl_setfd(&keepers_end, FdFlags::empty())?)) };
+        let (signals, permits) = (pipe_to(&mut keeper, "--signals")?, pipe_to(&mut keeper, "--permits")?);
         // In a group of its own, so that it outlives a SIGKILL to ours.
         keeper.args(logging::to_args()).arg("--").args(command).envs(variables).process_group(0);
         let process = keeper.env(RUN_VARIABLE, &id).spawn().context("cannot start the command")?;
         Ok(Self {
+            pause: Pause::below(Pid::from_child(&process)),
             process,
             signals,
+            permits,
             mark: format!("{RUN_VARIABLE}={id}"),
             scripts_groups,
             seen_awake_at: Instant::now(),
-            held: Vec::new(),
         })
     }
 
@@ -145,31 +147,22 @@ impl Keeper {
         _ = (&self.signals).write_all(&[signal.as_raw() as u8]);
     }
 
-    /// Pauses all of the command's processes. To repeat it catches any that was being started, or has been woken.
-    pub fn hold(&mut self) {
-        let mut generation = vec![Pid::from_child(&self.process)];
-        self.held.clear();
-        while !generation.is_empty() {
-            generation = children_of(generation).collect();
-            // One of torchrun's agents saves nothing, and would lose its place for good if it missed its heartbeats.
-            for &process in generation.iter().filter(|&&process| !is_an_agent(process)) {
-                _ = kill_process(process, Signal::STOP);
-                self.held.push(process);
-            }
+    /// The command runs until then. The keeper sees to that too, since either of us may be paused.
+    pub fn permit_until(&mut self, deadline: Uptime) {
+        if self.pause.deadline != Some(deadline) {
+            _ = (&self.permits).write_all(&(deadline.as_millis() as u64).to_ne_bytes());
         }
+        self.pause.deadline = Some(deadline);
+        self.pause.enforce();
     }
 
-    pub fn release(&mut self) {
-        self.signal_the_held(Signal::CONT);
-    }
-
-    fn signal_the_held(&mut self, signal: Signal) {
-        self.held.drain(..).rev().for_each(|process| _ = kill_process(process, signal));
+    /// Since when the command has been kept from running.
+    pub fn paused_at(&self) -> Option<Instant> {
+        self.pause.began_at()
     }
 
     pub fn kill(&mut self) {
-        // The kernel would wake them as they lose their keeper.
-        self.signal_the_held(Signal::KILL);
+        self.pause.kill();
         _ = self.process.kill();
     }
 
@@ -206,12 +199,20 @@ impl Keeper {
     }
 }
 
-fn is_an_agent(process: Pid) -> bool {
-    let is_of_a_rank = |process: Pid| {
-        let variables = fs::read(format!("/proc/{}/environ", process.as_raw_pid())).unwrap_or_default();
-        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"TORCHELASTIC_RESTART_COUNT="))
-    };
-    !is_of_a_rank(process) && children_of(vec![process]).any(is_of_a_rank)
+fn pipe_to(keeper: &mut Command, flag: &str) -> io::Result<PipeWriter> {
+    let (keepers_end, ours) = io::pipe()?;
+    keeper.args([flag, &keepers_end.as_raw_fd().to_string()]);
+    // SAFETY: it makes one system call, and allocates nothing.
+    unsafe { keeper.pre_exec(move || Ok(fcntl_setfd(&keepers_end, FdFlags::empty())?)) };
+    Ok(ours)
+}
+
+fn pipe_from_run(number: RawFd) -> io::Result<PipeReader> {
+    // SAFETY: `run` has left this open for us, and nothing else here knows of it.
+    let pipe = unsafe { PipeReader::from_raw_fd(number) };
+    fcntl_setfd(&pipe, FdFlags::CLOEXEC)?;
+    ioctl_fionbio(&pipe, true)?;
+    Ok(pipe)
 }
 
 /// On a terminal the command joins the process group of `run`, or it could not read from it.
@@ -225,20 +226,20 @@ pub struct Args {
     parent: i32,
     #[arg(long)]
     signals: RawFd,
+    #[arg(long)]
+    permits: RawFd,
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
 
 /// The keeper itself. Returns the command's exit code.
-pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
+pub fn run(Args { parent, signals, permits, command: argv }: Args) -> Result<u8> {
     // Under the program's name, `pkill -9 reshuffle` would end both of those who can end the command's processes.
     _ = fs::write("/proc/self/comm", SUBCOMMAND);
     // Slurm signals every process of a step, so only what `run` passes on is passed on.
     let (parent, _caught) = (Pid::from_raw(parent), Signals::catch()?);
-    // SAFETY: `run` has left this open for us, and nothing else here knows of it.
-    let mut signals = unsafe { PipeReader::from_raw_fd(signals) };
-    fcntl_setfd(&signals, FdFlags::CLOEXEC)?;
-    ioctl_fionbio(&signals, true)?;
+    let (mut signals, mut permits) = (pipe_from_run(signals)?, pipe_from_run(permits)?);
+    let mut pause = Pause::below(getpid());
     set_child_subreaper(Some(getpid()))?;
     let mut command = Command::new(&argv[0]);
     host::die_with_this_thread(command.args(&argv[1..]));
@@ -256,6 +257,11 @@ pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
         }
     };
     while getppid() == parent {
+        let mut deadline = [0; 8];
+        while permits.read_exact(&mut deadline).is_ok() {
+            pause.deadline = Some(Uptime::from_millis(u64::from_ne_bytes(deadline)));
+        }
+        pause.enforce();
         let mut numbers = [0; 16];
         let count = signals.read(&mut numbers).unwrap_or(0);
         for signal in numbers[..count].iter().filter_map(|&number| Signal::from_named_raw(number.into())) {
@@ -263,6 +269,7 @@ pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
         }
         match wait(WaitOptions::NOHANG) {
             Ok(Some((pid, status))) if pid == child => {
+                pause.kill();
                 end_children(ORPHANS_GRACE, |_| true);
                 return Ok(exit_code(ExitStatus::from_raw(status.as_raw())));
             }
@@ -277,6 +284,7 @@ pub fn run(Args { parent, signals, command: argv }: Args) -> Result<u8> {
             }
         }
     }
+    pause.kill();
     end_children(Duration::ZERO, |_| true);
     Ok(1)
 }
@@ -316,7 +324,7 @@ fn children() -> impl Iterator<Item = Pid> {
     children_of(vec![getpid()])
 }
 
-fn children_of(parents: Vec<Pid>) -> impl Iterator<Item = Pid> {
+pub fn children_of(parents: Vec<Pid>) -> impl Iterator<Item = Pid> {
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
         let stat = fs::read(entry.path().join("stat")).ok()?;

@@ -8,7 +8,7 @@
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
-//! | `fence` | with etcd, whether the command may run, or a later launch may have begun |
+//! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | starting the nodes, and restarting them |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
@@ -34,6 +34,7 @@ mod newcomers;
 mod nodes;
 mod one_listing;
 mod operator;
+mod pause;
 mod place;
 mod prepare;
 mod rendezvous;

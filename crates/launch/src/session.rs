@@ -39,7 +39,6 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
-const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// The nodes are killed when it is dropped.
 pub struct Session<'a> {
@@ -53,8 +52,6 @@ pub struct Session<'a> {
     situation: Situation,
     stalls: Stalls,
     fence: Option<Fence>,
-    /// When the command was last paused, while it has no permit.
-    held_at: Option<Instant>,
     /// When this process was last told to stop.
     signalled_at: Option<Time>,
     /// Its master leads, and the machine of the first is not there to write the report.
@@ -102,7 +99,6 @@ impl<'a> Session<'a> {
             situation: Situation::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
-            held_at: None,
             signalled_at: None,
             inherits_the_report: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
@@ -158,6 +154,7 @@ impl<'a> Session<'a> {
             _ = self.launch.folder.record(&self.record);
         }
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
+        self.obey_the_fence(&mut keeper);
         let outcome = match self.await_command(&mut keeper) {
             Ok(code) if self.was_signalled() => {
                 self.serve_those_that_save();
@@ -282,17 +279,16 @@ impl<'a> Session<'a> {
     /// The command runs only under a valid permit, even to save after a signal.
     fn obey_the_fence(&mut self, keeper: &mut Keeper) -> Permit {
         let permit = self.permit();
-        let is_held = permit != Permit::Valid;
-        if is_held && self.held_at.is_none_or(|at| at.elapsed() >= HOLD_AGAIN_AFTER) {
-            keeper.hold();
-            if self.held_at.replace(Instant::now()).is_none() && permit == Permit::Expired {
-                logging::warning(
-                    "the command is paused until a master or etcd answers, since a later launch may have begun",
-                );
-            }
-        } else if !is_held && self.held_at.take().is_some() {
-            keeper.release();
-            logging::notice("no later launch has begun, and the command goes on");
+        let was_paused = keeper.paused_at().is_some();
+        if let Some(fence) = &self.fence {
+            keeper.permit_until(fence.valid_until());
+        }
+        match (was_paused, keeper.paused_at()) {
+            (false, Some(_)) if permit != Permit::Revoked => logging::warning(
+                "the command is paused until a master or etcd answers, since a later launch may have begun",
+            ),
+            (true, None) => logging::notice("no later launch has begun, and the command goes on"),
+            _ => {}
         }
         permit
     }
@@ -316,7 +312,10 @@ impl<'a> Session<'a> {
             }
             let permit = self.obey_the_fence(keeper);
             // One that was paused before it was told cannot obey.
-            if self.held_at.zip(told_ago).is_some_and(|(at, ago)| (STOP_WITHIN..at.elapsed()).contains(&ago))
+            if keeper
+                .paused_at()
+                .zip(told_ago)
+                .is_some_and(|(at, ago)| (STOP_WITHIN..at.elapsed()).contains(&ago))
             {
                 keeper.kill();
             }
@@ -338,7 +337,7 @@ impl<'a> Session<'a> {
     /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
     /// to save as if the signal had come first.
     fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
-        if self.held_at.is_some() {
+        if keeper.paused_at().is_some() {
             keeper.kill()
         } else {
             keeper.signal(Signal::TERM)

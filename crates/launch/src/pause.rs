@@ -1,0 +1,83 @@
+//! Keeping a command's processes from running once its permit has run out. `fence` says until when that holds.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    time::{ClockId, clock_gettime},
+};
+
+use super::keeper::children_of;
+
+/// That catches any process that was being started, or has been woken.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+
+/// A time that all of a machine's processes agree on. Unlike an `Instant`, it passes while the machine sleeps.
+pub type Uptime = Duration;
+
+pub fn uptime() -> Uptime {
+    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
+}
+
+pub struct Pause {
+    keeper: Pid,
+    /// Absent if the command needs no permit.
+    pub deadline: Option<Uptime>,
+    /// When the processes were first and last told to stand still.
+    told_at: Option<(Instant, Instant)>,
+    /// Each after its parent.
+    held: Vec<Pid>,
+}
+
+impl Pause {
+    pub fn below(keeper: Pid) -> Self {
+        Self { keeper, deadline: None, told_at: None, held: Vec::new() }
+    }
+
+    pub fn began_at(&self) -> Option<Instant> {
+        self.told_at.map(|(first, _)| first)
+    }
+
+    pub fn enforce(&mut self) {
+        if self.deadline.is_none_or(|deadline| uptime() < deadline) {
+            self.told_at = None;
+            self.signal_the_held(Signal::CONT);
+        } else if self.told_at.is_none_or(|(_, last)| last.elapsed() >= REPEAT_AFTER) {
+            self.told_at = Some((self.began_at().unwrap_or_else(Instant::now), Instant::now()));
+            self.hold();
+        }
+    }
+
+    /// Kills those that are paused, which the kernel would wake as they lose their keeper.
+    pub fn kill(&mut self) {
+        self.signal_the_held(Signal::KILL);
+    }
+
+    fn hold(&mut self) {
+        let mut generation = vec![self.keeper];
+        self.held.clear();
+        while !generation.is_empty() {
+            generation = children_of(generation).collect();
+            // One of torchrun's agents saves nothing, and would lose its place for good if it missed its heartbeats.
+            for &process in generation.iter().filter(|&&process| !is_an_agent(process)) {
+                _ = kill_process(process, Signal::STOP);
+                self.held.push(process);
+            }
+        }
+    }
+
+    fn signal_the_held(&mut self, signal: Signal) {
+        self.held.drain(..).rev().for_each(|process| _ = kill_process(process, signal));
+    }
+}
+
+fn is_an_agent(process: Pid) -> bool {
+    let is_of_a_rank = |process: Pid| {
+        let variables = fs::read(format!("/proc/{}/environ", process.as_raw_pid())).unwrap_or_default();
+        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"TORCHELASTIC_RESTART_COUNT="))
+    };
+    !is_of_a_rank(process) && children_of(vec![process]).any(is_of_a_rank)
+}
