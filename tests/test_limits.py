@@ -119,8 +119,8 @@ def test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not(up, etcd):
     assert all(slices_within(cluster, 1, cluster.workers, 20))
 
 
-def test_a_job_with_no_spare_takes_short_rows_under_a_long_path(up, folder):
-    (folder / f"{'k' * 100}.jsonl").write_text("".join(f'{{"x": "{n:0200}"}}\n' for n in range(80_000)))
+def test_a_job_with_no_spare_takes_short_rows_under_a_long_path_in_capitals(up, folder):
+    (folder / f"{'K' * 100}.jsonl").write_text("".join(f'{{"x": "{n:0200}"}}\n' for n in range(80_000)))
     cluster = up(2, "--spare", 0, corpus=folder)
     assert all(slices_within(cluster, 0, cluster.workers, 20)), cluster.log.read_text()
 

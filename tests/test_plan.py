@@ -348,3 +348,17 @@ def test_bad_input_gets_one_line(flags, remedy):
     done = run(f"plan {JOB} {flags}")
     assert (done.returncode, done.stdout, len(done.stderr.splitlines())) == (2, "", 1)
     assert remedy in done.stderr
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--workers 3 --readers 24 --samples 2880 --sample-size 5KB --spare 0",
+        "--workers 16 --readers 32 --samples 2000 --sample-size 5KB --sigma 2.5",
+    ],
+    ids=["no spare", "heavy samples"],
+)
+def test_plan_holds_under_the_grid(job):
+    _, *later = ask(f"bench {job} --epochs 7")["epochs"]
+    sent = sum(epoch["link_bytes"] for epoch in later) / 6
+    assert ask(f"plan {job} --epochs 6")["link_bytes"] == pytest.approx(sent, rel=0.05)

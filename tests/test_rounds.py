@@ -1,6 +1,7 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
 import json
+import random
 import time
 from itertools import islice, pairwise
 
@@ -166,3 +167,35 @@ def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
     cluster = up(5, "--readers", 5, *sources, *flags.split(), corpus=tmp_path)
     train(cluster, corpus, range(6), early_start=True)
     assert max(passes(cluster, corpus, range(4, 6))) < most
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_many_small_sources_fit_two_mean_rounds_of_disk(up, tmp_path, transport):
+    """Each source has a row in round 0, which so weighs four times the mean."""
+    sources = [
+        word
+        for number in range(16)
+        for word in ("--source", f"s{number}=synthetic:samples=16,size=8000,seed={number}")
+    ]
+    flags = ["--readers", 4, "--rounds", 16, "--spare", 0, "--disk", 2 * 8 * 8000, "--transport", transport]
+    cluster = up(2, *sources, *flags)
+    for epoch in range(2):
+        keys = [key for samples in in_parallel(read, cluster.epoch(epoch).values()) for key, _ in samples]
+        assert len(keys) == len(set(keys)) == 256
+
+
+def passes_with_shuffled_reads(cluster, corpus):
+    """Of two epochs together, since the next one's figures begin while trainers still fetch."""
+
+    def read_shuffled(part):
+        return read(part, random.Random(part.epoch).sample(range(len(part)), len(part)))
+
+    for epoch in range(2):
+        parts = in_parallel(read_shuffled, cluster.epoch(epoch).values())
+        assert sorted(sample for samples in parts for sample in samples) == sorted(corpus.items())
+    return sum(passes(cluster, corpus, range(2)))
+
+
+def test_reads_in_a_shuffled_order_cost_one_pass(up, tmp_path):
+    corpus = write_corpus(tmp_path / "few", samples=800, sample_bytes=8000)
+    assert passes_with_shuffled_reads(up(2, *SMALL_DISKS, corpus=tmp_path / "few"), corpus) < 2 * 1.05

@@ -189,7 +189,12 @@ pub fn caveat(
 }
 
 /// Room for the layout if each slice had the largest sample too, or twice that. If neither will do, the corpus.
-fn ample_disk(spec: &JobSpec, workers: u32, disk: Option<u64>, will_do: impl Fn(u64) -> bool) -> u64 {
+pub(crate) fn ample_disk(
+    spec: &JobSpec,
+    workers: u32,
+    disk: Option<u64>,
+    will_do: impl Fn(u64) -> bool,
+) -> u64 {
     let slice_bytes = spec.sizes.bytes() / u64::from(workers) + spec.sizes.largest();
     let is_between = |bytes| disk < Some(bytes) && bytes < spec.sizes.bytes();
     [1.0, 2.0]

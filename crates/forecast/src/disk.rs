@@ -9,9 +9,9 @@ use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
 
-#[derive(Default)]
 pub(crate) struct Disk {
-    held: Vec<RecordId>,
+    budget: Budget,
+    pub held: Vec<RecordId>,
     /// Sorted.
     slice: Vec<SampleId>,
     slice_bytes: u64,
@@ -47,6 +47,10 @@ impl DiskEpoch {
 }
 
 impl Disk {
+    pub fn within(budget: Budget) -> Self {
+        Self { budget, held: Vec::new(), slice: Vec::new(), slice_bytes: 0 }
+    }
+
     /// Takes the disk through one epoch's stream, and what it then fetches.
     pub fn advance(&mut self, job: &Job, share: Share) -> Result<DiskEpoch, DiskTooSmall> {
         let mut slice: Vec<_> = share.slice().collect();
@@ -83,16 +87,15 @@ impl Disk {
             plan.take_spent();
             plan.held()
         };
-        *self = Self { held, slice, slice_bytes };
+        *self = Self { held, slice, slice_bytes, ..*self };
         Ok(epoch)
     }
 
     /// The worker's policy on the way to `share`, while trainers still read what is `pinned`.
     pub fn plan(&self, job: &Job, share: Share, pinned: &[SampleId]) -> DiskPlan {
         let owed = if share.stream == Stream::Exchange { self.slice.clone() } else { Vec::new() };
-        let budget = Budget::new(job.disk, &job.spec, job.members.count());
         let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
-        DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, budget, held, pinned, self.slice_bytes)
+        DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, self.budget, held, pinned, self.slice_bytes)
     }
 
     /// The disk at the start of a stream, while trainers still read what is `pinned`.
@@ -139,7 +142,9 @@ impl Receiving<'_> {
             self.arrivals.pop_front_if(|it| it.segment < segment)
         {
             let offered = wants.len();
-            wants.retain(|&mut sample| self.needs.wants(sample));
+            // With fixed packets, needs name no records.
+            let is_declined = |record| self.plan.has_fixed_packets() && !self.plan.awaits(record);
+            wants.retain(|&mut record| self.needs.wants(record) && !is_declined(record));
             self.missed += offered - wants.len();
             // Side information can make way for what it yields, unless that comes stripe by stripe.
             let fits_block =

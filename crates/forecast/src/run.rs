@@ -133,7 +133,12 @@ impl<'a> Run<'a> {
     /// Follows the disks of so many workers.
     fn new(job: &'a Job<'a>, planners: &'a Planners, followed: u64) -> Self {
         let worker = |index| (index * u64::from(job.members.count()) / followed) as WorkerIx;
-        Self { job, planners, disks: (0..followed).map(|index| (worker(index), Disk::default())).collect() }
+        let budget = Budget::new(job.disk, &job.spec, job.members.count());
+        Self {
+            job,
+            planners,
+            disks: (0..followed).map(|index| (worker(index), Disk::within(budget))).collect(),
+        }
     }
 
     /// `None` if the followed disks cannot stand for the others.
@@ -142,7 +147,7 @@ impl<'a> Run<'a> {
         for epoch in 0..=last_epoch.into() {
             let outcomes = self.advance_disks(epoch)?;
             let Some(traffic) = self.traffic(epoch, &outcomes) else { return Ok(None) };
-            epochs.push(self.figures(epoch, traffic, &outcomes));
+            epochs.push(figures(self.job, self.stream(epoch), traffic, &outcomes));
         }
         let (first, workers_followed) = (epochs.remove(0), self.disks.len() as u32);
         Ok(Some(PlannedEpochs { first, later: epochs, workers_followed }))
@@ -222,40 +227,39 @@ impl<'a> Run<'a> {
         });
         parts.into_iter().sum()
     }
+}
 
-    /// The sum over all workers, followed or not.
-    fn of_all(&self, outcomes: &[DiskEpoch], amount: fn(&DiskEpoch) -> f64) -> f64 {
-        outcomes.iter().map(amount).sum::<f64>() * f64::from(self.job.members.count()) / outcomes.len() as f64
+/// The sum over all workers, followed or not.
+fn of_all(job: &Job, outcomes: &[DiskEpoch], amount: fn(&DiskEpoch) -> f64) -> f64 {
+    outcomes.iter().map(amount).sum::<f64>() * f64::from(job.members.count()) / outcomes.len() as f64
+}
+
+pub(crate) fn figures(job: &Job, stream: Stream, traffic: Traffic, outcomes: &[DiskEpoch]) -> Figures {
+    let sizes = &job.spec.sizes;
+    let total = |bytes: fn(&DiskEpoch) -> u64| {
+        outcomes.iter().map(|outcome| u128::from(bytes(outcome))).sum::<u128>()
+    };
+    let most = |bytes: fn(&DiskEpoch) -> u64| outcomes.iter().map(bytes).max().unwrap_or(0) as f64;
+    let moved = total(|outcome| outcome.moved_bytes) * u128::from(sizes.bytes());
+    let uncoded_bytes = (moved / total(|outcome| outcome.slice_bytes).max(1)) as u64;
+    let disk = most(|outcome| outcome.stored_bytes);
+    let (mut peer_bytes, mut load) = (0.0, Load { link: traffic.link, port: traffic.port, peers: 0.0, disk });
+    if stream == Stream::Exchange {
+        let header_bytes = TrafficMeter::new(job).peer_header_bytes(SampleId(sizes.samples() / 2));
+        let payload_bytes = of_all(job, outcomes, |outcome| outcome.stored_bytes as f64);
+        peer_bytes = payload_bytes + header_bytes * of_all(job, outcomes, |it| it.copied_samples as f64);
+        load.peers = disk * peer_bytes / payload_bytes.max(1.0);
     }
-
-    fn figures(&self, epoch: Epoch, traffic: Traffic, outcomes: &[DiskEpoch]) -> Figures {
-        let (job, sizes) = (self.job, &self.job.spec.sizes);
-        let total = |bytes: fn(&DiskEpoch) -> u64| {
-            outcomes.iter().map(|outcome| u128::from(bytes(outcome))).sum::<u128>()
-        };
-        let most = |bytes: fn(&DiskEpoch) -> u64| outcomes.iter().map(bytes).max().unwrap_or(0) as f64;
-        let moved = total(|outcome| outcome.moved_bytes) * u128::from(sizes.bytes());
-        let uncoded_bytes = (moved / total(|outcome| outcome.slice_bytes).max(1)) as u64;
-        let disk = most(|outcome| outcome.stored_bytes);
-        let (mut peer_bytes, mut load) =
-            (0.0, Load { link: traffic.link, port: traffic.port, peers: 0.0, disk });
-        if self.stream(epoch) == Stream::Exchange {
-            let header_bytes = TrafficMeter::new(job).peer_header_bytes(SampleId(sizes.samples() / 2));
-            let payload_bytes = self.of_all(outcomes, |outcome| outcome.stored_bytes as f64);
-            peer_bytes = payload_bytes + header_bytes * self.of_all(outcomes, |it| it.copied_samples as f64);
-            load.peers = disk * peer_bytes / payload_bytes.max(1.0);
-        }
-        let (period_s, bottleneck) = load.period(job);
-        Figures {
-            link_bytes: traffic.link.round() as u64,
-            payload_bytes: traffic.payload.round() as u64,
-            repair_bytes: traffic.repair.round() as u64,
-            port_bytes: traffic.port.round() as u64,
-            uncoded_bytes,
-            peer_bytes: peer_bytes.round() as u64,
-            period_s,
-            bottleneck,
-            peak_disk_slices: most(|outcome| outcome.peak_bytes) / job.slice_bytes().max(1.0),
-        }
+    let (period_s, bottleneck) = load.period(job);
+    Figures {
+        link_bytes: traffic.link.round() as u64,
+        payload_bytes: traffic.payload.round() as u64,
+        repair_bytes: traffic.repair.round() as u64,
+        port_bytes: traffic.port.round() as u64,
+        uncoded_bytes,
+        peer_bytes: peer_bytes.round() as u64,
+        period_s,
+        bottleneck,
+        peak_disk_slices: most(|outcome| outcome.peak_bytes) / job.slice_bytes().max(1.0),
     }
 }

@@ -67,7 +67,7 @@ pub fn warnings(
     let job =
         Job { spec: training, members: members.clone(), sizes, key_bytes, disk, rates, loss: 0.0, transport };
     let caveat = match spec.grid {
-        Some(_) => readers::caveat(&job),
+        Some(_) => readers::caveat(&job, spec.sizes.ample_validation_part(members.count())),
         None => caveat(spec, key_bytes, members.count(), disk, transport),
     };
     let (spec, passes) = (&job.spec, jump_passes(&job));

@@ -1,6 +1,8 @@
 //! What the intact records of an index claim. Nearly all are undisputed, and are held as they are read. Only those
 //! that share a sample or a byte with another, or reach beyond the data file, are left for recovery to judge.
 
+use std::borrow::Cow;
+
 use reshuffle_plan::{JobId, RecordId, sort_long_by_key};
 
 use crate::{
@@ -56,7 +58,7 @@ impl Claims {
             }
         };
         let mut found = Vec::new();
-        let claim = |slot, record: IndexRecord<&[u8]>| {
+        let claim = |slot, record: IndexRecord<Cow<[u8]>>| {
             let (sample, extents, key_bytes) = (record.sample, record.extents, record.key.len() as u16);
             let held = Held {
                 sample,
@@ -64,6 +66,7 @@ impl Claims {
                 slot,
                 extents,
                 key_bytes,
+                saving: record.saving,
                 is_recovered: true,
                 verified_in: None,
                 row_hint: 0,

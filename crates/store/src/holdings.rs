@@ -8,6 +8,7 @@ use reshuffle_plan::{RecordId, sort_long_by_key};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
+    key_packing::Saving,
     record::{CELL_BYTES, Slot},
     space::{Extents, total_len},
     store::PREFETCHED,
@@ -29,6 +30,7 @@ pub(crate) struct Held {
     pub extents: Extents,
     /// So that a move can size its new record without reading the old one.
     pub key_bytes: u16,
+    pub saving: Saving,
     /// It was on the disk when the store was opened, or was moved from such a copy.
     pub is_recovered: bool,
     /// When its bytes were last hashed. Absent if this process never has.
@@ -55,7 +57,8 @@ pub(crate) struct Holdings {
     /// For the samples whose rows have no room for their shapes.
     irregular: FxHashMap<RecordId, Shape>,
     key_bytes: u64,
-    /// How many keys there are of each length, modulo a cell's.
+    stored_key_bytes: u64,
+    /// How many keys there are of each stored length, modulo a cell's.
     keys_by_remainder: [u64; CELL_BYTES as usize],
     extents: u64,
     unverified: usize,
@@ -67,7 +70,7 @@ pub(crate) struct Holdings {
 #[derive(Clone, Copy, Debug)]
 struct Row {
     sample: RecordId,
-    /// From the highest bits down: the copy, the length of the key, the record's cells, [`IS_RECOVERED`] and
+    /// From the highest bits down: the copy, the key's saving and length, the record's cells, [`IS_RECOVERED`] and
     /// [`IS_IRREGULAR`].
     bits: u64,
     /// The offset, and below it the size.
@@ -89,7 +92,8 @@ const IS_RECOVERED: u64 = 2;
 const CELLS_AT: u32 = 2;
 const CELL_BITS: u32 = 6;
 const KEY_AT: u32 = CELLS_AT + CELL_BITS;
-const COPY_AT: u32 = KEY_AT + u8::BITS;
+const SAVING_AT: u32 = KEY_AT + u8::BITS;
+const COPY_AT: u32 = SAVING_AT + Saving::BITS;
 const SIZE_BITS: u32 = 20;
 
 fn hash_of(sample: RecordId) -> u64 {
@@ -119,7 +123,7 @@ impl Holdings {
     pub fn mean_slot_bytes(&self, beside_key: u64) -> f64 {
         let padding = |key_bytes: u64| (beside_key + key_bytes).wrapping_neg() % CELL_BYTES;
         let padding: u64 = (0..).zip(self.keys_by_remainder).map(|(bytes, keys)| keys * padding(bytes)).sum();
-        beside_key as f64 + (self.key_bytes + padding) as f64 / self.len().max(1) as f64
+        beside_key as f64 + (self.stored_key_bytes + padding) as f64 / self.len().max(1) as f64
     }
 
     /// How many more pieces there are than samples.
@@ -207,7 +211,7 @@ impl Holdings {
     }
 
     pub fn insert(&mut self, held: Held) {
-        let Held { sample, copy, slot, extents, key_bytes, is_recovered, verified_in, .. } = held;
+        let Held { sample, copy, slot, extents, key_bytes, saving, is_recovered, verified_in, .. } = held;
         assert!(self.row_number(sample).is_none(), "sample {sample} is held twice");
         let (offset, size) = extents.first().copied().unwrap_or_default();
         let is_regular = extents.len() <= 1
@@ -222,13 +226,18 @@ impl Holdings {
                 .insert(sample, Shape { extents: extents[..].into(), cells: slot.cells, key_bytes });
             IS_IRREGULAR
         };
-        let bits = copy << COPY_AT | shape | if is_recovered { IS_RECOVERED } else { 0 };
+        let bits = copy << COPY_AT
+            | u64::from(saving.0) << SAVING_AT
+            | shape
+            | if is_recovered { IS_RECOVERED } else { 0 };
         let extent = offset << SIZE_BITS | size;
         self.rows.push(Row { sample, bits, extent, first_cell: slot.start, verified_in });
         self.list_row(self.rows.len() - 1);
         self.unverified += usize::from(verified_in.is_none());
         self.key_bytes += u64::from(key_bytes);
-        self.keys_by_remainder[usize::from(key_bytes) % CELL_BYTES as usize] += 1;
+        let stored_bytes = u64::from(key_bytes) - saving.bytes();
+        self.stored_key_bytes += stored_bytes;
+        self.keys_by_remainder[(stored_bytes % CELL_BYTES) as usize] += 1;
         self.extents += extents.len() as u64;
     }
 
@@ -276,7 +285,9 @@ impl Holdings {
         self.latest_removed = self.latest_removed.max(held.copy);
         self.watchers.retain(|watcher| watcher.send(sample).is_ok());
         self.key_bytes -= u64::from(held.key_bytes);
-        self.keys_by_remainder[usize::from(held.key_bytes) % CELL_BYTES as usize] -= 1;
+        let stored_bytes = u64::from(held.key_bytes) - held.saving.bytes();
+        self.stored_key_bytes -= stored_bytes;
+        self.keys_by_remainder[(stored_bytes % CELL_BYTES) as usize] -= 1;
         self.extents -= held.extents.len() as u64;
         held
     }
@@ -322,6 +333,7 @@ impl Holdings {
             slot: Slot { start: first_cell, cells },
             extents,
             key_bytes,
+            saving: Saving((bits >> SAVING_AT) as u8 % (1 << Saving::BITS)),
             is_recovered: bits & IS_RECOVERED != 0,
             verified_in,
             row_hint: number as u32,

@@ -1,6 +1,6 @@
 //! Reading and writing records in the index file, many to a system call.
 
-use std::{io, ops::Range};
+use std::{borrow::Cow, io, ops::Range};
 
 use crate::{
     disk::{Disk, File, read_padded},
@@ -42,7 +42,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Absent if the slot no longer holds this copy's record.
-    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<IndexRecord<&[u8]>>> {
+    pub fn record_of(&mut self, held: &Held) -> io::Result<Option<IndexRecord<Cow<'_, [u8]>>>> {
         let len = self.bytes(held.slot.offset(), held.slot.len()).len();
         if let Some(error) = self.error.take() {
             self.window.clear();

@@ -32,6 +32,7 @@ mod header;
 mod holdings;
 mod index;
 mod index_file;
+mod key_packing;
 mod loan;
 mod original_size;
 mod part_hash;

@@ -10,17 +10,25 @@
 //! The guard spares a scan from checksumming megabytes at each cell of a damaged stretch. Binding the place
 //! means that a misdirected write, or a key that spells out a record, does not pass for one.
 
+use std::borrow::Cow;
+
 use postcard::ser_flavors::{Flavor, Size, Slice};
 use reshuffle_plan::{JobId, Label, RecordId, RecordKey};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 use twox_hash::XxHash3_64;
 
-use crate::{original_size::OriginalSize, space::Extents};
+use crate::{
+    key_packing::{self, Saving},
+    original_size::OriginalSize,
+    space::Extents,
+};
 
 /// Records start at multiples of this.
 pub(crate) const CELL_BYTES: u64 = 8;
 /// Every version keeps the first three rows above, so an intact record of another is never taken for damage.
-pub(crate) const VERSION: u8 = 2;
+pub(crate) const VERSION: u8 = 3;
+/// It differs only in that the key is not packed, and is still written for those that are not worth it.
+const PLAIN_KEY_VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 12;
 const LEN_BITS: u32 = 20;
 
@@ -49,6 +57,7 @@ pub(crate) struct IndexRecord<Key = RecordKey> {
     pub sample: RecordId,
     pub hash: [u8; 32],
     pub key: Key,
+    pub saving: Saving,
     /// Their lengths add up to the sample's size.
     pub extents: Extents,
     /// A record without it ends here, or in zeros, and both read as unknown.
@@ -107,7 +116,8 @@ impl IndexRecord {
     }
 
     pub fn unpadded_bytes(&self) -> u64 {
-        (PREFIX_BYTES + self.write_fields(Size::default()).expect("counting cannot fail")) as u64
+        let plain_bytes = self.write_fields(Size::default(), false).expect("counting cannot fail");
+        (PREFIX_BYTES + plain_bytes) as u64 - self.saving.bytes()
     }
 
     /// Leaves out the original size, if the slot has no room for it.
@@ -118,7 +128,8 @@ impl IndexRecord {
 
     /// `bytes` are the slot's, and must be zeros.
     pub fn encode_into(&self, bytes: &mut [u8], slot: Slot) {
-        self.write_fields(Slice::new(&mut bytes[PREFIX_BYTES..])).expect("a record is longer than its slot");
+        self.write_fields(Slice::new(&mut bytes[PREFIX_BYTES..]), self.saving != Saving::NONE)
+            .expect("a record is longer than its slot");
         seal(bytes, slot);
     }
 
@@ -130,11 +141,14 @@ impl IndexRecord {
     }
 
     /// As a derived `Serialize` would, but that takes the hash and the key byte by byte.
-    fn write_fields<F: Flavor>(&self, output: F) -> postcard::Result<F::Output> {
+    fn write_fields<F: Flavor>(&self, output: F, packs_the_key: bool) -> postcard::Result<F::Output> {
         let mut out = postcard::Serializer { output };
-        (VERSION, self.job, self.sequence, self.sample).serialize(&mut out)?;
+        let version = if packs_the_key { VERSION } else { PLAIN_KEY_VERSION };
+        (version, self.job, self.sequence, self.sample).serialize(&mut out)?;
         out.output.try_extend(&self.hash)?;
-        out.serialize_bytes(&self.key)?;
+        self.key.len().serialize(&mut out)?;
+        let packed = packs_the_key.then(|| key_packing::pack(&self.key));
+        out.output.try_extend(packed.as_deref().unwrap_or(&self.key))?;
         self.extents.serialize(&mut out)?;
         if !self.original_size.is_unknown() {
             self.original_size.serialize(&mut out)?;
@@ -143,25 +157,42 @@ impl IndexRecord {
     }
 }
 
-impl<'a> IndexRecord<&'a [u8]> {
+impl<'a> IndexRecord<Cow<'a, [u8]>> {
     pub fn into_owned(self) -> IndexRecord {
-        let Self { job, sequence, sample, hash, key, extents, original_size } = self;
-        IndexRecord { job, sequence, sample, hash, key: RecordKey::from_slice(key), extents, original_size }
+        let Self { job, sequence, sample, hash, key, saving, extents, original_size } = self;
+        IndexRecord {
+            job,
+            sequence,
+            sample,
+            hash,
+            key: RecordKey::from_slice(&key),
+            saving,
+            extents,
+            original_size,
+        }
     }
 
     /// Fails unless these are the bytes of an intact record that was written to this slot.
     pub fn decode(bytes: &'a [u8], slot: Slot) -> Result<Self, Unreadable> {
         match unseal(bytes, slot).and_then(<[u8]>::split_first) {
-            Some((&VERSION, fields)) => Self::from_fields(fields).ok_or(Unreadable::Damaged),
+            Some((&version @ (PLAIN_KEY_VERSION | VERSION), fields)) => {
+                Self::from_fields(fields, version == VERSION).ok_or(Unreadable::Damaged)
+            }
             Some((&version, _)) => Err(Unreadable::OtherVersion(version)),
             None => Err(Unreadable::Damaged),
         }
     }
 
-    fn from_fields(fields: &'a [u8]) -> Option<Self> {
+    fn from_fields(fields: &'a [u8], is_packed: bool) -> Option<Self> {
         let ((job, sequence, sample), rest) = postcard::take_from_bytes(fields).ok()?;
         let (&hash, rest) = rest.split_first_chunk()?;
-        let ((key, count), mut rest) = postcard::take_from_bytes::<(&[u8], usize)>(rest).ok()?;
+        let (len, rest) = postcard::take_from_bytes(rest).ok()?;
+        let (saving, key, rest) = if is_packed {
+            key_packing::unpack(rest, len).map(|(key, rest)| (Saving::of(&key), Cow::Owned(key), rest))?
+        } else {
+            rest.split_at_checked(len).map(|(key, rest)| (Saving::NONE, Cow::Borrowed(key), rest))?
+        };
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(rest).ok()?;
         // One by one, so that no memory is reserved for whatever count the bytes claim.
         let mut extents = Extents::new();
         for _ in 0..count {
@@ -171,7 +202,7 @@ impl<'a> IndexRecord<&'a [u8]> {
         }
         let original_size = postcard::from_bytes(rest).unwrap_or(OriginalSize::UNKNOWN);
         let is_sane = key.len() <= Label::MAX_KEY_BYTES && extents.iter().all(|&(_, len)| len > 0);
-        is_sane.then_some(Self { job, sequence, sample, hash, key, extents, original_size })
+        is_sane.then_some(Self { job, sequence, sample, hash, key, saving, extents, original_size })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Opening a store. It reads the index and next to none of the data, so it takes a moment however much is held.
 //! There is no clean shutdown to trust: every sample starts out unverified.
 
-use std::io;
+use std::{borrow::Cow, io};
 
 use reshuffle_plan::JobId;
 use rustc_hash::FxHashMap;
@@ -100,7 +100,7 @@ impl Store {
     pub fn give_to(disk: &dyn Disk, job: JobId, worker_record: Vec<u8>) -> Result<(), OpenError> {
         let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
         let end = Index::new(disk.len(File::Index)?).space.end();
-        let retag = |slot, record: IndexRecord<&[u8]>| {
+        let retag = |slot, record: IndexRecord<Cow<[u8]>>| {
             (slot, IndexRecord { job: job_tag(job), ..record.into_owned() })
         };
         Scan::run(disk, end, retag, |record| records.push(record)).map_err(|_| OpenError::OtherJob)?;
@@ -184,6 +184,7 @@ mod tests {
                 let size = extents.iter().map(|&(_, len)| len.min(8) as usize).sum();
                 let hash = blake3::hash(&vec![0; size]).into();
                 let record = IndexRecord {
+                    saving: Default::default(),
                     job: job_tag(JOB),
                     sequence,
                     sample,
@@ -209,7 +210,7 @@ mod tests {
         seal(&mut files.index, Slot::at(0, 16));
         disk.restore(&files);
         let error = Store::open(&disk, JOB, "w0", 1).unwrap_err();
-        assert!(matches!(error, OpenError::UnknownVersion { found: 3, known: 2, .. }), "{error}");
+        assert!(matches!(error, OpenError::UnknownVersion { found: 4, known: 3, .. }), "{error}");
         assert_eq!(disk.snapshot(), files);
     }
 
@@ -219,6 +220,7 @@ mod tests {
         for (sequence, sample, offset) in [(1, 0, 0), (2, 1, 4), (3, 1u64, 0)] {
             let (hash, extents) = (blake3::hash(&[0; 4]).into(), vec![(offset, 4)].into());
             let record = IndexRecord {
+                saving: Default::default(),
                 job: job_tag(JOB),
                 sequence,
                 sample: sample.into(),

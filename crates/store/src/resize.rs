@@ -213,7 +213,8 @@ impl Store {
         take_slot: impl FnOnce(&mut Self, u64) -> Option<Slot>,
     ) -> Option<Move> {
         let sequence = self.sequence_of(self.next_copy);
-        let as_long = self.record_like(old.sample, old.key_bytes, extents, sequence);
+        let mut as_long = self.record_like(old.sample, old.key_bytes, extents, sequence);
+        as_long.saving = old.saving;
         let slot = take_slot(self, as_long.slot_bytes()?)?;
         let new = Held { copy: self.new_copy(), slot, extents: as_long.extents, ..old };
         Some(Move { old, new, sequence, copies, is_damaged: false })

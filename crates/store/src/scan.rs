@@ -3,7 +3,7 @@
 //! A long index is decoded a stretch at a time by other threads, each from the first record in its stretch. Their work is
 //! used only if a scan from the front comes to that very record, so the outcome is always that of one scan.
 
-use std::{io, num::NonZero, sync::mpsc, thread};
+use std::{borrow::Cow, io, num::NonZero, sync::mpsc, thread};
 
 use crate::{
     disk::Disk,
@@ -42,7 +42,7 @@ impl Scan {
     pub fn run<T: Send>(
         disk: &dyn Disk,
         end: u64,
-        convert: impl Fn(Slot, IndexRecord<&[u8]>) -> T + Sync,
+        convert: impl Fn(Slot, IndexRecord<Cow<[u8]>>) -> T + Sync,
         found: impl FnMut(T),
     ) -> Result<Self, OtherVersion> {
         let mut threads = MOST_THREADS.min((end / STRETCH_BYTES / STRETCHES_A_THREAD) as usize);
@@ -57,7 +57,7 @@ impl Scan {
         stretch_bytes: u64,
         disk: &dyn Disk,
         end: u64,
-        convert: &(impl Fn(Slot, IndexRecord<&[u8]>) -> T + Sync),
+        convert: &(impl Fn(Slot, IndexRecord<Cow<[u8]>>) -> T + Sync),
         mut found: impl FnMut(T),
     ) -> Result<Self, OtherVersion> {
         thread::scope(|scope| {
@@ -92,7 +92,7 @@ impl Scan {
         disk: &dyn Disk,
         until: u64,
         end: u64,
-        mut found: impl FnMut(Slot, IndexRecord<&[u8]>),
+        mut found: impl FnMut(Slot, IndexRecord<Cow<[u8]>>),
     ) -> Result<(), OtherVersion> {
         let mut index = Reader::of_stretch(disk, self.offset..end);
         while self.offset < until {
@@ -107,7 +107,7 @@ impl Scan {
         &mut self,
         index: &mut Reader,
         end: u64,
-        found: impl FnOnce(Slot, IndexRecord<&[u8]>),
+        found: impl FnOnce(Slot, IndexRecord<Cow<[u8]>>),
     ) -> Result<(), OtherVersion> {
         let cell = index.bytes(self.offset, CELL_BYTES);
         let is_blank = cell.iter().all(|&byte| byte == 0);
@@ -136,7 +136,7 @@ impl<T> Stretch<T> {
         offset: u64,
         until: u64,
         end: u64,
-        convert: impl Fn(Slot, IndexRecord<&[u8]>) -> T,
+        convert: impl Fn(Slot, IndexRecord<Cow<[u8]>>) -> T,
     ) -> Option<Self> {
         let (mut search, mut first) = (Scan { offset, ..Scan::default() }, None);
         let mut index = Reader::of_stretch(disk, offset..end);
@@ -158,8 +158,16 @@ mod tests {
 
     fn record_at(offset: usize, key: &[u8]) -> Vec<u8> {
         let (job, sequence, hash, extents, original_size) = Default::default();
-        let record =
-            IndexRecord { job, sequence, sample: 0.into(), hash, key: key.into(), extents, original_size };
+        let record = IndexRecord {
+            job,
+            sequence,
+            sample: 0.into(),
+            hash,
+            key: key.into(),
+            saving: Default::default(),
+            extents,
+            original_size,
+        };
         record.encode(Slot::at(offset as u64, record.slot_bytes().unwrap()))
     }
 

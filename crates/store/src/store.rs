@@ -15,6 +15,7 @@ use crate::{
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
+    key_packing::Saving,
     original_size::OriginalSize,
     part_hash::PartHash,
     record::{IndexRecord, job_tag},
@@ -440,7 +441,7 @@ impl Store {
     ) -> IndexRecord {
         let (job, hash, key) = (job_tag(self.header.job), [0; 32], smallvec::smallvec![0; key_bytes.into()]);
         let original_size = if self.has_noted_sizes { OriginalSize::LONGEST } else { OriginalSize::UNKNOWN };
-        IndexRecord { job, sequence, sample, hash, key, extents, original_size }
+        IndexRecord { job, sequence, sample, hash, key, saving: Saving::NONE, extents, original_size }
     }
 
     pub(crate) fn new_copy(&mut self) -> CopyId {
@@ -523,7 +524,8 @@ impl Store {
     ) -> Result<(), Rejected> {
         let RecordLabel { record: sample, hash, key, .. } = label;
         let (job, sequence) = (job_tag(self.header.job), self.sequence_of(self.next_copy));
-        let record = IndexRecord { job, sequence, sample, hash, key, extents, original_size };
+        let saving = Saving::of(&key);
+        let record = IndexRecord { job, sequence, sample, hash, key, saving, extents, original_size };
         self.has_noted_sizes |= !original_size.is_unknown();
         let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
             self.space.free_all(&record.extents);
@@ -536,6 +538,7 @@ impl Store {
             slot,
             extents,
             key_bytes,
+            saving,
             is_recovered: false,
             verified_in: round,
             row_hint: 0,

@@ -467,6 +467,7 @@ impl EpochState {
             memory: self.memory,
             disk: self.disk,
             held: Vec::new(),
+            reads_at_random: false,
             target: Target { spec, release, readable, members, goal, leg, is_filling, origin },
             released: None,
             planner: self.planner.take().unwrap_or_default(),
@@ -479,7 +480,13 @@ impl EpochState {
         }
     }
 
-    pub fn plan_if_due(&mut self, heritage: Option<&Heritage>, cache: &SampleCache, pool: &mut dyn DiskPool) {
+    pub fn plan_if_due(
+        &mut self,
+        heritage: Option<&Heritage>,
+        reads_at_random: bool,
+        cache: &SampleCache,
+        pool: &mut dyn DiskPool,
+    ) {
         let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
         let Some(planner) = self.planner.take() else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
@@ -493,6 +500,7 @@ impl EpochState {
             } else {
                 Vec::new()
             },
+            reads_at_random: reads_at_random && self.released().is_some(),
             target: target.clone(),
             released: self.released().cloned(),
             planner,

@@ -405,7 +405,7 @@ impl Worker {
                 return None;
             }
             state.aim_by_the_record();
-            state.plan_if_due(self.heritage.as_ref(), cache, pool);
+            state.plan_if_due(self.heritage.as_ref(), self.trainers.read_at_random(), cache, pool);
             state.apply_plan(now, cache);
             return cache.poll(now, state.cache_mode(), pool);
         }
@@ -413,7 +413,7 @@ impl Worker {
         if self.record.has_lost_additions() {
             cache.distrust_added_samples();
         }
-        state.plan_if_due(self.heritage.as_ref(), cache, pool);
+        state.plan_if_due(self.heritage.as_ref(), self.trainers.read_at_random(), cache, pool);
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }

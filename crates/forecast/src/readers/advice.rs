@@ -5,8 +5,8 @@ use reshuffle_plan::{
     grid::{Arrangement, Grid, GridSpec, Weight},
 };
 
-use super::plan_epochs;
-use crate::{Caveat, Job, Transport, Warning, forecast};
+use super::{followed, plan_epochs};
+use crate::{Caveat, Job, Transport, Warning, caveat::ample_disk, forecast};
 
 /// `ring` is forecast on a copy of the job that has so many samples, or ample steps if that is more.
 const SAMPLES_OF_A_COPY: u64 = 100_000;
@@ -39,7 +39,7 @@ pub fn ring_link_bytes(job: &Job) -> Option<u64> {
 }
 
 /// Why the job may send more than half of what uncoded delivery would, if it may.
-pub(crate) fn caveat(job: &Job) -> Option<Caveat> {
+pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
     let (spec, settings) = (&job.spec, job.spec.grid.as_ref()?);
     if spec.scheme != SchemeKind::Grid
         || matches!(job.transport, Transport::Peers)
@@ -49,8 +49,12 @@ pub(crate) fn caveat(job: &Job) -> Option<Caveat> {
     }
     // The global pool would leave a thread for each core behind, in processes that run for months.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    let epochs = pool.install(|| plan_epochs(job, EPOCHS)).ok()?.later;
-    let worst = epochs.into_iter().min_by(|one, other| one.gain().total_cmp(&other.gain()))?;
+    let worst_on = |disk| {
+        let epochs = pool.install(|| plan_epochs(&Job { disk, ..job.clone() }, EPOCHS)).ok()?.later;
+        epochs.into_iter().min_by(|one, other| one.gain().total_cmp(&other.gain()))
+    };
+    let will_do = |disk| worst_on(Some(disk)).is_some_and(|it| it.gain().recip() <= MAX_PLANNED_COST);
+    let worst = worst_on(job.disk)?;
     let is_thinned = settings.sources.iter().any(|source| source.weight < Weight::ONE);
     let disk_slices = job.disk.map(|disk| disk as f64 / job.slice_bytes().max(1.0));
     let steps = spec.sizes.samples().div_ceil(settings.readers.into());
@@ -64,6 +68,10 @@ pub(crate) fn caveat(job: &Job) -> Option<Caveat> {
         _ if 4 * worst.payload_bytes < 3 * worst.link_bytes => {
             Caveat::TinySamples { mean_bytes: spec.sizes.bytes() / spec.sizes.samples() }
         }
+        _ if followed::is_called_for(job) => Caveat::UnevenSamples {
+            largest_bytes: spec.sizes.largest(),
+            disk_bytes: ample_disk(spec, job.members.count(), job.disk, will_do) + validation_bytes,
+        },
         _ => Caveat::ManyReaders { steps },
     })
 }

@@ -1,6 +1,8 @@
-//! The forecast of a job that has readers. It adds up bands, so its time does not grow with the samples.
+//! The forecast of a job that has readers. It adds up bands, so its time does not grow with the samples. Only
+//! where single samples matter are the disks followed.
 
 mod advice;
+mod followed;
 mod keeping;
 mod room;
 mod stream;
@@ -29,6 +31,9 @@ use crate::{
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     let grid = Grid::new(&job.spec);
     let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
+    if followed::is_called_for(job) {
+        return followed::plan_epochs(job, epochs);
+    }
     let settled = job.spec.epochs_a_pass();
     let bands = Bands { job, grid, dealing, room };
     let later = bands.of_epochs(settled..settled + Epoch::from(epochs));
@@ -71,10 +76,13 @@ impl Bands<'_> {
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
         } else {
-            let ticks = Vec::from_iter(stretches.iter().filter(|it| it.rows.start == 0));
+            // The fill brings all of the first round, with each sample once.
+            let is_filled = |it: &Stretch| epoch == 0 && it.round == 0 && it.tick > 0;
+            let ticks = Vec::from_iter(stretches.iter().filter(|it| it.rows.start == 0 && !is_filled(it)));
             // A full disk first gives up the records that would wait longest, which free the most for each delivery lost.
-            let unkept =
-                |it: &Stretch| if it.tick == 0 { 0.0 } else { (1.0 - self.room.kept_share()).powi(2) };
+            let unkept = |it: &Stretch| {
+                if it.tick == 0 || is_filled(it) { 0.0 } else { (1.0 - self.room.kept_share()).powi(2) }
+            };
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }

@@ -2,7 +2,7 @@
 
 use reshuffle_plan::{
     Broadcast, Mask, bits,
-    grid::{Arrangement, Band, Seat, Stretch, Tick, Time, at},
+    grid::{Band, Seat, Stretch, Tick, Time, at},
 };
 
 use super::Bands;
@@ -44,9 +44,9 @@ impl Bands<'_> {
             band.shape().packets().chunk_by(|one, other| one.0 == other.0).map(|packets| packets[0].0);
         let stays = |block: &Broadcast| {
             let keeper = || self.grid.reader_of(block.samples[0], tick - 1).map(|it| self.dealing.worker(it));
-            band.lot().content().arrangement == Arrangement::Independent
+            band.shape().roles() == 1
                 && self.job.spec.has_plain_epochs()
-                && keeper() == Some(block.receivers[0])
+                && block.receivers.iter().all(|&it| keeper() == Some(it))
         };
         times.filter_map(|now| self.packets(band, tick, now, braid)).filter(|block| !stays(block)).collect()
     }

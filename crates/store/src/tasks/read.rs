@@ -2,7 +2,7 @@
 //! sample may be removed meanwhile and its room reused. The store then ignores a check or a listing of it, and
 //! what was decoded with it fails its own hash.
 
-use std::io;
+use std::{borrow::Cow, io};
 
 use reshuffle_plan::Label;
 
@@ -53,7 +53,7 @@ impl LabelTask {
         let label = |held: Held| {
             let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
             Some((
-                Label { sample: sample.sample()?, size: total_len(&extents), hash, key: key.to_vec() },
+                Label { sample: sample.sample()?, size: total_len(&extents), hash, key: key.into_owned() },
                 ReadTask { extents },
             ))
         };
@@ -140,9 +140,9 @@ impl DescribeTask {
         let mut index = Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot));
         for (_, number) in by_slot {
             let (held, finding) = &mut copies[number as usize];
-            let describe = |IndexRecord { key, hash, extents, original_size, .. }: IndexRecord<&[u8]>| {
-                let original_size = original_size.get(key, total_len(&extents), held.verified_in.is_some());
-                found(number as usize, Description { key, hash, extents, original_size });
+            let describe = |IndexRecord { key, hash, extents, original_size, .. }: IndexRecord<Cow<[u8]>>| {
+                let original_size = original_size.get(&key, total_len(&extents), held.verified_in.is_some());
+                found(number as usize, Description { key: &key, hash, extents, original_size });
             };
             *finding = index.record_of(held).map(|record| record.map(describe));
         }

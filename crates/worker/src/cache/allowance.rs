@@ -26,6 +26,10 @@ const BYTES_BEFORE_A_REPACK: u64 = 64 << 10;
 const FORESEEN_EPOCHS: u64 = 1000;
 /// No record of a sample in one piece is longer than its allowance by so much.
 const AMPLE_EXCESS_BYTES: u64 = 32;
+/// With short samples, room for an epoch's growth could be all of the spare. So it gets only this part, or so many bytes a
+/// sample, and the file gives way more often.
+const GROWTH_DIVISOR: u64 = 8;
+const AFFORDABLE_GROWTH: u64 = 6;
 
 /// How much more the index is expected to take, in bytes a sample.
 #[derive(Clone, Copy)]
@@ -39,8 +43,10 @@ pub enum Growth {
 
 /// By how much the index would pass its allowance, once it has grown so.
 pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
-    let bytes_a_sample = allowed_bytes_a_sample(&contents.store) - f64::from(growth as u8);
-    let allowed_bytes = BYTES_AN_INDEX + (budget_samples(contents) as f64 * bytes_a_sample) as u64;
+    let samples = budget_samples(contents);
+    let affordable = (contents.plan.spare_bytes() / GROWTH_DIVISOR / samples.max(1)).max(AFFORDABLE_GROWTH);
+    let bytes_a_sample = allowed_bytes_a_sample(&contents.store) - affordable.min(growth as u64) as f64;
+    let allowed_bytes = BYTES_AN_INDEX + (samples as f64 * bytes_a_sample) as u64;
     contents.store.index_bytes().saturating_sub(allowed_bytes)
 }
 
@@ -48,7 +54,10 @@ pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
 pub fn overdraft_bytes(contents: &Contents) -> u64 {
     let present = present_overdraft_bytes(contents);
     let foreseen = present + Growth::Imminent as u64 * budget_samples(contents);
-    if present > 0 && foreseen > contents.plan.spare_bytes() { foreseen } else { 0 }
+    // An exchange needs its spare, so there a repack comes before the index has taken much of it.
+    let spare_bytes =
+        contents.plan.spare_bytes() / if contents.plan.is_an_exchange() { GROWTH_DIVISOR } else { 1 };
+    if present > 0 && foreseen > spare_bytes { foreseen } else { 0 }
 }
 
 /// By how much the index is longer than the allowance can bear.

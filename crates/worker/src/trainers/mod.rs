@@ -31,6 +31,7 @@ mod holdings;
 mod lease;
 mod listing;
 mod lookup;
+mod misses;
 mod names;
 mod read_wait;
 mod record_check;
@@ -184,6 +185,10 @@ impl TrainerSessions {
             known_lease: None,
             slice_use: SliceUse::NotBegun,
         }
+    }
+
+    pub fn read_at_random(&self) -> bool {
+        self.rounds.misses.are_random()
     }
 
     /// Takes a request that may have to wait. [`Self::serve`] answers it.

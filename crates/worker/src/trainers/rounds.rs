@@ -4,14 +4,14 @@
 //! A read waits for its round. But ranks drift, and a fast one may need a sample that a slow one's full disk holds up,
 //! while the slow one waits for it in a collective. So when the stream stands still, what a read waits for is fetched.
 //! It also is once a round's worth of other records has come, and another round than its own has begun.
-//! A sample that fills a hole never waits for its round.
+//! A sample that fills a hole never waits for its round. Nor does any, once trainers have shown that they read at random.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::{DiskPlan, SampleId};
 
-use super::{discards::Discards, fillers::Fillers};
+use super::{discards::Discards, fillers::Fillers, misses::Misses};
 use crate::cache::SampleCache;
 
 /// A stream that has brought nothing for so long stands still. The pause between two legs is shorter.
@@ -50,6 +50,7 @@ pub struct Rounds {
     /// The positions whose reads have found the disk full before any discard.
     cramped_reads: BTreeSet<usize>,
     pub fillers: Fillers,
+    pub misses: Misses,
     /// How many samples to fetch when a discarded one is read. Padding wants only that one, so it starts small.
     samples_again: usize,
 }
@@ -114,6 +115,8 @@ impl Rounds {
         if was.plans == is.plans {
             let arrived = was.awaited.saturating_sub(is.awaited).max(is.held.saturating_sub(was.held));
             self.passing_records = self.passing_records.saturating_add(arrived);
+        } else {
+            self.misses.forgive_a_few();
         }
         self.progress = is;
         let has_fillers = self.fillers.first_if_among(slice.samples.len()).is_some();
@@ -133,7 +136,7 @@ impl Rounds {
     }
 
     pub fn forget_the_slice(&mut self) {
-        (self.fillers, self.samples_again) = (Fillers::default(), 0);
+        (self.fillers, self.misses, self.samples_again) = Default::default();
     }
 
     pub fn set_first_read(&mut self, position: Option<usize>) {
@@ -174,7 +177,7 @@ impl Rounds {
         let is_to_come = position >= slice.begun
             || cache.plan().is_on_its_way(sample)
             || slice.is_of_a_later_leg(position, discards, cache.plan());
-        if is_to_come && self.fillers.first_if_among(position).is_none() {
+        if is_to_come && self.fillers.first_if_among(position).is_none() && !self.misses.are_random() {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
@@ -212,7 +215,10 @@ impl Rounds {
         let is_unread =
             |&it: &usize| !discards.contains(it) || (is_again && discards.is_of_an_earlier_pass(it));
         let may_come_in_time = is_to_come && first_filler.is_none();
-        let claimed_bytes = if may_come_in_time { 0 } else { cache.plan().limit() / AHEAD_DISK_DIVISOR };
+        // What follows a random read is not read soon, and must leave room for those that are.
+        let left_bytes = if self.misses.may_be_random() { cache.plan().limit() / 2 } else { 0 };
+        let claimed_bytes =
+            if may_come_in_time || left_bytes > 0 { 0 } else { cache.plan().limit() / AHEAD_DISK_DIVISOR };
         let (mut bytes, mut pinned) = (0, Vec::new());
         for ahead in in_reading_order.take(most).filter(is_unread) {
             let (next, plan) = (slice.samples[ahead], cache.plan());
@@ -221,7 +227,7 @@ impl Rounds {
             }
             let size = cache.sizes().bounds(next).1;
             bytes += size;
-            let has_room = bytes <= claimed_bytes || (!is_again && plan.has_room_to_pin(size));
+            let has_room = bytes <= claimed_bytes || (!is_again && plan.has_room_to_pin(size + left_bytes));
             if ahead != position && (bytes > AHEAD_BYTES || !has_room) {
                 break;
             }
@@ -241,6 +247,8 @@ impl Rounds {
             old.map(|it| slice.samples[it])
                 .filter(|it| !just_pinned.contains(it))
                 .for_each(|it| cache.unpin(it));
+        } else if let Some(&end) = pinned.last().filter(|_| !is_again) {
+            self.misses.note(position, end, slice.samples.len());
         }
     }
 

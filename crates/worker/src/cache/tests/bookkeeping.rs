@@ -7,7 +7,8 @@ use super::*;
 const WORKERS: u32 = 8;
 const SLICE_SAMPLES: u32 = 10_000;
 const EPOCHS: u64 = 100;
-const KEY: [u8; 60] = [b'k'; 60];
+/// Packing does not shorten it.
+const KEY: [u8; 60] = [b'K'; 60];
 
 /// Sizes from 100 bytes to 20 kB, most of them small.
 fn size_of(sample: u64) -> u64 {
@@ -87,6 +88,23 @@ fn one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allo
     assert_eq!(with_no_spare(6 * SLICE_SAMPLES, &KEY, 3).0, 0);
 }
 
+#[test]
+fn short_rows_under_a_long_path_keep_their_whole_spare() {
+    const SAMPLES: u64 = 30_000;
+    let path = "language=eng_Latn/snapshot=2024-10/quality=high/part-00000-8c1f2a7e-c000.jsonl";
+    for path in [path, &path[25..]] {
+        let mut rig = Rig::new(MemoryDisk::new(), 8 * SAMPLES, 60);
+        rig.follow(layout((0..SAMPLES).map(|sample| (sample, (sample % 3) as _))), 60 * SAMPLES, &[]);
+        let row = |sample| (Label::of(SampleId(sample), format!("{path}#{sample}"), &[0; 60]), vec![0; 60]);
+        for first in (0..SAMPLES).step_by(1000) {
+            (first..first + 1000).for_each(|sample| rig.accept_labelled(vec![row(sample)], 0));
+            rig.settle();
+        }
+        rig.wait(1);
+        assert_eq!(rig.cache.store().held_samples(), SAMPLES);
+    }
+}
+
 /// With ids of three bytes and offsets of four, a key of 65 bytes makes a record of 129, which takes 136.
 #[test]
 fn records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare() {
@@ -95,7 +113,7 @@ fn records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare() {
         let mut rig = Rig::new(MemoryDisk::new(), 8 * SAMPLES, 200);
         rig.follow_within(slice_of(SAMPLES), Budget::SlicePlus(spare_bytes), &[]);
         for sample in (0..SAMPLES).map(SampleId) {
-            rig.accept_labelled(vec![(Label::of(sample, [b'k'; 65], &[0; 200]), vec![0; 200])], 0);
+            rig.accept_labelled(vec![(Label::of(sample, [b'K'; 65], &[0; 200]), vec![0; 200])], 0);
         }
         rig.settle();
         rig.cache.lacking_spare_bytes()
