@@ -231,7 +231,7 @@ impl Director {
         if has_peers && (goes_on || is_inherited || self.begins_from_whole_slices()) {
             Stream::Exchange
         } else if !self.lays_a_layout(portion) {
-            Stream::Rest
+            if !has_peers && self.is_over_a_pass(portion) { Stream::Owners } else { Stream::Rest }
         } else if has_peers {
             Stream::Owners
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &self.spec(), workers))
@@ -242,6 +242,17 @@ impl Director {
         } else {
             Stream::Fill
         }
+    }
+
+    /// Whether the rest of an epoch repeats samples so often that one broadcast of each costs less than all fetches.
+    /// No stream has a rest in reading order, so trainers that start early still fetch.
+    fn is_over_a_pass(&self, rest: &Portion) -> bool {
+        let spec = self.spec();
+        let Some(grid) = &spec.grid else { return false };
+        let left = 1.0 - f64::from(rest.first_step()) / grid.most_steps(&spec.sizes) as f64;
+        left * spec.epoch_bytes() as f64 > spec.sizes.bytes() as f64
+            && self.members().all(|(_, slot)| !slot.asks_early())
+            && !self.state.is_filling
     }
 
     /// Whether workers hold the layout from which a step leads to this epoch.

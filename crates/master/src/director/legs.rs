@@ -53,7 +53,7 @@ impl Director {
         let Some(coming) = self.state.coming().filter(|it| self.lays_a_layout(it)) else {
             return itinerary.last();
         };
-        let may_split = coming.checkpoint.is_none() && self.early_start().is_none();
+        let may_split = coming.checkpoint.is_none();
         self.state.leg.unwrap_or_else(|| match stream {
             _ if self.last_whole_epoch() == Some(coming.epoch) && coming.epoch > 0 => itinerary.last(),
             Stream::Step => Leg::default(),
