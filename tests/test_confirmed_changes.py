@@ -101,6 +101,32 @@ def test_a_made_up_name_hides_no_change_and_a_copy_makes_none(
         assert keys_in(job, 0) & {GONE, GONE_TOO} == {GONE_TOO}
 
 
+def test_a_named_copy_changes_its_original_only_once_it_is_told_to(tmp_path, pinned):
+    flags = [*pinned, "--job", "trial"]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "copy", *flags) as job:
+        assert "is-a-copy" in drop(tmp_path, job.run, GONE).stderr
+        with up_in(tmp_path, "first", *flags) as original:
+            assert GONE in keys_in(original, 1)
+        (job.run / "is-a-copy").unlink()
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with up_in(tmp_path, "new", *flags) as job:
+        assert GONE not in keys_in(job, 1)
+
+
+def test_a_backup_that_is_put_back_confirms_changes(tmp_path, pinned, etcd):
+    flags = [*pinned, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run("cp -a first backup; rm -r first; mv backup first", shell=True, check=True, cwd=tmp_path)
+    with up_in(tmp_path, "first", *flags) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with up_in(tmp_path, "new", *flags) as job:
+        assert GONE not in keys_in(job, 1)
+
+
 @pytest.mark.parametrize("harm", ["gap", "gap at a URL", "flipped bit"])
 def test_harmed_change_files_are_refused_and_the_advice_works(
     tmp_path: Path, pinned: list[object], harm: str

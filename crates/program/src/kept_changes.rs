@@ -3,7 +3,10 @@
 //! Every command and node reads and writes them through [`KeptChanges`]. Jobs that share a manifest are told apart by
 //! their names and ids.
 
-use std::io;
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
@@ -210,9 +213,11 @@ pub fn is_made_up(name: &str) -> bool {
     stem.strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
 }
 
-/// Whether this job runs in a copy of `up`'s folder, with no `--job`. The change files are then its original's.
-pub fn is_an_unnamed_copy(job: Option<&JobName>, paths: &CorpusPaths) -> bool {
-    filed_as(job).is_none() && is_made_up(&paths.etcd_name) && paths.etcd_name.contains('.')
+/// Marks a copy of `up`'s folder, beside the manifest in it. The change files are its original's, so it writes none.
+pub const COPY_MARK: &str = "is-a-copy";
+
+pub fn copy_mark_of(paths: &CorpusPaths) -> Option<PathBuf> {
+    Some(Path::new(&paths.manifest).with_file_name(COPY_MARK)).filter(|mark| mark.exists())
 }
 
 fn continues(job: &JobFlags, manifest: &Manifest, earlier: &JobSpec) -> bool {

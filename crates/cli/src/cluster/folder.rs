@@ -15,7 +15,9 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     corpus::CorpusSpec,
-    host, indexing, logging,
+    host, indexing,
+    kept_changes::COPY_MARK,
+    logging,
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::ledger::{
@@ -56,7 +58,17 @@ impl RunFolder {
             }
             ClaimError::Unusable(error) => unusable(error),
         })?;
-        Ok(Self { path: path.canonicalize().map_err(unusable)?, handle: lock })
+        let folder = Self { path: path.canonicalize().map_err(unusable)?, handle: lock };
+        if let Some(original) = folder.recorded_owner().filter(|it| folder.has_a_twin_at(it.path.as_ref())) {
+            folder.save(COPY_MARK, &original.path)?;
+        }
+        Ok(folder)
+    }
+
+    fn has_a_twin_at(&self, place: &Path) -> bool {
+        let job_in = |run| Self::masters_records_in(run).next().map(|record| record.spec.id());
+        matches!(self.handle.is_at(place), Ok(false))
+            && job_in(place).is_some_and(|job| Some(job) == job_in(&self.path))
     }
 
     /// Says where `corpus` is staged: in the job's own folder, unless `reshuffle index` has done that work in
@@ -137,8 +149,12 @@ impl RunFolder {
     }
 
     pub fn masters_records(&self) -> impl Iterator<Item = Decisions> {
+        Self::masters_records_in(&self.path)
+    }
+
+    fn masters_records_in(run: &Path) -> impl Iterator<Item = Decisions> {
         let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
-        Self::master_dirs(&self.path).into_iter().filter_map(record_in)
+        Self::master_dirs(run).into_iter().filter_map(record_in)
     }
 
     fn build_or_check(
@@ -230,6 +246,9 @@ impl RunFolder {
                         etcd.latest_at(&original.path, is_related)?.copy_record_to(&name)
                     })
                     .map_err(unreachable)?;
+                }
+                if original.path != us.path {
+                    self.save(COPY_MARK, &original.path)?;
                 }
                 logging::notice(&format!(
                     "{} is a copy of {}, and goes on as a job of its own",

@@ -11,7 +11,7 @@ use reshuffle_wire::status::Status;
 
 /// The `--manifest` beside which this job writes its changes.
 pub fn own_place(status: &Status) -> Option<ManifestPlace> {
-    let is_the_originals = kept_changes::is_an_unnamed_copy(status.job.as_ref(), &status.corpus);
+    let is_the_originals = kept_changes::copy_mark_of(&status.corpus).is_some();
     ManifestPlace::pinned_in(&status.corpus).filter(|_| !is_the_originals)
 }
 
@@ -23,7 +23,10 @@ pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str>
     if own_place(status).is_some() {
         None
     } else if !status.corpus.pinned.is_empty() {
-        Some("make the change in the folder that this job is a copy of")
+        Some(
+            "make the change in the folder that this job is a copy of; or, if the copy has a --manifest of its own or \
+             takes the original's place, delete the file `is-a-copy` in its folder",
+        )
     } else if !status.has_etcd {
         Some("launch the job with --manifest, and give that to every master")
     } else if kept_changes::is_made_up(key) {

@@ -30,7 +30,7 @@ impl ChangeKeeper {
             let (_span, mut logged) = (span.enter(), None);
             for errand in to_do {
                 let name = errand.name.as_ref();
-                let outcome = match errand.writes && !kept_changes::is_an_unnamed_copy(name, &paths) {
+                let outcome = match errand.writes && kept_changes::copy_mark_of(&paths).is_none() {
                     true => kept.keep(name, &errand.spec).map_err(|error| format!("{error:#}")),
                     false => kept.look_up(name, &errand.spec).map_err(|error| error.to_string()),
                 };

@@ -1,0 +1,12 @@
+# A copy of `up`'s folder was known only by its name in etcd
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A drop in a copy reached the original job if that had `--job`, or no etcd. And a backup that was put back in its own place could never confirm a change, which 0.3.0 could.
+
+**Cause.** Whether to write change files was guessed from the suffix of the job's name in etcd, which a restored backup gets too.
+
+**Fix.** `up` marks a copy with a file: one whose original is still in its place, or that etcd shows to be a copy at another path. The user deletes the mark to make it the job.
+Without etcd, a copy whose original has gone has the very files of a folder that was moved to another disk, and counts as that.
+
+**Tests.** `test_a_named_copy_changes_its_original_only_once_it_is_told_to` and `test_a_backup_that_is_put_back_confirms_changes` in `tests/test_confirmed_changes.py`.
