@@ -49,7 +49,7 @@ mod synthetic;
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, globs_for_own_files, index,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, Verdicts, check_files, globs_for_own_files, index,
     index_the_oldest, remake, take_back,
 };
 pub use location::{Location, NamedSource, Sources};

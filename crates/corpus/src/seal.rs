@@ -36,10 +36,15 @@ pub fn as_bytes<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
 
 /// Ignores padding after the value.
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8], seed: u64) -> Option<T> {
+    unseal_first(sealed, seed).map(|(value, _)| value)
+}
+
+/// With whatever follows the value.
+pub fn unseal_first<T: DeserializeOwned>(sealed: &[u8], seed: u64) -> Option<(T, &[u8])> {
     let (checksum, body) = sealed.split_first_chunk::<CHECKSUM_BYTES>()?;
-    let (value, padding) = postcard::take_from_bytes(body).ok()?;
-    let found = XxHash3_64::oneshot_with_seed(seed, &body[..body.len() - padding.len()]);
-    (found.to_le_bytes() == *checksum).then_some(value)
+    let (value, rest) = postcard::take_from_bytes(body).ok()?;
+    let found = XxHash3_64::oneshot_with_seed(seed, &body[..body.len() - rest.len()]);
+    (found.to_le_bytes() == *checksum).then_some((value, rest))
 }
 
 /// Has postcard append to a vector. Its own `to_extend` makes an iterator of each byte and slice.

@@ -13,8 +13,8 @@ use clap::{
     builder::{OsStringValueParser, TypedValueParser},
 };
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow, Waiver,
-    default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
+    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow,
+    Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -215,10 +215,10 @@ impl CorpusSpec {
         Ok(args)
     }
 
-    /// The inverse of [`to_args`](Self::to_args).
+    /// The inverse of [`to_args`](Self::to_args). An addition's verdicts are passed over.
     pub fn from_args(args: &[String]) -> Result<Self> {
         let parser = CorpusFlags::augment_args(clap::Command::new("").no_binary_name(true));
-        CorpusFlags::from_arg_matches(&parser.try_get_matches_from(args)?)?.spec(0)
+        CorpusFlags::from_arg_matches(&parser.try_get_matches_from(Verdicts::take_from(args).1)?)?.spec(0)
     }
 
     /// What the job record and `status` say of the corpus.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{
-    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, key_under, locate,
+    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, Verdicts, key_under, locate,
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 use reshuffle_wire::status::CorpusPaths;
@@ -70,29 +70,15 @@ impl JobManifests {
         if let Some(found) = cached.or_else(kept) {
             return Ok(found);
         }
-        let options = IndexOptions {
-            has_begun: true,
-            inherited: corpus.selection.validation.clone(),
-            ..corpus.index_options()
-        };
-        // It left out what had been dropped by then, and no record says which drops those were.
-        let (mut then, mut tried, mut outcome) = (spec.clone(), BTreeSet::new(), Ok(None));
-        loop {
-            let mut sources = self.sources_beside(&then, name, &corpus.location);
-            sources.retain(|(number, _)| addition.extends.contains(number));
-            if tried.insert(sources.iter().map(|it| it.1.dropped.len()).sum::<usize>()) {
-                let mut options = options.clone();
-                options.inherited.extend(self.of_sources().flat_map(|it| it.selection().train_on));
-                outcome =
-                    adding(corpus, options, sources, |it| it.index_again(addition.digest, addition.samples));
-            }
-            if matches!(outcome, Ok(Some(_))) || then.grid.as_mut().and_then(|it| it.removals.pop()).is_none()
-            {
-                return outcome?.with_context(|| {
-                    format!("{} has other samples than were added; put them back", corpus.location)
-                });
-            }
+        let inherited = &corpus.selection.validation | &corpus.selection.train_on;
+        let options = IndexOptions { has_begun: true, inherited, ..corpus.index_options() };
+        let mut sources = self.sources_beside(spec, name, &corpus.location);
+        for (number, source) in sources.iter_mut().enumerate() {
+            source.was_here |= addition.extends.contains(&number);
         }
+        let again = |it: &Adding| it.index_again(addition.digest, addition.samples, &addition.extends);
+        adding(corpus, options, &Verdicts::take_from(&addition.flags).0, sources, again)?
+            .with_context(|| format!("{} has other samples than were added; put them back", corpus.location))
     }
 
     /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.
@@ -152,30 +138,30 @@ impl JobManifests {
         name: &str,
         corpus: &CorpusSpec,
         inherited: BTreeSet<String>,
+        verdicts: &Verdicts,
     ) -> Result<NewFiles, CorpusError> {
         let sources = self.sources_beside(spec, name, &corpus.location);
-        adding(corpus, IndexOptions { inherited, ..corpus.index_options() }, sources, |it| it.index())
+        adding(corpus, IndexOptions { inherited, ..corpus.index_options() }, verdicts, sources, |it| {
+            it.index()
+        })
     }
 
     /// The job's sources, as an addition of this name at this place sees them. Those of its name give a path the same
     /// key as it would, so they count as being there.
-    fn sources_beside(&self, spec: &JobSpec, name: &str, place: &Location) -> Vec<(usize, JobSource<'_>)> {
+    fn sources_beside(&self, spec: &JobSpec, name: &str, place: &Location) -> Vec<JobSource<'_>> {
+        let earlier = self.added.iter().zip(spec.additions()).filter(|it| it.0.corpus.location == *place);
+        let were_here = BTreeSet::from_iter(earlier.flat_map(|it| &it.1.extends));
         let mut end = 0;
         let source = |(number, manifest): (usize, _)| {
             let ids = end..end + Manifest::sizes(manifest).samples();
             end = ids.end;
             let dropped = spec.grid.iter().flat_map(|grid| grid.dropped()).filter(|it| ids.contains(&it.0));
+            let mut dropped = Vec::from_iter(dropped.map(|it| SampleId(it.0 - ids.start)));
+            dropped.sort_unstable();
             let named =
                 spec.grid.as_ref().and_then(|grid| grid.sources.get(number)).filter(|it| it.name == name);
             let location = named.map(|_| place.clone()).or_else(|| self.location_of(number));
-            (
-                number,
-                JobSource {
-                    manifest,
-                    location,
-                    dropped: dropped.map(|it| SampleId(it.0 - ids.start)).collect(),
-                },
-            )
+            JobSource { manifest, location, was_here: were_here.contains(&number), dropped }
         };
         self.of_sources().enumerate().map(source).collect()
     }
@@ -240,14 +226,15 @@ impl JobManifests {
 fn adding<T>(
     corpus: &CorpusSpec,
     options: IndexOptions,
-    sources: Vec<(usize, JobSource)>,
+    verdicts: &Verdicts,
+    sources: Vec<JobSource>,
     work: impl Fn(&Adding) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
     let (location, options) = (&corpus.location, &IndexOptions { refresh: true, ..options });
     let whole_path = &corpus.default_manifest_path().with_added_extension("growing");
     let path_for = &|digest| cached_path(corpus, digest);
     with_progress(|progress| {
-        work(&Adding { location, options, sources: &sources, whole_path, path_for, progress })
+        work(&Adding { location, options, verdicts, sources: &sources, whole_path, path_for, progress })
     })
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, Resettable, TypedValueParser};
-use reshuffle_corpus::{CorpusError, NamedSource, NewFiles};
+use reshuffle_corpus::{CorpusError, NamedSource, NewFiles, Verdicts};
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
@@ -52,6 +52,13 @@ pub struct Args {
     /// With add: read it so many times an epoch [default: as the source is read already; else 1]
     #[arg(long, value_name = "NAME=W", value_parser = weight_of_source)]
     repeat: Vec<(String, Weight)>,
+    /// With add: take the files that match, though the job has samples with the same bytes. One with bytes that the
+    /// job has dropped must be given by its whole path in the source; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    as_new: Vec<String>,
+    /// With add: leave out the files that match, if the job has or has dropped all of their samples; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    as_copy: Vec<String>,
     /// The manifest that the job began with [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
@@ -152,7 +159,10 @@ impl Args {
         let given = self.repeat.iter().find(|it| it.0 == name).map(|&(_, weight)| weight);
         let weight = given.or(earlier.map(|(source, _)| source.weight)).unwrap_or(Weight::ONE);
 
-        let NewFiles { manifest, extends } = match job.manifests.index(&job.spec, name, &corpus, inherited) {
+        let [new, copies] = [&self.as_new, &self.as_copy].map(|it| it.iter().cloned().collect());
+        let verdicts = Verdicts { new, copies };
+        let found = job.manifests.index(&job.spec, name, &corpus, inherited, &verdicts);
+        let NewFiles { manifest, extends } = match found {
             Err(CorpusError::Empty { .. }) if earlier.is_some() => {
                 NewFiles { manifest: None, extends: Vec::new() }
             }
@@ -174,7 +184,8 @@ impl Args {
             (None, _) => bail!("{} has no file that is new to the job", corpus.location),
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
-        let addition = Addition { digest, samples: sizes.samples(), flags: corpus.to_args()?, extends };
+        let flags = corpus.to_args()?.into_iter().chain(verdicts.to_args()).collect();
+        let addition = Addition { digest, samples: sizes.samples(), flags, extends };
         let what = if job.grid.added().any(|(source, it)| source.name == name && it.digest == digest) {
             format!(
                 "{name} has no file that is new to the job; its last {} samples were added earlier",

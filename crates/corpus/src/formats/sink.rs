@@ -30,7 +30,7 @@ pub struct Extent {
     #[serde(serialize_with = "as_bytes", deserialize_with = "in_one_piece")]
     pub hash: [u8; 32],
     /// For a staged sample, whose stored bytes depend on its key: the start of its hash before compression. A manifest
-    /// does not keep it.
+    /// keeps it only if the sample is compressed.
     pub uncompressed_hash: Option<[u8; 8]>,
 }
 

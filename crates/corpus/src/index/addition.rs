@@ -4,18 +4,16 @@
 //! The files that the job lacks are then cut out of that manifest.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
 };
-
-use rustc_hash::FxHashSet;
 
 use super::{
     files::Indexing,
     make::open_or_make,
     options::IndexOptions,
-    overlap::{JobSource, Offer, Overlap, root_of},
+    overlap::{JobSource, Offer, Overlap, Pair, Ruling, Verdicts, root_of, shared},
     ranking::Ranking,
     recover::newer_files,
 };
@@ -33,8 +31,9 @@ use crate::{
 pub struct Adding<'a> {
     pub location: &'a Location,
     pub options: &'a IndexOptions,
-    /// Each with its number in the job.
-    pub sources: &'a [(usize, JobSource<'a>)],
+    pub verdicts: &'a Verdicts,
+    /// All that the job had before.
+    pub sources: &'a [JobSource<'a>],
     /// Where the manifest of all files stays.
     pub whole_path: &'a Path,
     /// Where that of the new files goes, by its digest.
@@ -49,12 +48,21 @@ pub struct NewFiles {
     pub extends: Vec<usize>,
 }
 
+/// An offer, held against a job.
+struct Sifted {
+    /// The training files that are neither proven nor said to be the job's.
+    new: ByPath,
+    /// Each with the number of its source.
+    overlaps: Vec<(usize, Overlap)>,
+    ruling: Ruling,
+}
+
 impl Adding<'_> {
     /// Refuses a place where a file of the job's has changed or gone, since its samples may be in the new ones.
     pub fn index(&self) -> Result<NewFiles, CorpusError> {
         self.with_the_whole(|whole, offer| {
             let Some(offer) = offer else { return self.generated(whole) };
-            let (new, overlaps) = self.sift(offer)?;
+            let Sifted { new, overlaps, mut ruling } = self.sift(offer)?;
             if let Some((path, change)) = overlaps.iter().flat_map(|it| &it.1.changed).min_by_key(|it| &it.0)
             {
                 return Err(CorpusError::unusable(
@@ -64,19 +72,12 @@ impl Adding<'_> {
                 ));
             }
             self.refuse_other_types(offer)?;
-            let has_copies = overlaps.iter().any(|it| !it.1.copies.is_empty());
-            let namesakes = overlaps.iter().filter(|_| has_copies).flat_map(|it| &it.1.namesakes);
-            let doubtful = overlaps.iter().flat_map(|it| &it.1.doubtful).chain(namesakes);
-            if let Some(path) = doubtful.filter(|it| new.contains_key(*it) && !offer.wanted.matches(it)).min() {
-                return Err(CorpusError::unusable(
-                    offer.source.name(path),
-                    "may be a copy of a file of the job's, so nothing was added",
-                    "leave such files out with --exclude GLOB, or name them in --train-on GLOB if they are new samples",
-                ));
-            }
-            say_what_is_left_out(offer, &new, &overlaps);
+            ruling.refuse_the_unsettled(offer.source)?;
+            say_what_is_left_out(offer, &overlaps, &ruling)?;
             let draft = self.cut_out(whole, offer.indexed, new)?;
-            let related = overlaps.iter().filter(|(_, it)| it.shares_a_place || it.taken().next().is_some());
+            let related = overlaps
+                .iter()
+                .filter(|(_, it)| it.shares_a_place || !it.known.is_empty() || !it.copies.is_empty());
             Ok(NewFiles {
                 manifest: draft.map(|it| self.keep(&it)).transpose()?,
                 extends: related.map(|it| it.0).collect(),
@@ -85,16 +86,21 @@ impl Adding<'_> {
     }
 
     /// Makes the manifest with this digest again, from the oldest new files that hold so many samples.
-    pub fn index_again(&self, digest: [u8; 32], samples: u64) -> Result<Option<Manifest>, CorpusError> {
+    pub fn index_again(
+        &self,
+        digest: [u8; 32],
+        samples: u64,
+        extends: &[usize],
+    ) -> Result<Option<Manifest>, CorpusError> {
         self.with_the_whole(|whole, offer| {
             let Some(offer) = offer else {
                 return Ok(Some(self.keep(&self.copy_of(whole)?)?).filter(|it| it.digest() == digest));
             };
-            let (mut new, _) = self.sift(offer)?;
+            let mut new = self.sift(offer)?.new;
             newer_files(offer.source, new.clone(), samples)?.for_each(|path| _ = new.remove(&path));
             let draft = match self.cut_out(whole, offer.indexed, new)? {
                 Some(draft) if draft.digest() == digest => draft,
-                _ => self.index_by_paths_alone(whole, offer, samples)?,
+                _ => self.index_by_paths_alone(whole, offer, samples, extends)?,
             };
             (draft.digest() == digest).then(|| self.keep(&draft)).transpose()
         })
@@ -111,18 +117,14 @@ impl Adding<'_> {
         match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
                 let files = &IndexedFile::all_in(&whole, indexed)?;
-                let mut globs = &self.options.selection.train_on - &self.options.inherited;
-                // It names no file, and is given for other ends.
-                globs.remove("*");
-                let wanted = &Filter::new("--train-on", &globs)?;
-                work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files, wanted }))
+                work(&whole, Some(Offer { source: &*source, manifest: &whole, indexed, files }))
             }
             _ => work(&whole, None),
         }
     }
 
     fn generated(&self, whole: &Manifest) -> Result<NewFiles, CorpusError> {
-        let same = self.sources.iter().filter(|(_, it)| {
+        let same = self.sources.iter().enumerate().filter(|(_, it)| {
             it.manifest.digest() == whole.digest() || it.location.as_ref() == Some(self.location)
         });
         let extends = Vec::from_iter(same.map(|it| it.0));
@@ -130,21 +132,32 @@ impl Adding<'_> {
         Ok(NewFiles { manifest, extends })
     }
 
-    /// The training files that no source has.
-    fn sift(&self, offer: Offer) -> Result<(ByPath, Vec<(usize, Overlap)>), CorpusError> {
-        let (mut new, mut overlaps) = (training_files(offer)?, Vec::new());
-        for (number, source) in self.sources {
-            let overlap = Overlap::of(source, offer)?;
-            overlap.taken().chain(&overlap.held_out).for_each(|path| _ = new.remove(path));
-            overlaps.push((*number, overlap));
+    fn sift(&self, offer: Offer) -> Result<Sifted, CorpusError> {
+        let (mut new, mut overlaps, mut pairs) = (training_files(offer)?, Vec::new(), Vec::new());
+        for (number, source) in self.sources.iter().enumerate() {
+            let Some(pair) = Pair::of(source, offer)? else { continue };
+            let it = pair.overlap(&pairs)?;
+            it.known.iter().chain(&it.copies).chain(&it.held_out).for_each(|path| _ = new.remove(path));
+            overlaps.push((number, it));
+            pairs.push(pair);
         }
-        Ok((new, overlaps))
+        // A source of this very place has said for itself what it excludes.
+        let is_excluded = |path: &[u8]| {
+            overlaps.iter().any(|it| it.1.excluded.contains(path)) && self.sources_here().next().is_none()
+        };
+        let ruling = self.verdicts.rule(&new, &shared(offer, &new, &pairs)?, is_excluded)?;
+        ruling.copies.iter().for_each(|path| _ = new.remove(path));
+        Ok(Sifted { new, overlaps, ruling })
+    }
+
+    fn sources_here(&self) -> impl Iterator<Item = &JobSource<'_>> {
+        self.sources.iter().filter(|it| it.location.as_ref() == Some(self.location))
     }
 
     /// A column in folders' names has integers only while all of its values are, and the job's rows cannot change.
     fn refuse_other_types(&self, offer: Offer) -> Result<(), CorpusError> {
         let now = offer.indexed.partitioning();
-        for (_, source) in self.sources.iter().filter(|it| it.1.location.as_ref() == Some(self.location)) {
+        for source in self.sources_here() {
             if let Origin::Files(own) = source.manifest.origin()
                 && own.staged.iter().any(|it| offer.files.contains_key(&it.file.path))
                 && let Some(column) = own.partitioning().column_of_another_type_in(&now)
@@ -189,9 +202,10 @@ impl Adding<'_> {
         whole: &Manifest,
         offer: Offer,
         samples: u64,
+        extends: &[usize],
     ) -> Result<Manifest, CorpusError> {
         let mut new = training_files(offer)?;
-        for (_, JobSource { manifest, .. }) in self.sources {
+        for JobSource { manifest, .. } in extends.iter().filter_map(|&it| self.sources.get(it)) {
             if let Origin::Files(files) = manifest.origin() {
                 IndexedFile::all_in(manifest, files)?.keys().for_each(|path| _ = new.remove(path));
             }
@@ -221,25 +235,29 @@ impl Adding<'_> {
 }
 
 /// Of all files but the job's own.
-fn say_what_is_left_out(offer: Offer, new: &ByPath, overlaps: &[(usize, Overlap)]) {
-    let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
-    for path in offer.files.keys().filter(|it| !new.contains_key(*it)) {
-        let is_in =
-            |set: fn(&Overlap) -> &FxHashSet<Vec<u8>>| overlaps.iter().any(|it| set(&it.1).contains(path));
-        let reason = match () {
-            () if is_in(|it| &it.known) => continue,
-            () if is_in(|it| &it.copies) => "the job has the same shards or folders",
-            () if is_in(|it| &it.dropped) => {
-                "the job has dropped the same bytes, and no --train-on names them"
-            }
-            () => "a job's validation split cannot grow",
-        };
-        reasons.entry(reason).or_default().insert(path);
+fn say_what_is_left_out(
+    offer: Offer,
+    overlaps: &[(usize, Overlap)],
+    ruling: &Ruling,
+) -> Result<(), CorpusError> {
+    let all = |paths: fn(&Overlap) -> &Vec<Vec<u8>>| {
+        BTreeSet::from_iter(overlaps.iter().flat_map(|it| paths(&it.1)))
+    };
+    let validation = Filter::new("--validation", &offer.indexed.selection.validation)?;
+    let (copies, mut held_out) = (all(|it| &it.copies), all(|it| &it.held_out));
+    held_out.extend(offer.files.keys().filter(|it| validation.matches(it)));
+    held_out.retain(|&path| !copies.contains(path) && !overlaps.iter().any(|it| it.1.known.contains(path)));
+    for (reason, paths) in [
+        ("this place holds a copy of a whole source of the job's", copies),
+        ("--as-copy says that the job has their samples", ruling.copies.iter().collect()),
+        ("what replaces a dropped file needs another name", all(|it| &it.replaced)),
+        ("a job's validation split cannot grow", held_out),
+    ] {
+        if let Some(first) = paths.first().map(|it| offer.source.name(it)) {
+            tracing::warn!("{reason}, so files such as {first} are left out ({} in all)", paths.len());
+        }
     }
-    for (reason, paths) in reasons {
-        let first = paths.first().map(|it| offer.source.name(it)).unwrap_or_default();
-        tracing::warn!("{reason}, so files such as {first} are left out ({} in all)", paths.len());
-    }
+    Ok(())
 }
 
 fn training_files(offer: Offer) -> Result<ByPath, CorpusError> {

@@ -96,12 +96,7 @@ impl Ranking<'_> {
             .chunks(MOST_PARTS_AT_ONCE.min(PARTS_A_THREAD * rayon::current_num_threads()))
         {
             let read = parts.par_iter().map(|&(file, part)| {
-                Ok(Vec::from_iter(
-                    self.checkpoint
-                        .read(part)?
-                        .into_iter()
-                        .map(|it| ranked((file, Extent { uncompressed_hash: None, ..it }))),
-                ))
+                Ok(Vec::from_iter(self.checkpoint.read(part)?.into_iter().map(|it| ranked((file, it)))))
             });
             let read = read.collect::<Result<Vec<_>, CorpusError>>()?;
             sorter.extend(read.into_par_iter().flatten_iter()).map_err(&failed)?;
@@ -156,6 +151,7 @@ impl Ranking<'_> {
             size: sample.size,
             uncompressed_size: Some(sample.uncompressed_size).filter(|&size| size != sample.size),
             hash: sample.hash,
+            uncompressed_hash: sample.uncompressed_hash.filter(|_| sample.uncompressed_size != sample.size),
             key: self.key(whole),
             place: Some(Place { path_bytes: file.path.len(), offset: sample.offset, stamp }),
         }

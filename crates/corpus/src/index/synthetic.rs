@@ -31,6 +31,7 @@ pub fn index(synthetic: &Synthetic, path: &Path, meter: &ProgressMeter) -> Resul
     let (sorted, sizes) = sort(synthetic, path).map_err(CorpusError::writing(path))?;
     meter.begin(IndexStage::Hashing, synthetic.samples, sizes.bytes());
     let widest = Entry {
+        uncompressed_hash: None,
         size: sizes.largest(),
         uncompressed_size: None,
         hash: [0; 32],

@@ -19,7 +19,7 @@ use crate::{
     doubt::Doubt,
     formats::{Context, Conversions, Encoding, Exclusions, Partitioning, RowSchema, TarEnd},
     key::{self, SampleName},
-    seal::{as_bytes, seal, sealed_bytes, unseal},
+    seal::{as_bytes, seal, sealed_bytes, unseal, unseal_first},
     source::{File, Stamp},
 };
 
@@ -221,6 +221,10 @@ pub struct Entry {
     pub key: Vec<u8>,
     /// A synthetic sample has none.
     pub place: Option<Place>,
+    /// The start of a compressed sample's hash before compression. It is sealed by itself after the slot, where 0.3.0
+    /// has padding.
+    #[serde(skip)]
+    pub uncompressed_hash: Option<[u8; 8]>,
 }
 
 /// Where a sample lies. Its file's path is the start of its key. The offset and the stamp are those of the
@@ -237,7 +241,7 @@ impl Entry {
     pub fn generated(synthetic: &Synthetic, number: u64) -> Self {
         let (size, hash, key) =
             (synthetic.size(SampleId(number)), synthetic.hash(number), Synthetic::key(number));
-        Self { size, uncompressed_size: None, hash, key, place: None }
+        Self { size, uncompressed_size: None, hash, key, place: None, uncompressed_hash: None }
     }
 
     /// Whether it stays inside the corpus and its file. The checksum does not show that, since anyone can forge one.
@@ -252,7 +256,25 @@ impl Entry {
 
     /// The width of a slot that would hold it.
     pub fn slot_bytes(self) -> usize {
-        sealed_bytes(&Slot::Inline(self))
+        self.uncompressed_hash.as_ref().map_or(0, sealed_bytes) + sealed_bytes(&Slot::Inline(self))
+    }
+}
+
+impl Slot {
+    pub fn seal(&self, seed: u64) -> Vec<u8> {
+        let mut sealed = seal(self, seed);
+        if let Self::Inline(Entry { uncompressed_hash: Some(hash), .. }) = self {
+            sealed.extend(seal(hash, seed));
+        }
+        sealed
+    }
+
+    pub fn unseal(sealed: &[u8], seed: u64) -> Option<Self> {
+        let (mut slot, rest) = unseal_first(sealed, seed)?;
+        if let Self::Inline(entry @ Entry { uncompressed_size: Some(_), .. }) = &mut slot {
+            entry.uncompressed_hash = unseal(rest, seed);
+        }
+        Some(slot)
     }
 }
 

@@ -22,7 +22,6 @@ use crate::{
     CorpusError, Selection,
     error::shown,
     key::{evenly_spaced, printable},
-    seal::unseal,
     source::without_blocking,
 };
 
@@ -249,9 +248,9 @@ impl Manifest {
     fn entry_in(&self, slot: &[u8], sample: SampleId) -> Result<Entry, CorpusError> {
         let Summary { sizes, salt, .. } = &self.0.summary;
         let seed = slot_seed(*salt, sample);
-        let slot = match unseal(slot, seed) {
+        let slot = match Slot::unseal(slot, seed) {
             Some(Slot::Spilled { offset, bytes }) if bytes <= MAX_ENTRY_BYTES => {
-                unseal(&self.read(sample, offset, bytes)?, seed)
+                Slot::unseal(&self.read(sample, offset, bytes)?, seed)
             }
             slot => slot,
         };

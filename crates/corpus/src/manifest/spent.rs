@@ -47,10 +47,8 @@ impl Manifest {
         self.0.allowance.get().is_some_and(|it| it.has_grown)
     }
 
-    pub(crate) fn files_of_only(&self, samples: &[SampleId]) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
-        let (Origin::Files(files), false) = (self.origin(), samples.is_empty()) else {
-            return Ok(FxHashSet::default());
-        };
+    /// How many of these samples lie in each file.
+    pub(crate) fn count_by_file(&self, samples: &[SampleId]) -> Result<FxHashMap<Vec<u8>, u64>, CorpusError> {
         let path_of = |&sample: &SampleId| {
             let mut entry = self.entry(sample)?;
             entry.key.truncate(entry.place.ok_or_else(|| self.damaged_at(sample))?.path_bytes);
@@ -60,6 +58,14 @@ impl Manifest {
         for path in samples.par_iter().map(path_of).collect::<Result<Vec<_>, CorpusError>>()? {
             *counts.entry(path).or_default() += 1;
         }
+        Ok(counts)
+    }
+
+    pub(crate) fn files_of_only(&self, samples: &[SampleId]) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
+        let (Origin::Files(files), false) = (self.origin(), samples.is_empty()) else {
+            return Ok(FxHashSet::default());
+        };
+        let mut counts = self.count_by_file(samples)?;
         let mut totals =
             FxHashMap::from_iter(files.tallies.iter().map(|(file, it)| (file.path.clone(), it.count)));
         if files.tallies.is_empty() {

@@ -23,6 +23,7 @@ fn forge(path: &Path, samples: u32, entry: &(dyn Fn(SampleId) -> Entry + Sync)) 
 fn entry(key: &[u8], path_bytes: usize, offset: u64) -> Entry {
     let stamp = Stamp { bytes: 6, version: Vec::new() };
     Entry {
+        uncompressed_hash: None,
         size: 6,
         uncompressed_size: None,
         hash: [7; 32],

@@ -131,9 +131,9 @@ impl Table {
             labels.extend(&entry.key);
 
             let seed = slot_seed(self.salt, sample);
-            let mut sealed = seal(&Slot::Inline(entry), seed);
+            let mut sealed = Slot::Inline(entry).seal(seed);
             if sealed.len() > slot.len() {
-                sealed = seal(&Slot::Spilled { offset: self.append(&sealed)?, bytes: sealed.len() }, seed);
+                sealed = Slot::Spilled { offset: self.append(&sealed)?, bytes: sealed.len() }.seal(seed);
             }
             slot[..sealed.len()].copy_from_slice(&sealed);
         }

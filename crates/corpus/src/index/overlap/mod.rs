@@ -1,12 +1,18 @@
 //! Tells which files of a place a job has already, under whatever source and key.
+//!
+//! Only two things prove that: the file's place, and a copy of a whole source. Any other file that has bytes of the
+//! job's is for the user to settle. See journal/how-an-addition-knows-the-jobs-samples.md.
 
-mod copies;
+mod contents;
+mod verdicts;
 
 use std::{ffi::OsStr, iter, os::unix::ffi::OsStrExt, path::Path};
 
+pub use contents::shared;
 use rayon::prelude::*;
 use reshuffle_plan::SampleId;
 use rustc_hash::{FxHashMap, FxHashSet};
+pub use verdicts::{Ruling, Verdicts};
 
 use crate::{
     Change, CorpusError, Location, Manifest,
@@ -21,7 +27,9 @@ pub struct JobSource<'a> {
     pub manifest: &'a Manifest,
     /// Absent if nobody has said where it is.
     pub location: Option<Location>,
-    /// By the manifest's own ids.
+    /// Whether an earlier addition has found its files at the place that is being added.
+    pub was_here: bool,
+    /// By the manifest's own ids, sorted.
     pub dropped: Vec<SampleId>,
 }
 
@@ -32,8 +40,6 @@ pub struct Offer<'a> {
     pub manifest: &'a Manifest,
     pub indexed: &'a Files,
     pub files: &'a ByPath,
-    /// The `--train-on` of this very addition. One that was given earlier settles nothing.
-    pub wanted: &'a Filter,
 }
 
 /// What one of the job's sources has to do with an offer. The paths are the offer's.
@@ -43,82 +49,89 @@ pub struct Overlap {
     pub shares_a_place: bool,
     /// Its own files, and links to them.
     pub known: FxHashSet<Vec<u8>>,
-    /// Copies of its shards, or of whole folders of it.
-    pub copies: FxHashSet<Vec<u8>>,
-    /// Lone samples with bytes that it has dropped.
-    pub dropped: FxHashSet<Vec<u8>>,
-    /// Files that may be copies, or alike by chance.
-    pub doubtful: Vec<Vec<u8>>,
-    /// Other shards with the paths of its own. They are in doubt if the offer has copies of any source.
-    pub namesakes: Vec<Vec<u8>>,
+    /// Its files, if the offer is a copy of all of them.
+    pub copies: Vec<Vec<u8>>,
+    /// Other bytes in the place of a file that it has dropped.
+    pub replaced: Vec<Vec<u8>>,
+    /// Files that its `--exclude` names, unless that names the offered place too.
+    pub excluded: FxHashSet<Vec<u8>>,
     /// Other files that its `--validation` names.
     pub held_out: Vec<Vec<u8>>,
     /// Files that the job still needs. Their samples may now lie in other files.
     pub changed: Vec<(Vec<u8>, Change)>,
 }
 
-impl Overlap {
-    pub fn of(own: &JobSource, offer: Offer) -> Result<Self, CorpusError> {
-        let mut overlap = Self::default();
-        if let Origin::Files(indexed) = own.manifest.origin() {
-            let mut files = IndexedFile::all_in(own.manifest, indexed)?;
-            // One that had no samples may only just have been opened.
-            files.retain(|_, it| !it.samples.is_empty());
-            let pair = Pair {
-                offer,
-                manifest: own.manifest,
-                indexed,
-                files,
-                spent: own.manifest.files_of_only(&own.dropped)?,
-            };
-            if let Some(roots) = own.location.as_ref().and_then(root_of).zip(root_of(offer.source.location()))
-            {
-                let is_one_file = matches!(&own.location, Some(Location::Folder(path)) if path.is_file());
-                overlap.shares_a_place =
-                    !is_one_file && (roots.0.starts_with(&roots.1) || roots.1.starts_with(&roots.0));
-                pair.match_places(&roots.0, &roots.1, &mut overlap)?;
-            }
-            pair.match_copies(&mut overlap)?;
+/// An offer, and the files of one of the job's sources.
+pub struct Pair<'a> {
+    offer: Offer<'a>,
+    own: &'a JobSource<'a>,
+    indexed: &'a Files,
+    files: ByPath,
+    /// How many samples of each.
+    dropped: FxHashMap<Vec<u8>, u64>,
+}
+
+impl<'a> Pair<'a> {
+    /// Absent if the source has no files.
+    pub fn of(own: &'a JobSource, offer: Offer<'a>) -> Result<Option<Self>, CorpusError> {
+        let Origin::Files(indexed) = own.manifest.origin() else { return Ok(None) };
+        let mut files = IndexedFile::all_in(own.manifest, indexed)?;
+        // One that had no samples may only just have been opened.
+        files.retain(|_, it| !it.samples.is_empty());
+        Ok(Some(Self { offer, own, indexed, files, dropped: own.manifest.count_by_file(&own.dropped)? }))
+    }
+
+    /// An addition may be a single label, so a copy of it counts only with the `earlier` sources of its place.
+    pub fn overlap(&self, earlier: &[Self]) -> Result<Overlap, CorpusError> {
+        let (mut overlap, place) = (Overlap::default(), &self.own.location);
+        let roots = place.as_ref().and_then(root_of).zip(root_of(self.offer.source.location()));
+        if let Some((own_root, root)) = &roots {
+            let is_one_file = matches!(place, Some(Location::Folder(path)) if path.is_file());
+            overlap.shares_a_place =
+                !is_one_file && (own_root.starts_with(root) || root.starts_with(own_root));
+            self.match_places(own_root, root, &mut overlap)?;
+        }
+        if earlier.iter().filter(|it| it.own.location == *place).chain([self]).all(Self::is_copied) {
+            let same = self.files.keys().filter(|it| self.is_offered(it) && !overlap.known.contains(*it));
+            overlap.copies = same.cloned().collect();
         }
         Ok(overlap)
     }
 
-    /// The files whose samples the source has, or has had.
-    pub fn taken(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.known.iter().chain(&self.copies).chain(&self.dropped)
+    /// Whether the offer has every file, with the same path and bytes. Where the source is known to have been, those
+    /// that were dropped may have been deleted.
+    fn is_copied(&self) -> bool {
+        self.files.keys().all(|it| self.is_offered(it) || self.own.was_here && self.is_spent(it))
     }
-}
 
-/// An offer, and the files of one of the job's sources.
-struct Pair<'a> {
-    offer: Offer<'a>,
-    manifest: &'a Manifest,
-    indexed: &'a Files,
-    files: ByPath,
-    /// Those whose samples have all been dropped.
-    spent: FxHashSet<Vec<u8>>,
-}
+    fn is_offered(&self, path: &[u8]) -> bool {
+        self.offer.files.get(path).is_some_and(|it| it.samples == self.files[path].samples)
+    }
 
-impl Pair<'_> {
+    fn is_spent(&self, path: &[u8]) -> bool {
+        self.dropped.get(path) == Some(&self.files[path].samples.count)
+    }
+
     fn match_places(&self, own_root: &[u8], root: &[u8], overlap: &mut Overlap) -> Result<(), CorpusError> {
         let Offer { source, indexed, files, .. } = self.offer;
         let validation = Filter::new("--validation", &self.indexed.selection.validation)?;
+        let own_exclude = Filter::new("--exclude", &self.indexed.selection.exclude)?;
+        let is_asked_for = !source.is_a_whole_folder()
+            || root
+                .strip_prefix(own_root)
+                .and_then(|it| it.strip_suffix(b"/"))
+                .is_some_and(|it| own_exclude.matches(it));
         let targets: Vec<_> = files
             .par_iter()
             .map(|(path, offered)| (path, offered, resolved(&[root, path].concat())))
             .collect();
-        let mut links = FxHashMap::<_, Vec<_>>::default();
-        for (path, own) in &self.files {
-            resolved(&[own_root, path].concat())
-                .into_iter()
-                .for_each(|it| links.entry(it).or_default().push(own));
-        }
+        let links =
+            self.files.iter().filter_map(|(path, own)| Some((resolved(&[own_root, path].concat())?, own)));
+        let links = FxHashMap::from_iter(links);
         for (path, offered, target) in targets {
             // Stores of blobs give all files with the same bytes one target, so two links prove nothing.
-            match (links.get(target.as_ref().unwrap_or(&[root, path].concat())).map(Vec::as_slice), &target) {
-                (Some([own, ..]), None) => self.note(own, offered, overlap),
-                (Some([_]), Some(_)) => overlap.doubtful.push(path.clone()),
-                _ => {}
+            if let (Some(own), None) = (links.get(&[root, path].concat()), &target) {
+                self.note(own, offered, overlap);
             }
             for place in iter::once([root, path].concat()).chain(target) {
                 let own_path = place.strip_prefix(own_root);
@@ -127,13 +140,15 @@ impl Pair<'_> {
                     None if own_path.is_some_and(|it| validation.matches(it)) => {
                         overlap.held_out.push(path.clone())
                     }
+                    None if !is_asked_for && own_path.is_some_and(|it| own_exclude.matches(it)) => {
+                        _ = overlap.excluded.insert(path.clone())
+                    }
                     None => {}
                 }
             }
         }
         let exclude = Filter::new("--exclude", &indexed.selection.exclude)?;
-        for own_path in self.files.keys().filter(|it| source.is_a_whole_folder() && !self.spent.contains(*it))
-        {
+        for own_path in self.files.keys().filter(|it| source.is_a_whole_folder() && !self.is_spent(it)) {
             if let Some(path) = [own_root, own_path].concat().strip_prefix(root)
                 && !files.contains_key(path)
                 && !exclude.matches(path)
@@ -148,26 +163,22 @@ impl Pair<'_> {
 
     fn note(&self, own: &IndexedFile, offered: &IndexedFile, overlap: &mut Overlap) {
         overlap.known.insert(offered.file.path.clone());
-        if self.compare(own, offered) == Some(false) && !self.spent.contains(&own.file.path) {
-            overlap.changed.push((offered.file.path.clone(), Change::Modified));
+        match (self.differ(own, offered), self.is_spent(&own.file.path)) {
+            (true, true) => overlap.replaced.push(offered.file.path.clone()),
+            (true, false) => overlap.changed.push((offered.file.path.clone(), Change::Modified)),
+            (false, _) => {}
         }
     }
 
-    /// Whether they are the same. `None` if they were divided into samples in different ways, and nothing else tells.
-    fn compare(&self, own: &IndexedFile, offered: &IndexedFile) -> Option<bool> {
+    /// Other samples show nothing if the two were divided in different ways.
+    fn differ(&self, own: &IndexedFile, offered: &IndexedFile) -> bool {
         let reading = |files: &Files, it: &IndexedFile| {
             let compressor = it.copy.map(|_| files.compressor.clone());
             (files.selection.within_a_file(), files.encoding, compressor, it.note.context, it.note.conversion)
         };
-        if own.samples == offered.samples {
-            Some(true)
-        } else if own.file.stamp.bytes != offered.file.stamp.bytes
-            || reading(self.indexed, own) == reading(self.offer.indexed, offered)
-        {
-            Some(false)
-        } else {
-            (own.file.stamp == offered.file.stamp && !own.file.stamp.version.is_empty()).then_some(true)
-        }
+        own.samples != offered.samples
+            && (own.file.stamp.bytes != offered.file.stamp.bytes
+                || reading(self.indexed, own) == reading(self.offer.indexed, offered))
     }
 }
 

@@ -1,0 +1,248 @@
+//! Counts the samples of offered files whose bytes a job has, or has dropped. It decides nothing: equal bytes may be a
+//! copy, or chance.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use reshuffle_plan::SampleId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Offer, Pair};
+use crate::{
+    CorpusError, Manifest,
+    formats::{Extent, Input},
+    hashing::{ByPath, IndexedFile},
+    manifest::{Files, scan},
+    progress::ProgressMeter,
+    seal::seal,
+    source::{self, File, Patience, Renamed, Source, Stamp, Storage},
+};
+
+/// These take 400 MB. More are compared in turns, each of which reads the manifests again.
+const SAMPLES_AT_ONCE: u64 = 1 << 24;
+
+/// How many of a file's samples have their like in the job.
+#[derive(Clone, Copy, Default)]
+pub struct Shared {
+    pub samples: u64,
+    /// Those of them whose bytes the job has dropped, and trains on under no other key.
+    pub dropped: u64,
+}
+
+/// What the job does with some bytes. The last that applies counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    HeldOut,
+    Dropped,
+    Trained,
+}
+
+/// A hash, and the size before compression.
+type Mark = (u64, u64);
+
+/// A manifest, and the means to read its files again.
+struct Side<'a> {
+    manifest: &'a Manifest,
+    indexed: &'a Files,
+    files: &'a ByPath,
+    source: Option<&'a dyn Source>,
+    /// Sorted.
+    dropped: &'a [SampleId],
+}
+
+/// Has only the files that share something.
+pub fn shared<'a>(
+    offer: Offer,
+    files: &'a ByPath,
+    pairs: &[Pair],
+) -> Result<BTreeMap<&'a [u8], Shared>, CorpusError> {
+    let Offer { source, manifest, indexed, .. } = offer;
+    let offered = Side { manifest, indexed, files, source: Some(source), dropped: &[] };
+    let storages = Vec::from_iter(
+        pairs.iter().map(|it| source::connect(it.own.location.as_ref()?, Patience::Reports).ok()),
+    );
+    let sides = Vec::from_iter(pairs.iter().zip(&storages).map(|(it, storage)| Side {
+        manifest: it.own.manifest,
+        indexed: it.indexed,
+        files: &it.files,
+        source: if let Some(Storage::Files(source)) = storage { Some(&**source) } else { None },
+        dropped: &it.own.dropped,
+    }));
+
+    let mut unread = vec![FxHashSet::default(); sides.len()];
+    let mut found = count(files, &|each| offered.contents(each).map(drop), &mut |each| {
+        sides
+            .iter()
+            .zip(&mut unread)
+            .try_for_each(|(side, unread)| side.contents(each).map(|it| *unread = it))
+    })?;
+    if unread.iter().any(|it| !it.is_empty()) {
+        found.extend(count(files, &|each| offered.outlines(|_| true, each), &mut |each| {
+            sides
+                .iter()
+                .zip(&unread)
+                .try_for_each(|(side, unread)| side.outlines(|it| unread.contains(it), each))
+        })?);
+    }
+    let otherwise =
+        count(files, &|each| pairs.iter().try_for_each(|it| it.read_as_its_own(files, each)), &mut |each| {
+            sides.iter().try_for_each(|it| it.contents(each).map(drop))
+        })?;
+    for (path, shared) in otherwise {
+        let samples = files[path].samples.count;
+        found.extend((shared.samples >= samples).then_some((path, Shared { samples, ..shared })));
+    }
+    let mut most = BTreeMap::<_, Shared>::new();
+    for (path, Shared { samples, dropped }) in found {
+        let it = most.entry(path).or_default();
+        *it = Shared { samples: it.samples.max(samples), dropped: it.dropped.max(dropped) };
+    }
+    Ok(most)
+}
+
+type EachSample<'a> = &'a mut dyn FnMut(&[u8], Mark, Use);
+
+fn count<'a>(
+    files: &'a ByPath,
+    offered: &dyn Fn(EachSample) -> Result<(), CorpusError>,
+    of_the_job: &mut dyn FnMut(EachSample) -> Result<(), CorpusError>,
+) -> Result<Vec<(&'a [u8], Shared)>, CorpusError> {
+    let mut counts = Vec::from_iter(files.keys().map(|path| (&path[..], Shared::default())));
+    let numbers = FxHashMap::from_iter(counts.iter().map(|it| it.0).zip(0u32..));
+    let turns = files.values().map(|it| it.samples.count).sum::<u64>().div_ceil(SAMPLES_AT_ONCE);
+    for turn in 0..turns {
+        let mut table = Vec::<(Mark, u32, Option<Use>)>::new();
+        offered(&mut |path, mark, _| {
+            table.extend(numbers.get(path).filter(|_| mark.0 % turns == turn).map(|&file| (mark, file, None)))
+        })?;
+        if table.is_empty() {
+            continue;
+        }
+        table.par_sort_unstable();
+        of_the_job(&mut |_, mark, usage| {
+            let first = if mark.0 % turns == turn { table.partition_point(|it| it.0 < mark) } else { return };
+            if let Some(it) = table.get_mut(first).filter(|it| it.0 == mark) {
+                it.2 = it.2.max(Some(usage));
+            }
+        })?;
+        for alike in table.chunk_by(|a, b| a.0 == b.0).filter(|it| it[0].2.is_some()) {
+            for &(_, file, _) in alike {
+                let shared = &mut counts[file as usize].1;
+                shared.samples += 1;
+                shared.dropped += u64::from(alike[0].2 == Some(Use::Dropped));
+            }
+        }
+    }
+    counts.retain(|it| it.1.samples > 0);
+    Ok(counts)
+}
+
+impl Side<'_> {
+    fn samples(&self, mut each: impl FnMut(&[u8], Extent, Use)) -> Result<(), CorpusError> {
+        let mut ids = (0..).map(SampleId);
+        for batch in scan(self.manifest) {
+            for ((file, sample), id) in batch?.into_iter().zip(&mut ids) {
+                let usage = match self.dropped.binary_search(&id) {
+                    Ok(_) => Use::Dropped,
+                    Err(_) if id.0 < self.manifest.sizes().samples() => Use::Trained,
+                    Err(_) => Use::HeldOut,
+                };
+                each(&file.path, sample, usage);
+            }
+        }
+        Ok(())
+    }
+
+    /// Up to 0.3.0 a manifest had only the hash of a compressed sample's stored form, which depends on its key. So such
+    /// files are read again. Returns those that are no longer there to be read.
+    fn contents(&self, each: EachSample) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
+        let (mut unread, mut dropped) = (FxHashMap::<Vec<u8>, Use>::default(), FxHashSet::default());
+        self.samples(|path, sample, usage| {
+            if sample.uncompressed_hash.is_some() || sample.size == sample.uncompressed_size {
+                each(path, (sample.content(), sample.uncompressed_size), usage);
+            } else if self.files.contains_key(path) {
+                unread.entry(path.into()).and_modify(|it| *it = usage.max(*it)).or_insert(usage);
+                dropped.extend((usage == Use::Dropped).then(|| sample.name.key(path)));
+            }
+        })?;
+        let (partitioning, meter) = (self.indexed.partitioning(), ProgressMeter::new(&|_| {}));
+        let mut gone = FxHashSet::default();
+        for (path, usage) in unread {
+            let (own, mut marks) = (&self.files[&path], Vec::new());
+            let file = File { path, stamp: Stamp::of_any_version(own.file.stamp.bytes) };
+            let mut note = |it: Extent| {
+                let usage = if dropped.contains(&it.name.key(&file.path)) { Use::Dropped } else { usage };
+                let is_compressed = it.size != it.uncompressed_size;
+                marks.extend(is_compressed.then_some(((it.content(), it.uncompressed_size), usage)));
+                Ok(())
+            };
+            let context = self.indexed.context(&partitioning);
+            match self
+                .source
+                .map(|it| IndexedFile::read(Input::new(it, &file, &meter), context, None, &mut note))
+            {
+                Some(Ok(read)) if read.samples == own.samples => {
+                    marks.into_iter().for_each(|(mark, usage)| each(&file.path, mark, usage))
+                }
+                Some(Err(error)) if error.is_transient() => return Err(error),
+                _ => _ = gone.insert(file.path),
+            }
+        }
+        Ok(gone)
+    }
+
+    /// All that is left to know a sample by if its file is gone: its name within that file, and its two sizes.
+    fn outlines(&self, is_wanted: impl Fn(&[u8]) -> bool, each: EachSample) -> Result<(), CorpusError> {
+        self.samples(|path, it, usage| {
+            if is_wanted(path) && it.size != it.uncompressed_size {
+                each(
+                    path,
+                    (twox_hash::XxHash3_64::oneshot(&seal(&it.name, it.size)), it.uncompressed_size),
+                    usage,
+                )
+            }
+        })
+    }
+}
+
+impl Pair<'_> {
+    /// A shard's rows also depend on its folder, its neighbours and the flags. So one with the size of one of the job's
+    /// is read as that was.
+    fn read_as_its_own(&self, files: &ByPath, each: EachSample) -> Result<(), CorpusError> {
+        let (ours, theirs) = (self.indexed.partitioning(), self.offer.indexed.partitioning());
+        let [own_flags, flags] =
+            [self.indexed, self.offer.indexed].map(|it| (it.selection.within_a_file(), it.encoding));
+        let shape = |it: &IndexedFile| (it.file.stamp.bytes, it.samples.count);
+        // For each way of reading, one of the files, and whether any has dropped samples.
+        let mut readings = FxHashMap::<_, BTreeMap<_, _>>::default();
+        for (path, own) in self.files.iter().filter(|it| it.1.copy.is_some()) {
+            let reading = (seal(&ours.values(path), 0), own.note.conversion);
+            let alike = readings.entry(shape(own)).or_default().entry(reading).or_insert((path, false));
+            alike.1 |= self.dropped.contains_key(path);
+        }
+        for (path, offered) in files {
+            let values = theirs.values(path);
+            let reading = (seal(&values, 0), offered.note.conversion);
+            for (own_reading, &(own_path, has_dropped)) in readings.get(&shape(offered)).into_iter().flatten()
+            {
+                // Under another value of a column they are other rows. But no drop is undone by moving a file.
+                let own_values = ours.values(own_path);
+                let differs = |it: &(_, _)| own_values.iter().any(|own| own.0 == it.0 && own.1 != it.1);
+                if (own_reading, &own_flags) == (&reading, &flags)
+                    || !has_dropped && values.iter().any(differs)
+                {
+                    continue;
+                }
+                let source = Renamed { source: self.offer.source, file: &offered.file };
+                let file = File { path: own_path.clone(), ..offered.file.clone() };
+                let (meter, context) = (ProgressMeter::new(&|_| {}), self.indexed.context(&ours));
+                let read = IndexedFile::read(Input::new(&source, &file, &meter), context, None, &mut |it| {
+                    each(path, (it.content(), it.uncompressed_size), Use::Trained);
+                    Ok(())
+                });
+                read.err().filter(|it| it.is_transient() || it.is_denied()).map_or(Ok(()), Err)?;
+            }
+        }
+        Ok(())
+    }
+}
