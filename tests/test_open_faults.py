@@ -34,12 +34,8 @@ from cluster import (
 )
 from launches import train
 from memory_bucket import bucket
-from recipes import read
 from reshuffle.torch._stream import laggards, share
 from streams import PACK, open_stream, write_documents
-from test_additions import drop, ids, rows
-from test_corpus_changes import change
-from test_corpus_lists import write
 from test_job_identity import write_later
 from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
@@ -310,54 +306,6 @@ def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_
     with contextlib.suppress(subprocess.TimeoutExpired):
         reader.wait(20)
     assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
-
-
-def test_a_mislabelled_image_can_be_dropped_and_added_to_its_right_class(up, folder):
-    write(folder, {name: name.encode() for name in ["cat/1.jpg", "cat/2.jpg", "dog/3.jpg", "dog/4.jpg"]})
-    job = up(1, "--readers", 1, "--source", f"pets={folder}")
-    drop(job, "pets/cat/2.jpg")
-    (folder / "cat/2.jpg").rename(folder / "dog/2.jpg")
-    assert "pets/dog/2.jpg" in dict(read(job, change(job, "add", f"pets={folder}")))
-
-
-def save_labels(folder, labels):
-    folder.mkdir()
-    pytest.importorskip("pandas").DataFrame({"label": labels}).to_parquet(folder / "rows.parquet")
-
-
-def test_a_source_can_grow_once_its_only_partition_with_a_word_is_deleted(up, folder):
-    save_labels(folder / "code=en", [1])
-    save_labels(folder / "code=1", [2, 3])
-    job = up(1, "--readers", 1, "--source", f"shop={folder}")
-    drop(job, "shop/code=en/rows.parquet#0")
-    shutil.rmtree(folder / "code=en")
-    save_labels(folder / "code=2", [4, 5])
-    assert len(read(job, change(job, "add", f"shop={folder}"))) == 4
-
-
-def test_a_shard_that_was_dropped_and_deleted_is_not_missing(up, folder):
-    write(folder, {f"shard-{it:05}.jsonl": rows(8 * it) for it in range(3)})
-    job = up(1, "--readers", 1, "--source", f"web={folder}")
-    drop(job, *(f"web/shard-00001.jsonl#{it}" for it in range(8)))
-    (folder / "shard-00001.jsonl").unlink()
-    write(folder, {"shard-00003.jsonl": rows(24)})
-    assert ids(job, change(job, "add", f"web={folder}")) == [*range(8), *range(16, 32)]
-
-
-def test_a_file_that_was_excluded_by_its_path_is_not_added_under_another_source(up, folder):
-    write(folder, {"web/good.jsonl": rows(0), "web/bad.jsonl": rows(100)})
-    job = up(1, "--readers", 1, "--source", f"a={folder}", "--exclude", "a/web/bad.jsonl")
-    write(folder, {"web/new.jsonl": rows(8)})
-    assert ids(job, 0) == [*range(8)]
-    assert ids(job, change(job, "add", f"b={folder}/web")) == [*range(16)]
-
-
-def test_added_integers_become_floats_where_their_source_has_those(up, folder):
-    save_labels(folder / "old", [3, None])
-    job = up(1, "--readers", 1, "--source", f"shop={folder}")
-    save_labels(folder / "new", [1, 2])
-    labels = [reshuffle.row(it)["label"] for _, it in read(job, change(job, "add", f"shop={folder}"))]
-    assert len({type(it) for it in labels if it is not None}) == 1, labels
 
 
 def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):

@@ -27,7 +27,6 @@ from memory_bucket import bucket
 from reshuffle.torch import Dataset, EpochLoader, Stream
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
-from test_additions import ids, rows, samples
 from test_bad_files import tar_of
 from test_corpus_checks import card_of
 from test_corpus_checks import rows as long_rows
@@ -210,22 +209,6 @@ def test_a_drop_inside_a_merged_item_that_pack_has_cut_repeats_no_token(up, tmp_
         following = next(iter(stream))
         stream.close()
         assert set(chain(*trained)) & set(chain(*following)) == set()
-
-
-def test_corpus_add_leaves_out_a_renamed_copy_of_a_loose_file(up, folder):
-    corpus = write_corpus(folder, 8)
-    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
-    shutil.copy(folder / "class0/0.bin", folder / "class0/renamed.bin")
-    run_reshuffle("corpus", job.run, "add", f"web={folder}")
-    assert samples(job, 3).count(corpus["class0/0.bin"]) == 1
-
-
-def test_corpus_add_leaves_out_rows_that_were_rewritten_into_other_shards(up, folder):
-    write(folder, {"a.jsonl": rows(0), "b.jsonl": rows(8)})
-    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
-    write(folder, {"merged.jsonl": rows(0, 16)})
-    run_reshuffle("corpus", job.run, "add", f"web={folder}")
-    assert ids(job, 3) == [*range(16)]
 
 
 def test_configurations_that_share_a_few_rows_are_refused(folder):

@@ -20,6 +20,7 @@ pub struct Filter {
     patterns: Vec<Pattern>,
     is_a_search: bool,
     is_lenient: bool,
+    spent: BTreeSet<Vec<u8>>,
 }
 
 struct Pattern {
@@ -42,6 +43,7 @@ impl Filter {
             patterns,
             is_a_search: false,
             is_lenient: false,
+            spent: BTreeSet::new(),
         })
     }
 
@@ -56,13 +58,27 @@ impl Filter {
         Self { is_lenient: true, ..self }
     }
 
+    /// For an `--exclude`, with the files of which a job has dropped all samples.
+    pub fn beside_spent(self, spent: &BTreeSet<Vec<u8>>) -> Self {
+        Self { spent: spent.clone(), ..self }
+    }
+
+    pub fn spent(&self) -> impl Iterator<Item = &[u8]> {
+        self.spent.iter().map(Vec::as_slice)
+    }
+
+    /// Whether a corpus may lack this file.
+    pub fn excuses(&self, path: &[u8]) -> bool {
+        self.matches(path) || self.spent.contains(path)
+    }
+
     pub fn is_lenient(&self) -> bool {
         self.is_lenient
     }
 
     /// For a listing of all that can be read.
     pub fn search_of_everything() -> Self {
-        Self { patterns: Vec::new(), is_a_search: true, is_lenient: true }
+        Self { patterns: Vec::new(), is_a_search: true, is_lenient: true, spent: BTreeSet::new() }
     }
 
     pub fn is_a_search(&self) -> bool {

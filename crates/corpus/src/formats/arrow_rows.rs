@@ -43,24 +43,22 @@ impl<'a> RowWriter<'a> {
 
     /// The batch must hold only columns that the projection chose.
     pub fn write(&mut self, batch: &RecordBatch, projection: &Projection) -> Result<(), FormatError> {
-        let Conversion { dropped, to_integers } = &projection.conversion;
+        let Conversion { dropped, retyped } = &projection.conversion;
         let mut kept = Vec::new();
         for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
             self.seen.entry(field.name().clone()).or_default().add(column);
-            let integers =
-                column.as_primitive_opt::<Float64Type>().filter(|_| to_integers.contains(field.name()));
             if !dropped.contains(field.name()) {
-                kept.push((field, column, integers));
+                kept.push((field, column, retyped.contains(field.name())));
             }
         }
         for index in 0..batch.num_rows() {
             self.row.clear();
             self.row.map(kept.len() + projection.partition.len());
-            for &(field, column, integers) in &kept {
+            for &(field, column, is_retyped) in &kept {
                 self.row.text(field.name());
-                match integers.filter(|floats| floats.is_valid(index)) {
-                    Some(floats) => self.row.signed(floats.value(index) as i64),
-                    None => pack(field, column, index, projection.encoding, &mut self.row)?,
+                match is_retyped && column.is_valid(index) {
+                    true => pack_retyped(field, column, index, &mut self.row)?,
+                    false => pack(field, column, index, projection.encoding, &mut self.row)?,
                 }
             }
             for (name, value) in &projection.partition {
@@ -76,6 +74,31 @@ impl<'a> RowWriter<'a> {
         }
         Ok(())
     }
+}
+
+/// Adds a float as an integer, or an integer as a float.
+fn pack_retyped(
+    field: &Field,
+    array: &dyn Array,
+    index: usize,
+    row: &mut PackedRow,
+) -> Result<(), FormatError> {
+    if let Some(floats) = array.as_primitive_opt::<Float64Type>() {
+        row.signed(floats.value(index) as i64);
+        return Ok(());
+    }
+    // An integer has one packed form, whatever its width, and in a dictionary too.
+    let mut packed = PackedRow::default();
+    pack(field, array, index, Encoding::default(), &mut packed)?;
+    let whole =
+        rmp::decode::read_int::<i128, _>(&mut packed.bytes()).ok().filter(|&it| it as f64 as i128 == it);
+    let inexact = || {
+        let problem =
+            format!("has a number in the column {:?} that the job's floats cannot hold", field.name());
+        FormatError::refused(problem, "add it from another folder")
+    };
+    row.float64(whole.ok_or_else(inexact)? as f64);
+    Ok(())
 }
 
 /// Adds one value of `array` to the row. Times of all kinds are packed as nanoseconds, in decimal.

@@ -35,13 +35,27 @@ impl RowSchema {
         }
         schema
     }
+
+    /// Each column of numbers, and whether they are integers once they are converted.
+    pub fn numbers(&self, conversion: Option<&Conversion>) -> impl Iterator<Item = (String, bool)> {
+        self.types.iter().filter_map(move |(field, kind)| {
+            let ([column], kind @ ("int" | "float" | INTEGERS_AS_FLOATS)) = (&field[..], family(kind)) else {
+                return None;
+            };
+            Some((
+                column.clone(),
+                (kind == "int") != conversion.is_some_and(|it| it.retyped.contains(column)),
+            ))
+        })
+    }
 }
 
 /// What is done to one file's rows so that they are like those of the others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Conversion {
     pub dropped: BTreeSet<String>,
-    pub to_integers: BTreeSet<String>,
+    /// Whole numbers that become integers if they are stored as floats, and floats if they are stored as integers.
+    pub retyped: BTreeSet<String>,
 }
 
 /// By path, for the files that need one.
@@ -91,15 +105,18 @@ impl SharedSchema {
         Ok(())
     }
 
-    /// For one of the files, once all have been added.
-    pub fn conversion(&self, schema: &RowSchema) -> Conversion {
+    /// For one of the files, once all have been added. A column that a job has `settled` keeps to that.
+    pub fn conversion(&self, schema: &RowSchema, settled: &BTreeMap<String, bool>) -> Conversion {
         let is_shared = |name: &&String| self.index_columns.as_ref().is_some_and(|all| all.contains(*name));
         let are_integers = |field| self.types.get(field).is_some_and(|(_, kind)| family(kind) == "int");
-        let floats =
-            schema.types.iter().filter(|&(field, kind)| kind == INTEGERS_AS_FLOATS && are_integers(field));
+        let retyped = schema.types.iter().filter(|&(field, kind)| match (family(kind), &field[..]) {
+            (INTEGERS_AS_FLOATS, [column]) => settled.get(column).copied().unwrap_or(are_integers(field)),
+            ("int", [column]) => settled.get(column) == Some(&false),
+            _ => false,
+        });
         Conversion {
             dropped: schema.index_columns.iter().filter(|name| !is_shared(name)).cloned().collect(),
-            to_integers: floats.map(|(field, _)| field.concat()).collect(),
+            retyped: retyped.map(|(field, _)| field.concat()).collect(),
         }
     }
 

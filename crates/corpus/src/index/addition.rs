@@ -4,7 +4,7 @@
 //! The files that the job lacks are then cut out of that manifest.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
@@ -113,7 +113,8 @@ impl Adding<'_> {
     ) -> Result<T, CorpusError> {
         let lock = beside(&self.draft_path(), ".lock");
         let _lock = ProgressMeter::new(self.progress).lock(&lock).map_err(CorpusError::writing(&lock))?;
-        let whole = open_or_make(self.location, self.whole_path, self.options, self.progress)?;
+        let whole =
+            open_or_make(self.location, self.whole_path, &self.options_for_the_whole()?, self.progress)?;
         match (source::connect(self.location, Patience::Waits)?, whole.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
                 let files = &IndexedFile::all_in(&whole, indexed)?;
@@ -121,6 +122,32 @@ impl Adding<'_> {
             }
             _ => work(&whole, None),
         }
+    }
+
+    /// With what the job's sources have settled at this place.
+    fn options_for_the_whole(&self) -> Result<IndexOptions, CorpusError> {
+        let (mut options, root) = (self.options.clone(), root_of(self.location));
+        for source in self.sources {
+            let Some((own_root, root)) = source.location.as_ref().and_then(root_of).zip(root.as_ref()) else {
+                continue;
+            };
+            let spent = source.manifest.files_of_only(&source.dropped)?.into_iter();
+            let here =
+                spent.filter_map(|it| Some([&own_root[..], &it].concat().strip_prefix(&root[..])?.to_vec()));
+            options.spent.extend(here);
+        }
+        for source in self.sources_here() {
+            let Origin::Files(files) = source.manifest.origin() else { continue };
+            let notes = BTreeMap::from_iter(files.findings.notes.iter().map(|it| (&it.0, it.1.schema)));
+            for path in files.staged.iter().map(|it| &it.file.path) {
+                let schema =
+                    files.schemas.get(notes.get(path).copied().unwrap_or_default()).into_iter().flatten();
+                for (column, are_integers) in schema.flat_map(|it| it.numbers(files.conversions.get(path))) {
+                    options.are_integers.entry(column).or_insert(are_integers);
+                }
+            }
+        }
+        Ok(options)
     }
 
     fn generated(&self, whole: &Manifest) -> Result<NewFiles, CorpusError> {
@@ -274,7 +301,7 @@ fn only(all: &Files, kept: &ByPath) -> Files {
     files.without_samples.retain(|it| kept.contains_key(&it.path));
     files.tallies.retain(|it| kept.contains_key(&it.0.path));
     files.findings.notes.retain(|it| kept.contains_key(&it.0));
-    files.conversions.retain(|path, _| kept.contains_key(path));
+    files.conversions.retain(|path, it| kept.contains_key(path) || *it == Default::default());
     let mut others = Vec::from_iter(
         files.staged.extract_if(.., |it| !kept.contains_key(&it.file.path)).map(|it| it.file.path),
     );

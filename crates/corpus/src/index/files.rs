@@ -14,7 +14,7 @@ use super::{
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
     doubt::DoubtKind,
-    file_kind::FileKind,
+    file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
@@ -71,7 +71,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;
     let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
-    let exclude = Filter::new("--exclude", &selection.exclude)?;
+    let exclude = Filter::new("--exclude", &selection.exclude)?.beside_spent(&options.spent);
     let vetting = Vetting {
         source,
         selection,
@@ -111,7 +111,11 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let encoding = Encoding::default();
-    let partitioning = Partitioning::of(files.iter().map(|file| &file.path[..]), selection, encoding);
+    let deleted = options.spent.iter().filter(|it| files.binary_search_by(|file| file.path.cmp(it)).is_err());
+    let deleted = Vec::from_iter(deleted.filter(|it| folder_of(it).contains(&b'=')));
+    let mut paths = Vec::from_iter(files.iter().map(|file| &file.path).chain(deleted.iter().copied()));
+    paths.sort();
+    let partitioning = Partitioning::of(paths.into_iter().map(Vec::as_slice), selection, encoding);
     let unconverted = Conversions::new();
     let context = |file: &File| Context {
         conversions: &unconverted,
@@ -175,7 +179,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     indexed.iter().try_for_each(|file| schema.check(file))?;
     indexed.extend(read_all(unknown, &unconverted, Some(&schema))?);
     // Only all schemas together say which files differ from the rest, so those are read twice.
-    let conversions = schema.finish(&indexed, selection.format)?;
+    let mut conversions = schema.finish(&indexed, options)?;
+    conversions.extend(deleted.into_iter().map(|path| (path.clone(), Default::default())));
     let is_outdated =
         |it: &mut IndexedFile| it.note.conversion != conversion_hash(&conversions, &it.file.path);
     let outdated = Vec::from_iter(indexed.extract_if(.., is_outdated).map(|it| it.file));

@@ -254,7 +254,8 @@ impl Listing {
         options: &IndexOptions,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
-        let sieve = Sieve::new(&options.selection)?;
+        let mut sieve = Sieve::new(&options.selection)?;
+        sieve.exclude = sieve.exclude.beside_spent(&options.spent);
         let mut files = sieve.list_sorted(source, meter)?;
         if !options.unlisted.is_empty() {
             files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));

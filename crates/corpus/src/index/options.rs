@@ -1,6 +1,9 @@
 //! What the caller asks of indexing.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use crate::{
     CorpusError, Format, Location, Selection, Sharing,
@@ -24,6 +27,10 @@ pub struct IndexOptions {
     pub typed_paths: Vec<PathBuf>,
     /// Files that came after the job began, by their paths.
     pub left_out: BTreeSet<Vec<u8>>,
+    /// Files of which the job has dropped all samples. They count as there, though they may have been deleted.
+    pub spent: BTreeSet<Vec<u8>>,
+    /// For each column of numbers in the rows that the job has from this place, whether they are integers.
+    pub are_integers: BTreeMap<String, bool>,
     /// Files to take for absent, by their full names. Unlike those that are left out, they get nothing refused.
     pub unlisted: BTreeSet<String>,
     /// Where to stage the files that are read anyway, so that a sender on this machine need not read them again.

@@ -74,7 +74,7 @@ impl Records<'_> {
             }
             let Some(saved) = self.read::<Saved>(state)?.data_files else { continue };
             for path in saved.iter().map(|file| [folder, file.filename.as_bytes()].concat()) {
-                if !has(files, &path) && !self.exclude.matches(&path) {
+                if !has(files, &path) && !self.exclude.excuses(&path) {
                     return Err(self.missing(&path, state));
                 }
                 listed.insert(path);
@@ -106,7 +106,7 @@ impl Records<'_> {
                 let forms =
                     Vec::from_iter(shard.files().map(|it| ([folder, it.basename.as_bytes()].concat(), it)));
                 let mut present = forms.iter().map(|(path, _)| path).filter(|path| has(files, path));
-                let is_left_out = |(path, _): &(Vec<u8>, _)| self.exclude.matches(path);
+                let is_left_out = |(path, _): &(Vec<u8>, _)| self.exclude.excuses(path);
                 if present.next().is_none() && !forms.iter().any(is_left_out) {
                     return Err(self.missing(&forms[0].0, index));
                 }

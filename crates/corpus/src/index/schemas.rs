@@ -2,8 +2,9 @@
 
 use std::sync::Mutex;
 
+use super::options::IndexOptions;
 use crate::{
-    CorpusError, Format,
+    CorpusError,
     file_kind::FileKind,
     formats::{Conflict, Conversion, Conversions, RowSchema, SharedSchema},
     hashing::IndexedFile,
@@ -38,17 +39,18 @@ impl<'a> SchemaCheck<'a> {
     }
 
     /// Once all files are checked, says how they must be converted to agree.
-    pub fn finish(self, indexed: &[IndexedFile], format: Format) -> Result<Conversions, CorpusError> {
+    pub fn finish(self, indexed: &[IndexedFile], options: &IndexOptions) -> Result<Conversions, CorpusError> {
         let shared = self.shared.into_inner().unwrap();
         // JSONL declares no columns, so only the whole corpus tells a typo from a column that some lines lack.
         if let Some((path, column)) = shared.untyped_column()
-            && FileKind::of(path, format) == FileKind::Jsonl
+            && FileKind::of(path, options.selection.format) == FileKind::Jsonl
         {
             let problem = format!("has no column {column:?} in any line, nor has any other file");
             return Err(CorpusError::unusable(self.source.name(path), problem, "correct --columns"));
         }
-        let all =
-            indexed.iter().filter_map(|it| Some((&it.file.path, shared.conversion(it.schema.as_ref()?))));
+        let all = indexed.iter().filter_map(|it| {
+            Some((&it.file.path, shared.conversion(it.schema.as_ref()?, &options.are_integers)))
+        });
         let needed = all.filter(|(_, conversion)| *conversion != Conversion::default());
         Ok(needed.map(|(path, conversion)| (path.clone(), conversion)).collect())
     }

@@ -291,7 +291,7 @@ pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
     let is_missing = |path: &Vec<u8>| {
         corpus.file(path).is_none()
             && under(corpus.files, &[path, &b"/"[..]].concat()).is_empty()
-            && !corpus.exclude.matches(path)
+            && !corpus.exclude.excuses(path)
     };
     lists.iter().find_map(|list| {
         let path = list

@@ -198,7 +198,7 @@ pub fn find_gap(corpus: &Vetting, shards: &[Shard]) -> Verdict {
 }
 
 fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Doubt> {
-    let excluded = || excluded.iter().map(|file| &file.path[..]);
+    let excluded = || excluded.iter().map(|file| &file.path[..]).chain(corpus.exclude.spent());
     let paths = shards.iter().map(|shard| shard.path).chain(excluded()).chain(shard_folders(excluded()));
     let is_in_use = |shard: &Shard| {
         corpus.file(shard.path).is_some() || !under(corpus.files, &[shard.path, b"/"].concat()).is_empty()

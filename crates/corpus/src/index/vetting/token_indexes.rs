@@ -38,7 +38,9 @@ pub fn read(corpus: &Vetting) -> Result<Vec<Pair>, CorpusError> {
         let index_path = input.file.path.clone();
         let tokens_path =
             TOKEN_INDEXES.iter().find_map(|(tokens, index)| renamed(&index_path, index, tokens));
-        let Some(tokens_path) = tokens_path.filter(|path| !corpus.exclude.matches(path)) else {
+        let Some(tokens_path) =
+            tokens_path.filter(|it| corpus.file(it).is_some() || !corpus.exclude.excuses(it))
+        else {
             return Ok(None);
         };
         Ok(Some(Pair { index_path, tokens_path, index: if_readable(TokenIndex::read(input))?.flatten() }))

@@ -1,0 +1,173 @@
+"""What `reshuffle corpus add` does with files whose bytes the job has, or has dropped."""
+
+import gzip
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import write_corpus
+from recipes import read, refusal
+from test_additions import drop, ids, samples
+from test_bad_files import tar_of
+from test_corpus_changes import change
+from test_corpus_lists import write
+
+EQUAL, PARTLY_EQUAL = "has only bytes that the job has", "has samples that the job has already"
+DROPPED, PARTLY_DROPPED = "has bytes that the job has dropped", "has samples that the job has dropped"
+
+
+def rows(numbers):
+    """They are stored compressed, in a form that depends on their keys."""
+    return "".join(json.dumps({"id": it, "text": "word " * (40 + it)}) + "\n" for it in numbers).encode()
+
+
+def refused(job, *words):
+    return refusal("corpus", job.run, "add", *words)
+
+
+def forget_added_manifests(job):
+    job.kill("s0")
+    for path in [*job.run.parent.rglob("*.added-*")]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    job.restart("s0")
+    job.wipe("w0")
+
+
+@pytest.mark.parametrize("place", ["a/class0", ".", "copy", "copy/class0", "linked"])
+def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
+    corpus = write_corpus(folder / "a", 40)
+    job = up(1, "--readers", 2, corpus=folder / "a")
+    drop(job, "class0/0.bin", "class0/7.bin")
+    del corpus["class0/0.bin"], corpus["class0/7.bin"]
+    (folder / "a/class0/7.bin").rename(folder / "a/class0/taken-down.bin")
+    write(folder, {"a/class0/late.bin": b"late"})
+    if place.startswith("copy"):
+        shutil.copytree(folder / "a", folder / "copy")
+    if place == "linked":
+        (folder / place).mkdir()
+        for file in (folder / "a/class0").iterdir():
+            (folder / place / f"to-{file.name}").symlink_to(file)
+    news = [f"news={folder / place}", "--as-copy", "*"]
+    assert f"taken-down.bin {DROPPED}" in refused(job, news[0])
+    first = change(job, "add", *news)
+    assert change(job, "add", *news) == first
+    with pytest.raises(AssertionError, match="no file that is new"):
+        change(job, "add", f"again={folder}/a", "--as-copy", "*")
+    assert samples(job, first) == sorted([*corpus.values(), b"late"])
+    forget_added_manifests(job)
+    assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])
+
+
+def test_a_copy_of_a_whole_source_needs_no_flag_and_yields_to_none(up, folder):
+    write(folder / "a", {"x.jpg": b"x", "x.cls": b"1", "y.jpg": b"y"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, "a/y.jpg")
+    shutil.copytree(folder / "a", folder / "b")
+    write(folder, {"b/z.jpg": b"z"})
+    change(job, "add", f"b={folder}/b")
+    (folder / "b/y.jpg").unlink()
+    write(folder, {"b/z.cls": b"1"})
+    assert samples(job, change(job, "add", f"b={folder}/b", "--as-new", "*")) == [b"1", b"1", b"x", b"z"]
+
+
+@pytest.mark.parametrize("place", ["a", "b"])
+@pytest.mark.parametrize("are_links", [False, True])
+def test_new_labels_are_added_though_the_job_has_or_has_dropped_their_like(up, folder, place, are_links):
+    def save(place, numbers, ending):
+        for number in numbers:
+            write(folder, {f"{place}/{number}/video.{ending}": f"{ending}{number}".encode(), "blob": b"1"})
+            for name in ["label.txt", "camera.txt"]:
+                label = folder / f"{place}/{number}/{name}"
+                label.symlink_to(folder / "blob") if are_links else label.write_bytes(b"1")
+
+    save("a", range(4), "mp4")
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, "a/0/label.txt")
+    save(place, range(4) if place == "b" else range(4, 8), "mkv")
+    assert "files like it: 8" in refused(job, f"{place}={folder / place}")
+    assert len(read(job, change(job, "add", f"{place}={folder / place}", "--as-new", "*.txt"))) == 23
+
+
+@pytest.mark.parametrize("is_added", [False, True], ids=["left by a drop", "added by themselves"])
+def test_a_source_that_needs_only_labels_proves_no_equal_label_a_copy(up, folder, is_added):
+    labels = {"label": b"cat", "language": b"en"}
+    write(folder / "a", {"video.mp4": b"1"} | ({} if is_added else labels))
+    write(folder / "b", {"video.mkv": b"2"} | labels)
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    if is_added:
+        write(folder / "a", labels)
+        change(job, "add", f"a={folder}/a")
+    drop(job, "a/video.mp4")
+    assert f"label {EQUAL}" in refused(job, f"b={folder}/b")
+    epoch = change(job, "add", f"b={folder}/b", "--as-new", "la*")
+    assert samples(job, epoch) == [b"2", b"cat", b"cat", b"en", b"en"]
+
+
+def test_the_flag_that_names_a_file_more_closely_settles_it_and_is_kept_for_making_it_again(up, folder):
+    write(folder, {"old/x.jpg": b"x", "old/x.cls": b"1"})
+    job, source = up(1, "--readers", 1, "--source", f"a={folder}"), f"a={folder}"
+    write(folder, {"backup/renamed.jpg": b"x", "backup/x.cls": b"1", "new/y.jpg": b"y", "new/y.cls": b"1"})
+    assert f"renamed.jpg {EQUAL}" in refused(job, source, "--train-on", "**")
+    assert f"backup/x.cls {EQUAL}" in refused(job, source, "--as-copy", "backup", "--as-new", "*.cls")
+    change(job, "add", source, "--as-copy", "*", "--as-new", "new")
+    drop(job, "a/old/x.cls")
+    forget_added_manifests(job)
+    assert sorted(dict(read(job, 0))) == ["a/new/y.cls", "a/new/y.jpg", "a/old/x.jpg"]
+    write(folder, {"new/z.jpg": b"y"})
+    assert f"z.jpg {EQUAL}" in refused(job, source, "--as-copy", "backup")
+
+
+def test_a_mislabelled_image_returns_in_its_right_class_but_only_by_its_own_path(up, folder):
+    write(folder, {name: name.encode() for name in ["cat/1.jpg", "cat/2.jpg", "dog/3.jpg", "dog/4.jpg"]})
+    job, source = up(1, "--readers", 1, "--source", f"pets={folder}"), f"pets={folder}"
+    drop(job, "pets/cat/2.jpg")
+    (folder / "cat/2.jpg").rename(folder / "dog/2.jpg")
+    globs = [f"{flag}={it}" for flag in ["--as-new", "--train-on"] for it in ["*", "**", "dog", "*.jpg"]]
+    assert f"dog/2.jpg {DROPPED}" in refused(job, source, *globs)
+    assert "pets/dog/2.jpg" in dict(read(job, change(job, "add", source, "--as-new", "dog/2.jpg")))
+
+
+@pytest.mark.parametrize("is_of_0_3_0", [False, True])
+def test_rows_are_known_in_any_shard_and_order(up, folder, is_of_0_3_0):
+    write(folder / "a", {"x.jsonl": rows(range(8)), "y.jsonl": rows(range(8, 16))})
+    manifest = shutil.copy(Path(__file__).parent / "stored/0.3.0-rows.manifest", folder)
+    job = up(1, "--readers", 1, *["--manifest", manifest] * is_of_0_3_0, corpus=folder / "a")
+    job.epoch(0)
+    drop(job, "x.jsonl#0", *[f"y.jsonl#{it}" for it in range(8)])
+
+    def offer(numbers, *flags):
+        write(folder / "b", {"z.jsonl.gz": gzip.compress(rows(numbers)), "new.jsonl": rows([30])})
+        return f"b={folder}/b", *flags
+
+    assert EQUAL in refused(job, *offer([3, 1]))
+    assert PARTLY_EQUAL in refused(job, *offer([20, 5], "--as-copy", "z.jsonl.gz"))
+    assert PARTLY_DROPPED in refused(job, *offer([20, 0], "--as-new", "*"))
+    assert DROPPED in refused(job, *offer([15]))
+    job.epoch(1), job.epoch(2)
+    (folder / "a/y.jsonl").unlink()
+    assert PARTLY_DROPPED in refused(job, *offer(range(8, 17)))
+    assert ids(job, change(job, "add", *offer(range(8, 16), "--as-copy", "*"))) == [*range(1, 8), 30]
+
+
+@pytest.mark.parametrize(("place", "flags"), [("day=1", []), ("day1", ["--columns", "id"])])
+def test_a_copy_of_a_shard_is_known_though_it_would_give_other_rows(up, folder, place, flags):
+    pandas = pytest.importorskip("pandas")
+    for path, numbers in [(f"a/{place}/old.parquet", [0, 1]), ("b/new.parquet", [2, 3])]:
+        (folder / path).parent.mkdir(parents=True)
+        pandas.DataFrame({"id": numbers, "text": ["x" * 99, "y"]}).to_parquet(folder / path)
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    shutil.copy(folder / f"a/{place}/old.parquet", folder / "b")
+    assert f"old.parquet {EQUAL}" in refused(job, f"b={folder}/b", *flags)
+    assert ids(job, change(job, "add", f"b={folder}/b", *flags, "--as-copy", "*")) == [0, 1, 2, 3]
+
+
+def test_a_dropped_tar_does_not_return_once_it_is_gzipped(up, folder):
+    shards = {f"{name}.tar": tar_of({f"{name}{it}.jpg": b"image" for it in "xy"}) for name in ["bad", "good"]}
+    write(folder, shards)
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    drop(job, "a/bad.tar/badx", "a/bad.tar/bady")
+    (folder / "bad.tar").unlink()
+    write(folder, {"bad.tar.gz": gzip.compress(shards["bad.tar"])})
+    assert f"bad.tar.gz {DROPPED}" in refused(job, f"a={folder}")
