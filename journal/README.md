@@ -452,6 +452,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
 - [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition forgot what its source had settled](bug-an-addition-forgot-what-its-source-had-settled.md)
 - [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
 - [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
@@ -529,6 +530,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

@@ -10,10 +10,10 @@
 
 Two simpler rules fail. Contents alone would leave out label files that are alike by chance. Places alone miss a job that runs on a copy, since no record says where it began.
 
-The first fix guessed, and a tester of it showed what that cost. It let a majority of namesakes, a shared link target or one dropped file stand for a copy, and so left out new labels in silence, or refused unrelated datasets for good. Contents that repeat within a source now count for nothing. That tester also showed that a launch refused a once-empty shard after it was added, and that an addition was made again by today's drops. A second tester showed that an inherited `--train-on` settled doubts, that one label passed for a whole folder, and that corrected, grown and one-row shards were misjudged. The tests from `test_new_labels_are_added_though_the_job_has_or_has_dropped_their_like` on cover these.
+The first fix guessed, and a tester of it showed what that cost. It let a majority of namesakes, a shared link target or one dropped file stand for a copy, and so left out new labels in silence, or refused unrelated datasets for good. Contents that repeat within a source now count for nothing. That tester also showed that a launch refused a once-empty shard after it was added, and that an addition was made again by today's drops. A second tester showed that an inherited `--train-on` settled doubts, that one label passed for a whole folder, and that corrected, grown and one-row shards were misjudged.
 
-Not noticed: rows that were rewritten into other shards while the originals stay, and a copy of a loose file that was not dropped, if it has another name or most namesakes around it differ. Additions of 0.3.0 are made again by their old rule, and the digest decides.
+All of that matching by contents has given way to [one rule](how-an-addition-knows-the-jobs-samples.md). Additions of 0.3.0 are made again by their old rule, and the digest decides.
 
-**Test.** `test_no_file_comes_twice_and_no_dropped_one_returns`, the three after it, and `test_an_addition_that_another_overtakes_is_worked_out_again`, in `tests/test_additions.py`.
+**Test.** `test_no_file_comes_twice_and_no_dropped_one_returns` in `tests/test_added_copies.py`, and `test_an_addition_that_another_overtakes_is_worked_out_again`, in `tests/test_additions.py`.
 
 **Cost.** `add` resolves the path of each of the job's files. An exact copy of a source can no longer be added; two tests did that by an accident of their seeds, and now have other bytes.

@@ -50,7 +50,9 @@ def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
         for file in (folder / "a/class0").iterdir():
             (folder / place / f"to-{file.name}").symlink_to(file)
     news = [f"news={folder / place}", "--as-copy", "*"]
-    assert f"taken-down.bin {DROPPED}" in refused(job, news[0])
+    line = refused(job, news[0])
+    assert DROPPED in line
+    assert "taken-down.bin" in line
     first = change(job, "add", *news)
     assert change(job, "add", *news) == first
     with pytest.raises(AssertionError, match="no file that is new"):

@@ -1,0 +1,40 @@
+# How an addition knows the job's own samples
+
+**The problem.** `corpus add` must take no sample twice, bring no dropped one back, and leave no new one out. But equal bytes may be a copy or chance, as with label files. [Four testers in a row](bug-three-more-ways-to-mistake-a-copy.md) broke the code that told these apart by names, folders and counts.
+At the end it still left out equal labels, and took a renamed loose file, rows that were rewritten into other shards, and a shard that had grown and been gzipped, dropped rows included.
+
+**The rule.** Two things prove that a file is the job's, and it is left out:
+
+- its place, also through a link;
+- a copy of a whole source: every file with the same path and hash, dropped ones too. That is what makes a copy the same corpus at a launch. An addition counts only with the earlier sources of its place. Dropped files may be absent only where an earlier addition has found that source.
+
+Any other file that shares one sample's bytes with the job refuses the addition, until the user has said what it is.
+
+| the file has | `--as-copy` | `--as-new` |
+|---|---|---|
+| only bytes that the job has | leaves it out | takes it |
+| some such bytes | settles nothing | takes it |
+| dropped bytes, and nothing new | leaves it out | takes it, but only by its own path |
+| dropped bytes and new ones | settles nothing | likewise |
+
+Bytes count as dropped only if the job trains on them under no other key, so one dropped label does not taint its class. No later addition inherits either flag. They are kept with the addition, so that its manifest can be made again.
+
+**Options that lost.**
+
+| option | why not |
+|---|---|
+| Leave out whatever is equal. | It loses new labels. |
+| Let `--train-on` settle it. | Other errors advise that flag, and it is inherited. Each of those brought dropped samples back. |
+| Same path and hash, file by file. | Two datasets have the same `episode0/task.txt`. |
+| A copy of all files that a source still needs. | After a drop, those may be two labels. |
+| A share of equal rows below which a shard passes. | A shard that has grown can be under any share. |
+
+**Comparing rows.** A compressed row's stored form begins with a hash of its key, so the manifest's hash of it says nothing about the same row elsewhere. Hashing each offered row under each key of its size is quadratic. Reading the job's files again costs a pass over the corpus for each addition.
+So a manifest now keeps 8 bytes of the hash before compression. They are sealed by themselves in what was a slot's padding, so the digest and the format's version stay. The offered samples are sorted in memory, 16 million or 400 MB at a time, and the job's manifests are read past them.
+With a manifest of 0.3.0 or earlier, the job's files of compressed rows are read again. If one is gone, a row with the same number and both the same sizes counts as equal, which errs towards asking.
+
+**What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a byte-for-byte copy of a shard that gives other rows only by its folder or the flags: it is read as the job's own was.
+
+**Tests.** `tests/test_added_copies.py`. It replaces thirteen tests of the old guesses. Where those expected a copy to be left out, or a label taken, with no flag, these expect the refusal, and then the same samples with the flag.
+
+**Cost.** An addition with equal labels or repeated rows, which 0.3.0 took, needs one `--as-new`. A manifest has 16 more bytes for each compressed sample. `add` reads all of the job's manifests.
