@@ -208,6 +208,8 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
     let in_format = |format| IndexOptions {
+        spent: Default::default(),
+        are_integers: Default::default(),
         sets_aside: false,
         unlisted: Default::default(),
         left_out: Default::default(),
