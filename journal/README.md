@@ -421,6 +421,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
+- [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
 - [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
@@ -491,6 +492,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
@@ -544,4 +546,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
+- [What the guards leave open](what-the-guards-leave-open.md)
 - [Which job is this?](which-job-is-this.md)

@@ -6,8 +6,15 @@ Found by a tester of additions. After the promised release a dropped row could s
 
 **Fix.** It deletes unfinished copies, as staging itself does, as soon as nobody holds their folder's lock. And it looks the dropped keys up in each cached manifest that has another copy of the same file.
 
-**Still open.** A copy is named by its contents, so only its manifest says which rows it holds. If that lies elsewhere, or has another time for the file, the copy is missed. To delete every unknown copy would take those of all other jobs.
+**That missed three more,** two of them found by a tester of the operator's tools: a copy whose manifest lies elsewhere, a mirror of an object with a new ETag, and `up`'s own folder once the cache had one too.
+So each copy and mirror now says what it holds, in a `.contents` file beside it that names its file by path and size alone. To mistake another corpus's file for it costs that job a second read. In a mirror, the sample's hash is checked first.
+`up` stays with its own folder, and deletes it when it is given `--staging`.
 
-**Tests.** `test_an_unfinished_copy_goes_once_nobody_writes_it` and `test_a_copy_with_other_columns_is_erased` in `tests/test_erasure.py`. The next one there is expected to fail.
+**A failed sync** left the zeros in the page cache, where the next try found them and wrote nothing. A tester of the record found that. The copy's pages are now dropped after such a failure.
 
-**Cost.** After a drop, one read of each such manifest.
+**Still open, for copies that earlier releases made.** Those are bare samples end to end, named by a hash. With no manifest nothing says which file they are of, or where a row begins.
+Nor can the dropped bytes be searched for, since the copy may hold only columns that the job has never read. To delete every such copy would take those of all other jobs, running ones too.
+
+**Tests.** In `tests/test_erasure.py`, from `test_an_unfinished_copy_goes_once_nobody_writes_it` on. `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` is expected to fail.
+
+**Cost.** Two or three bytes a staged row, and an empty file a mirror. After a drop, one read of each cached manifest that has another copy of the file.

@@ -13,9 +13,10 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bug-faults-that-only-a-neighbour-shows.md) shows the loss. |
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bug-faults-that-only-a-neighbour-shows.md). |
-| `test_a_copy_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only a copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
-| `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. A key for each worker has not been tried. |
-| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which covers every key and hash. No fix has been tried. |
+| `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
+| `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
+| `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
+| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](what-the-guards-leave-open.md). |
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
 | `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
 | `test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one` | A state has [only a digest](bug-resumes-beside-the-fixed-ones.md) of the drops that came before its epoch. |

@@ -3,6 +3,7 @@
 import fcntl
 import gzip
 import json
+import os
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -10,10 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Cluster, wait_until
+from faults.device import Device
 from launches import finish, train
 from recipes import command, read
 from test_bad_files import tar_of
 from test_corpus_changes import change, holders
+from web_store import serving
 
 DROPPED = 5
 
@@ -139,16 +142,32 @@ def test_the_users_own_unfinished_files_beside_the_staging_folder_stay(tmp_path,
     assert set(staging.glob("[ab]/*")) == set(own)
 
 
-def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags):
+def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags, is_old=False, touch=False):
     texts = [random.Random(number).randbytes(16).hex() for number in range(20)]
     (folder / "x.jsonl").write_text("".join(json.dumps({"id": 0, "text": it}) + "\n" for it in texts))
     (tmp_path / "keys").write_text("x.jsonl#3")
     command("index", folder, "--columns", "text", *flags)
+    if is_old:
+        (listed,) = tmp_path.glob("cache/**/*.contents")
+        listed.unlink()
+    if touch:
+        os.utime(folder / "x.jsonl", (1e9, 1e9))
     with Cluster(folder, tmp_path / "run", 2, "--readers", "2") as job:
         read(job, 0)
         change(job, "drop", "--keys", tmp_path / "keys")
         assert len(read(job, 1)) == len(read(job, 2)) == 19
         assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == [texts[3]]
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_copy_with_other_columns_is_erased_though_its_file_was_touched(tmp_path, folder, is_old):
+    drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, is_old=is_old, touch=True)
+
+
+def test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere(tmp_path, folder):
+    drop_a_row_that_was_indexed_with_other_columns(
+        tmp_path, folder, "--manifest", tmp_path / "manifest", is_old=True
+    )
 
 
 def test_a_copy_with_other_columns_is_erased(tmp_path, folder):
@@ -183,3 +202,62 @@ def test_a_machine_that_no_longer_runs_the_sender_erases_its_copies(tmp_path, si
         train(machines, epoch, samples)
     assert not holders(tmp_path / "caches", gone)
     finish(machines)
+
+
+def drop_and_go_on(tmp_path, job, shard="all.tar.gz"):
+    before = len(read(job, 0))
+    change(job, *keys_to_drop(tmp_path, shard))
+    assert len(read(job, 1)) == len(read(job, 2)) == before - DROPPED
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+def test_up_leaves_nothing_in_its_own_folder_when_it_could_stage_elsewhere(
+    tmp_path, folder, staging, gone, is_given
+):
+    with Cluster(folder, tmp_path / "run", 2, "--readers", "2") as job:
+        read(job, 0)
+    assert holders(tmp_path / "run/staged", gone)
+    command("index", folder)
+    with Cluster(
+        folder, tmp_path / "run", 2, "--readers", "2", *["--staging", str(staging)] * is_given
+    ) as job:
+        drop_and_go_on(tmp_path, job)
+        assert not any(holders(tmp_path / it, gone) for it in ("run/staged", "cache", "staging"))
+
+
+def test_a_mirror_is_erased_though_its_object_has_a_new_etag(tmp_path, folder):
+    members = [random.Random(number).randbytes(1 << 20) for number in range(9)]
+    (folder / "all.tar").write_bytes(tar_of({f"{number}.bin": it for number, it in enumerate(members)}))
+    with serving(folder) as web, Cluster(f"{web.url}/all.tar", tmp_path / "run", 2, "--readers", "2") as job:
+        read(job, 0)
+        os.utime(folder / "all.tar", (1e9, 1e9))
+        assert command("index", f"{web.url}/all.tar", "--manifest", tmp_path / "manifest").returncode == 0
+        drop_and_go_on(tmp_path, job, "all.tar")
+        assert [bool(holders(tmp_path / "cache", [it[:32]])) for it in members] == [False] * DROPPED + [
+            True
+        ] * 4
+
+
+def test_a_copy_that_lacks_some_of_a_shards_samples_is_erased(tmp_path, folder):
+    members, other = write_shard(folder), tmp_path / "other"
+    shutil.copytree(folder, other)
+    (other / ".nv-meta").mkdir()
+    (other / ".nv-meta/split.yaml").write_text("split_parts: {train: [all.tar.gz]}\nexclude: [all.tar.gz/1]")
+    assert command("index", other, "--manifest", tmp_path / "manifest").stdout.startswith("19 ")
+    with Cluster(folder, tmp_path / "run", 2, "--readers", "2") as job:
+        drop_and_go_on(tmp_path, job)
+        assert [it for it in members if holders(tmp_path / "cache", [it])] == members[DROPPED:]
+
+
+@pytest.mark.root
+def test_zeros_that_a_disk_has_failed_to_take_are_written_again(tmp_path, folder, staging, gone):
+    flags = ("--readers", "2", "--staging", str(staging))
+    with Device(staging) as device, Cluster(folder, tmp_path / "run", 2, *flags) as job:
+        read(job, 0)
+        (copy,) = staging.glob("*/*.samples")
+        block = device.spoil(copy, 0)
+        device.bad[block], device.unwritable[block] = 0, 1
+        drop_and_go_on(tmp_path, job)
+        assert device.image.find(gone[0][:32], 0) >= 0
+        device.unwritable[block] = 0
+        wait_until(lambda: device.image.find(gone[0][:32], 0) < 0, "the sample has left the device")

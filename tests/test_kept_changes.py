@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from cluster import Cluster, wait_until, write_corpus
+from cluster import Cluster, output_of, wait_until, write_corpus
 from recipes import TRAINER, command, launch, read, refusal
 from test_corpus_changes import change, under
 from web_store import serving
@@ -172,3 +172,21 @@ def test_a_first_name_keeps_an_unnamed_jobs_drop_or_is_refused(tmp_path, folder,
     assert "without --job" in refused.stderr
     shutil.rmtree(tmp_path / "old/m0")
     assert keys("old") == keys("new") == sorted(sources["a"].keys() - {gone})
+
+
+PRINTS_PEAK_MEMORY = """
+import resource, subprocess, sys
+subprocess.run(sys.argv[1:])
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
+"""
+
+
+def test_a_huge_change_file_is_not_read_whole(site, corpus, tmp_path):
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    with (tmp_path / "manifest.change-1").open("wb") as sparse:
+        sparse.truncate(size := 512 << 20)
+    flags = ("--readers", 2, "--manifest", tmp_path / "manifest")
+    machine = site.start("a", *flags, command=["true"], prefix=[sys.executable, "-c", PRINTS_PEAK_MEMORY])
+    machine.exit_code()
+    assert "is damaged" in machine.log.read_text()
+    assert int(machine.log.read_text().split()[-1]) < size

@@ -10,7 +10,7 @@ from urllib.parse import parse_qs
 
 import pytest
 
-from cluster import assert_whole, wait_until
+from cluster import assert_whole, run_reshuffle, wait_until
 from no_cloud import keep_logins_on
 from test_bad_input import assert_refused
 from test_selection import indexed
@@ -235,9 +235,28 @@ def test_a_login_that_is_turned_down_is_named_without_the_reply(cloud, monkeypat
     assert_refused(["index", f"{how[:2]}://{OBJECTS}"], "hands out credentials answers 400 Bad Request; set ")
 
 
-def test_a_program_that_gives_no_keys_is_quoted(cloud, monkeypatch):
+def test_a_program_that_gives_no_keys_is_named(cloud, monkeypatch):
     export(monkeypatch, cloud.config("credential_process = echo log in first >&2 && false"))
-    assert_refused(["index", f"s3://{OBJECTS}"], "log in first", "AWS_PROFILE")
+    assert_refused(
+        ["index", f"s3://{OBJECTS}"], "credential_process failed (exit status: 1); run it", "AWS_PROFILE"
+    )
+
+
+@pytest.mark.parametrize(
+    ("printed", "ending"),
+    [
+        ("+ secret=hunter2", ">&2 && false"),
+        ("hunter2", ""),
+        ('"hunter2"', ""),
+        ('{"Version": "hunter2"}', ""),
+    ],
+)
+def test_no_error_quotes_a_secret_of_a_failing_credential_process(cloud, monkeypatch, printed, ending):
+    (trace := cloud.home / "trace").write_text(printed)
+    export(monkeypatch, cloud.config(f"credential_process = cat '{trace}' {ending}"))
+    refusal = run_reshuffle("index", f"s3://{OBJECTS}")
+    assert refusal.returncode == 2
+    assert "hunter2" not in refusal.stderr
 
 
 @pytest.mark.parametrize(("kind", "cause"), [("external_account", "lacks `"), ("of_tomorrow", "of_tomorrow")])

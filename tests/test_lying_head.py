@@ -15,10 +15,16 @@ from launches import finish, train
 LOOPBACK = [127, 0, 0, 1]
 
 
-def lead(site, host, roles, lie, earlier_jobs=()):
+def framed(version, message):
+    body = version + msgpack.packb(message)
+    body += struct.pack("<I", zlib.crc32(body))
+    return struct.pack("<I", len(body)) + body
+
+
+def lead(site, host, roles, lie, earlier_jobs=(), flags=()):
     """Plays the head for one real machine, until that has refused or has had time to act."""
     with socket.create_server(("127.0.0.1", site.port - 1)) as listener:
-        machine = site.start(host, NNODES=2, NODE_RANK=1)
+        machine = site.start(host, *flags, NNODES=2, NODE_RANK=1)
         listener.settimeout(PATIENCE_S)
         link = listener.accept()[0]
     with link, link.makefile("rb") as incoming:
@@ -30,9 +36,7 @@ def lead(site, host, roles, lie, earlier_jobs=()):
         version, arrival = receive()
 
         def send(message):
-            body = version + msgpack.packb(message)
-            body += struct.pack("<I", zlib.crc32(body))
-            link.sendall(struct.pack("<I", len(body)) + body)
+            link.sendall(framed(version, message))
 
         last = arrival["Arrive"][0]["last"]
         send({"Prepare": {"roles": roles, "earlier_jobs": earlier_jobs}})
@@ -89,3 +93,15 @@ def test_made_up_votes_do_not_cost_a_master_its_record(site, corpus, tmp_path):
     machine = lead(site, "a", [["Master", 0]], lambda _: {"job": other}, votes)
     assert machine.exit_code() == 2
     assert (machine.status()["epoch"], machine.status()["spec"]["scheme"]) == (0, "lookahead")
+
+
+def test_the_flags_that_a_head_names_steer_no_terminal_and_no_shell(site, corpus, tmp_path):
+    glob = "{class0/*,\x1b'; touch x #}"
+    assert site.start("c", "--job", "mine", "--exclude", glob, command=["true"]).exit_code() == 0
+    (note,) = tmp_path.glob("c/*/launch.json")
+    last = json.loads(note.read_text())
+    votes = [{name: last[name] for name in ("job", "origin", "recipe")} | {"machines": 1}]
+    machine = lead(site, "a", [["Master", 0]], None, votes, ["--job", "mine"])
+    assert machine.exit_code() == 2
+    assert r"""--exclude '{class0/*,\u{1b}'\''; touch x #}'""" in machine.log.read_text()
+    assert "\x1b" not in machine.log.read_text()

@@ -2,22 +2,17 @@
 
 import contextlib
 import gzip
-import json
 import math
 import pickle
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 import sys
 import threading
 import time
-import zlib
 from itertools import islice
 from pathlib import Path
 
-import msgpack
 import pytest
 import torch
 import torch.distributed as dist
@@ -54,66 +49,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("folder")]
 NAMED = ("--job", "mine")
 
 
-def test_no_error_quotes_a_secret_of_a_failing_credential_process(cloud, monkeypatch):  # noqa: F811
-    (trace := cloud.home / "trace").write_text("+ secret=hunter2")
-    export(monkeypatch, cloud.config(f"credential_process = cat '{trace}' >&2 && false"))
-    assert "hunter2" not in run_reshuffle("index", f"s3://{OBJECTS}").stderr
-
-
 # A direct child would inherit the peak of pytest's own process.
-PRINTS_PEAK_MEMORY = """
-import resource, subprocess, sys
-subprocess.run(sys.argv[1:])
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
-"""
-
-
-def test_a_huge_change_file_is_not_read_whole(site, corpus, tmp_path):
-    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
-    with (tmp_path / "manifest.change-1").open("wb") as sparse:
-        sparse.truncate(size := 512 << 20)
-    flags = ("--readers", 2, "--manifest", tmp_path / "manifest")
-    machine = site.start("a", *flags, command=["true"], prefix=[sys.executable, "-c", PRINTS_PEAK_MEMORY])
-    machine.exit_code()
-    assert int(machine.log.read_text().split()[-1]) < size
-
-
-def receive(link):
-    """A frame's version and message."""
-    with link.makefile("rb") as incoming:
-        body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
-    return body[:2], msgpack.unpackb(body[2:-4])
-
-
-def test_a_master_keeps_no_guests_among_its_ended_workers(site, corpus, processes, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        processes.start("status", ["reshuffle", "status", f"127.0.0.1:{listener.getsockname()[1]}"])
-        with listener.accept()[0] as link:
-            version, _ = receive(link)
-        processes.kill("status")
-    train(site.launch("ab"), 0, corpus)
-    launch_id = json.loads((tmp_path / "a/run-0/launch.json").read_text())["id"]
-
-    def report_end(name):
-        question = {"launch": launch_id, "worker": name, "joining": None, "has_ended": True}
-        body = version + msgpack.packb({"AskLaunch": question})
-        body += struct.pack("<I", zlib.crc32(body))
-        with socket.create_connection(("127.0.0.1", site.port), PATIENCE_S) as link:
-            link.sendall(struct.pack("<I", len(body)) + body)
-            return receive(link)[1]["order"]["Launch"]
-
-    for name in ("guest0", "guest1", "guest2"):
-        place = ["--name", name, "--dir", name, "--master", f"127.0.0.1:{site.port}"]
-        processes.start(name, ["reshuffle", "worker", *place])
-        wait_until(lambda it=name: not report_end(it)["is_worker_silent"], "the guest is heard")
-        processes.kill(name)
-        wait_until(
-            lambda it=name: (
-                not any(w["name"] == it and w["connected"] for w in site.machines[0].status()["workers"])
-            ),
-            "it has gone",
-        )
-    assert report_end("nobody")["ended"] == []
 
 
 def test_no_job_runs_under_a_folder_that_anybody_may_rename(site, corpus, tmp_path):

@@ -42,6 +42,7 @@ class Device(contextlib.ExitStack):
     def __init__(self, folder, size=96 << 20):
         super().__init__()
         self.image, self.bad = mmap.mmap(-1, size), mmap.mmap(-1, size // BLOCK)
+        self.unwritable = mmap.mmap(-1, size // BLOCK)
         (backing := folder.with_suffix(".device")).mkdir()
         fuse = os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={fuse},rootmode=40000,user_id=0,group_id=0".encode()
@@ -60,13 +61,17 @@ class Device(contextlib.ExitStack):
         self.enter_context(mounted(backing / "image", folder, *mkfs))
 
     def spoil(self, path, offset):
-        """The sector under this byte of the file goes bad, and the page cache lets go of the file."""
+        """The sector under this byte of the file goes bad, and the page cache lets go of the file.
+
+        Returns the number of its block.
+        """
         with open(path, "rb") as file:
             os.fsync(file.fileno())
             (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", offset // BLOCK)))
             assert block > 0
             self.bad[block] = 1
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return block
 
     def _serve(self, fuse):
         def attributes(node):
@@ -108,7 +113,9 @@ class Device(contextlib.ExitStack):
             elif operation in (READ, WRITE):
                 _, offset, size = struct.unpack_from("QQI", request, 40)
                 blocks = slice(offset // BLOCK, -(-(offset + size) // BLOCK))
-                if operation == WRITE:
+                if operation == WRITE and any(self.unwritable[blocks]):
+                    error = errno.EIO
+                elif operation == WRITE:
                     self.image[offset : offset + size] = request[80 : 80 + size]
                     self.bad[blocks], answer = bytes(len(self.bad[blocks])), struct.pack("II", size, 0)
                 elif any(self.bad[blocks]):

@@ -77,6 +77,8 @@ impl LaunchNotes {
         }
         let members = &director.roster().members;
         let names: BTreeSet<_> = members.names().iter().chain(first.names()).collect();
+        let removed = &director.roster().removed;
+        self.ended.retain(|it| names.contains(it) || removed.contains(it) || director.link_of(it).is_some());
         let asked_at = |name: &String| (name.clone(), self.asked_at.get(name).copied().unwrap_or(now));
         self.asked_at = names.into_iter().map(asked_at).collect();
         let is_long_ago =

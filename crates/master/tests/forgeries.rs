@@ -202,3 +202,27 @@ fn an_unsealed_record_cannot_use_up_the_numbers_that_later_masters_need() {
     });
     assert_eq!(is_believed, [true, false, false, false, false]);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected() {
+    let mut job = blank(1).begun();
+    job.route(&[0], None);
+    let liar = start_liar(&mut job, "w0", |_| ());
+    job.run_for(20);
+    assert!(!job.workers[liar].has_vote());
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn at_an_operators_word_a_blank_master_believes_no_made_up_record() {
+    let mut job = blank(1).begun();
+    job.route(&[0], None);
+    job.stop_master(0);
+    start_liar(&mut job, "w0", |record| record.payload.release.as_mut().unwrap().epoch = 9);
+    job.wipe_master(0);
+    job.run_for(1);
+    job.request(0, change(&[], &[], true));
+    job.run_for(3);
+    assert_ne!(job.status(0).epoch, Some(9));
+}

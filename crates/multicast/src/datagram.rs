@@ -321,6 +321,14 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "a known issue"]
+    fn a_worker_cannot_seal_a_datagram_that_another_opens() {
+        let sender = Sealer::new([1; 20]);
+        let forged = sealed(&mut Sealer::new(sender.key().to_bytes()), &[7]);
+        assert!(Opener::new(sender.key(), 7).open(&forged, &mut Vec::new()).is_err());
+    }
+
+    #[test]
     fn any_flipped_bit_or_lost_tail_is_rejected() {
         let mut sealer = Sealer::new([1; 20]);
         let (mut opener, datagram) = (Opener::new(sealer.key(), 7), sealed(&mut sealer, &[7, 8]));

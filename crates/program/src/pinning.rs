@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays};
-use reshuffle_folder::{create_anew, read_input};
+use reshuffle_folder::{create_anew, open_input};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
@@ -108,7 +108,7 @@ impl ManifestPlace {
     /// `None` if nobody has written it.
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         match self {
-            Self::Path(path) => match read_input(path) {
+            Self::Path(path) => match read_start(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
                 outcome => outcome.map(Some).map_err(|cause| CorpusError::reading(path, cause)),
             },
@@ -175,6 +175,11 @@ impl ManifestPlace {
         _ = fs::remove_file(&draft);
         outcome
     }
+}
+
+fn read_start(path: &Path) -> io::Result<Vec<u8>> {
+    let (file, mut bytes) = (open_input(path, fs::File::options().read(true))?, Vec::new());
+    file.take(SharedManifest::MAX_BYTES_BESIDE).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// What follows this path in each name of its folder that begins with it.

@@ -111,6 +111,8 @@ fn longest_message_bytes(caller: Role, listener: Role) -> usize {
         (Role::Worker | Role::Operator | Role::Master, Role::Master) | (Role::Sender, Role::Relay) => {
             MAX_MESSAGE_BYTES
         }
+        // A machine brings its job's record, with the dropped samples, to the head of a launch.
+        (Role::Worker, Role::Worker) => 8 << 20,
         (Role::Worker, _) | (Role::Sender | Role::Relay, Role::Master) => 1 << 20,
         _ => 16 << 10,
     }

@@ -21,7 +21,7 @@ use crate::{
     bounds,
     erasure::ErasureReport,
     frame::Incarnation,
-    message::{DecodeError, Malformed, Message, read_control, write_control},
+    message::{DecodeError, Message, read_control, write_control},
     patch::Patch,
     record::{HolderSummary, JobName, RecordLabel},
     status::{CorpusPaths, LaunchReport, Status},
@@ -490,9 +490,7 @@ impl Message for ToMaster {
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        let (message, rest) = read_control(body)?;
-        let is_short = bounds::is_within_bounds(&message, body.len());
-        Ok(is_short.then_some((message, rest)).ok_or(Malformed("message: it is too long"))?)
+        bounds::check(body, read_control(body)?)
     }
 }
 

@@ -44,6 +44,7 @@ pub const SHARD_UNIT_BYTES: usize = 64;
 const MAX_SHARD_BYTES: usize = (MAX_FRAME_BYTES - HEADER_BYTES) / SHARD_UNIT_BYTES * SHARD_UNIT_BYTES;
 /// Keeps the numbers of the longest block's shards below [`SINGLE_FRAME`].
 const MIN_SHARD_LIMIT: u8 = 6;
+pub const MAX_ORIGINALS: usize = MAX_BLOCK_BYTES.div_ceil(MIN_SHARD_LIMIT as usize * SHARD_UNIT_BYTES);
 /// Begins the fourth form. It has two bits, so that no flipped bit makes a version pass for it.
 const DATAGRAM_MARK: u8 = 0b1100_0000;
 /// The fourth form's mark, block bytes and shard share so many bytes.

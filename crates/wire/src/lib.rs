@@ -12,7 +12,7 @@ pub mod access;
 mod address;
 pub mod ballot;
 pub mod block;
-mod bounds;
+pub mod bounds;
 pub mod cadence;
 pub mod control;
 pub mod erasure;

@@ -13,6 +13,7 @@ use reshuffle_plan::{JobId, SampleId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    bounds,
     message::{DecodeError, Message, at_most, read_compact, write_compact},
     version,
     voucher::Voucher,
@@ -79,7 +80,7 @@ impl Message for ToPeer {
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_compact(version::NODES.strip_header(body)?)
+        bounds::check(body, read_compact(version::NODES.strip_header(body)?)?)
     }
 }
 
@@ -89,7 +90,7 @@ impl Message for FromPeer {
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_compact(body)
+        bounds::check(body, read_compact(body)?)
     }
 }
 

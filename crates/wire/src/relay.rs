@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
 use crate::{
+    bounds,
     control::BallotNumber,
     frame::{BlockId, Incarnation},
     message::{
@@ -112,7 +113,7 @@ impl Message for ToRelay {
         match read_compact(body)? {
             // postcard also reads a tag that is padded to two bytes, which would get round the check.
             (Self::Hello { .. }, _) if !is_hello => Err(Malformed("hello").into()),
-            read => Ok(read),
+            read => bounds::check(body, read),
         }
     }
 }
@@ -215,7 +216,7 @@ impl Message for FromRelay {
     }
 
     fn read(body: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        read_compact(body)
+        bounds::check(body, read_compact(body)?)
     }
 }
 

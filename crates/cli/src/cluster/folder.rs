@@ -60,13 +60,20 @@ impl RunFolder {
     }
 
     /// Says where `corpus` is staged: in the job's own folder, unless `reshuffle index` has done that work in
-    /// the user's cache.
+    /// the user's cache first. A folder that the job leaves for `--staging` goes, since no drop would reach it.
     pub fn with_staging(&self, corpus: &CorpusSpec) -> CorpusSpec {
         let in_cache = corpus.staged_by_default_in(default_staging_root());
-        if in_cache.staging_path().exists() {
+        let own = self.path.join("staged");
+        let is_elsewhere = |root: &PathBuf| {
+            !root.ancestors().flat_map(fs::canonicalize).any(|it| it.starts_with(&self.path))
+        };
+        if corpus.staging_root.as_ref().is_some_and(is_elsewhere) {
+            _ = fs::remove_dir_all(&own);
+        }
+        if in_cache.staging_path().exists() && !own.exists() {
             in_cache
         } else {
-            corpus.staged_by_default_in(self.path.join("staged"))
+            corpus.staged_by_default_in(own)
         }
     }
 

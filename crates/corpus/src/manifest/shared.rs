@@ -22,6 +22,9 @@ const BETWEEN_DENIALS: Duration = Duration::from_millis(100);
 pub struct SharedManifest(pub ObjectUrl);
 
 impl SharedManifest {
+    /// No more is read of a file beside a manifest. A job's changes fit into one message, and into this as JSON.
+    pub const MAX_BYTES_BESIDE: u64 = 128 << 20;
+
     /// `None` if nobody has written it yet.
     pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
         let (object, path) = (LoneObject::new(&self.0)?, self.path_of_copy());
@@ -30,7 +33,7 @@ impl SharedManifest {
         let _lock = ProgressMeter::new(&|_| {}).lock(&beside(&path, ".lock")).map_err(&failed)?;
         let file = create_anew(&unfinished, 0o600).map_err(&failed)?;
         let fetch = || {
-            if !object.download(&file, &unfinished)? {
+            if !object.download(&file, &unfinished, u64::MAX)? {
                 return Ok(None);
             }
             Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
@@ -79,10 +82,12 @@ impl SharedManifest {
         Self(self.0.with_extension(extension))
     }
 
-    /// Its bytes, whatever they are.
+    /// Its first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         let mut bytes = Vec::new();
-        Ok(LoneObject::new(&self.0)?.download(&mut bytes, &self.path_of_copy())?.then_some(bytes))
+        Ok(LoneObject::new(&self.0)?
+            .download(&mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE)?
+            .then_some(bytes))
     }
 
     /// The bytes of the object whose name has this extension too. `None` if nobody has written it.

@@ -13,11 +13,12 @@ use std::{
 use reshuffle_folder::{belongs_to_another_user, no_follow, refuse_planted};
 use reshuffle_plan::SampleId;
 use rustc_hash::FxHashMap;
+use rustix::fs::{Advice, fadvise};
 
 use super::{
     StagingFolder,
     folder::{entries, is_unfinished},
-    other_columns::OtherColumns,
+    other_copies::OtherCopies,
 };
 use crate::{CorpusError, Manifest, locate, manifest::Origin, source::File};
 
@@ -32,7 +33,7 @@ const TIMES_SETTLE_IN: Duration = Duration::from_secs(2);
 pub struct Erasure {
     /// By the name of the copy, which is the same in every folder.
     ranges: FxHashMap<OsString, Vec<Range<u64>>>,
-    other_columns: OtherColumns,
+    other_copies: OtherCopies,
     clean_folders: FxHashMap<PathBuf, SystemTime>,
     clean_copies: FxHashMap<PathBuf, Version>,
     locks: FxHashMap<PathBuf, fs::File>,
@@ -48,7 +49,7 @@ pub(super) fn version_of(path: &Path) -> io::Result<Version> {
 impl Erasure {
     /// Forgets its samples, and keeps its locks.
     pub fn clear(&mut self) {
-        (self.ranges, self.other_columns, self.clean_folders, self.clean_copies) = Default::default();
+        (self.ranges, self.other_copies, self.clean_folders, self.clean_copies) = Default::default();
     }
 
     /// For one that is new, or has just been cleared.
@@ -60,14 +61,24 @@ impl Erasure {
         let (entry, anywhere) = (manifest.entry(sample)?, StagingFolder::new(Path::new("")));
         let place = entry.place.ok_or_else(|| manifest.damaged_at(sample))?;
         let file = File { path: entry.key[..place.path_bytes].into(), stamp: place.stamp };
+        let end = place.offset + entry.size;
         let name = match files.staged_file(&file.path) {
             Some(staged) => {
-                self.other_columns.add(staged, &entry.key);
+                self.other_copies.add(
+                    &staged.file,
+                    Some(staged.copy),
+                    &entry.key,
+                    entry.hash,
+                    place.offset..end,
+                );
                 anywhere.path_of(&staged.copy)
             }
-            None => anywhere.mirror_of(&file),
+            None => {
+                self.other_copies.add(&file, None, &entry.key, entry.hash, place.offset..end);
+                anywhere.mirror_of(&file)
+            }
         };
-        let (ranges, end) = (self.ranges.entry(name.into()).or_default(), place.offset + entry.size);
+        let ranges = self.ranges.entry(name.into()).or_default();
         match ranges.last_mut() {
             Some(last) if last.end == place.offset => last.end = end,
             _ => ranges.push(place.offset..end),
@@ -82,10 +93,8 @@ impl Erasure {
         if self.ranges.is_empty() {
             return errors;
         }
-        for (name, range) in self.other_columns.find_new(on_progress) {
-            self.ranges.entry(name).or_default().push(range);
-            (self.clean_folders, self.clean_copies) = Default::default();
-        }
+        let places = self.other_copies.find_new(on_progress);
+        self.add_places(places);
         for folder in roots.iter().flat_map(|root| entries(root)) {
             if folder.is_dir()
                 && refuse_planted(&folder).is_ok()
@@ -96,6 +105,13 @@ impl Erasure {
             }
         }
         errors
+    }
+
+    fn add_places(&mut self, places: Vec<(OsString, Range<u64>)>) {
+        for (name, range) in places {
+            self.ranges.entry(name).or_default().push(range);
+            (self.clean_folders, self.clean_copies) = Default::default();
+        }
     }
 
     fn sweep_folder(
@@ -111,6 +127,12 @@ impl Erasure {
         }
         let is_settled = changed_at.elapsed().is_ok_and(|it| it >= TIMES_SETTLE_IN);
         let (mut is_locked, mut has_unfinished) = (false, false);
+        for path in entries(folder) {
+            on_progress();
+            let found =
+                self.other_copies.find_listed(&path, on_progress).map(|places| self.add_places(places));
+            errors.extend(unless_gone(found).err().map(|cause| CorpusError::reading(&path, cause)));
+        }
         for entry in fs::read_dir(folder)? {
             on_progress();
             let name = entry?.file_name();
@@ -162,7 +184,8 @@ pub fn erase(
             on_progress();
         }
     }
-    file.sync_data()
+    // Linux takes the pages that it has failed to write for clean, and the next try would find zeros in them.
+    file.sync_data().inspect_err(|_| _ = fadvise(&file, 0, None, Advice::DontNeed))
 }
 
 pub fn is_zeros(bytes: &[u8]) -> bool {

@@ -15,7 +15,7 @@ use reshuffle_folder::{
 };
 use rustc_hash::FxHashSet;
 
-use super::LEAST_FREE_CORPORA;
+use super::{LEAST_FREE_CORPORA, contents};
 use crate::{
     CorpusError, Location,
     manifest::{StagedCopy, StagedFile},
@@ -25,7 +25,7 @@ use crate::{
 };
 
 const COPY_EXTENSION: &str = "samples";
-const MIRROR_EXTENSION: &str = "mirror";
+pub(super) const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
 
 pub struct StagingFolder {
@@ -154,6 +154,13 @@ impl LockedFolder<'_> {
     pub fn keep_only(&self, staged: &[StagedFile]) {
         let wanted: FxHashSet<_> = staged.iter().map(|staged| self.folder.path_of(&staged.copy)).collect();
         self.remove_files(COPY_EXTENSION, |path| !wanted.contains(path));
+        self.remove_lists_of_no_copy();
+    }
+
+    fn remove_lists_of_no_copy(&self) {
+        self.remove_files(contents::EXTENSION, |path| {
+            contents::subjects(path).is_some_and(|(copy, _)| !copy.exists())
+        });
     }
 
     pub fn remove_if_older<'f>(&self, staged: impl Iterator<Item = &'f StagedFile>, than: SystemTime) {
@@ -167,6 +174,7 @@ impl LockedFolder<'_> {
     pub fn keep_only_mirrors_of<'f>(&self, files: impl Iterator<Item = &'f File>) {
         let wanted: FxHashSet<_> = files.map(|file| self.folder.mirror_of(file)).collect();
         self.remove_files(MIRROR_EXTENSION, |path| !wanted.contains(path));
+        self.remove_lists_of_no_copy();
     }
 
     pub fn check_room(&self, bytes: u64) -> Result<(), CorpusError> {

@@ -15,7 +15,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::LockedFolder;
+use super::{LockedFolder, contents};
 use crate::{
     CorpusError, Format,
     file_kind::FileKind,
@@ -65,10 +65,12 @@ pub fn mirroring<T>(
     let keep =
         |offset, bytes: &[u8]| _ = is_whole.fetch_and(mirror.write_all_at(bytes, offset).is_ok(), Relaxed);
     let outcome = read(Input { on_read: Some(&keep), ..input });
+    let path = folder.folder.mirror_of(input.file);
     let is_kept = outcome.is_ok()
         && is_whole.into_inner()
         && (reserved.is_ok() || folder.folder.may_keep(&mirror))
-        && folder.put_in_place(&unfinished, &folder.folder.mirror_of(input.file)).is_ok();
+        && create_anew(&contents::path_beside(&path, input.file), 0o600).is_ok()
+        && folder.put_in_place(&unfinished, &path).is_ok();
     if !is_kept {
         _ = fs::remove_file(&unfinished);
     }

@@ -4,10 +4,11 @@
 //! damaged there is made again, and only an erasure needs a sync.
 
 mod aside;
+mod contents;
 mod erasure;
 mod folder;
 mod mirror;
-mod other_columns;
+mod other_copies;
 mod restore;
 mod writer;
 

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, may_be_compressed};
 use reshuffle_folder::create_anew;
 
-use super::folder::LockedFolder;
+use super::{contents, folder::LockedFolder};
 use crate::{
     CorpusError,
     formats::{self, Context, Extent, FormatError, Found, Input, OnSample, Sink},
@@ -44,11 +44,21 @@ pub fn stage_file(
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let mut write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
+        let mut list = Vec::new();
+        let on_sample = &mut |sample| {
+            contents::add(&mut list, &sample);
+            on_sample(sample)
+        };
         let staged =
             write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed), on_sample)?;
         if is_wanted(&staged.copy) {
-            file.flush()
-                .and_then(|()| folder.put_in_place(&unfinished, &folder.folder.path_of(&staged.copy)))
+            let (path, draft) = (folder.folder.path_of(&staged.copy), folder.unfinished_path());
+            create_anew(&draft, 0o600)
+                .and_then(|mut it| it.write_all(&list))
+                .and_then(|()| fs::rename(&draft, contents::path_beside(&path, input.file)))
+                .inspect_err(|_| _ = fs::remove_file(&draft))
+                .and_then(|()| file.flush())
+                .and_then(|()| folder.put_in_place(&unfinished, &path))
                 .map_err(failed)?;
         }
         Ok(staged)

@@ -30,7 +30,9 @@ fn files_staged(corpus: &Fixture, manifest: &Manifest) -> u64 {
 
 fn copies(corpus: &Fixture) -> Vec<PathBuf> {
     let paths = fs::read_dir(corpus.staging_path()).unwrap().map(|entry| entry.unwrap().path());
-    paths.filter(|path| !path.ends_with("lock")).collect()
+    paths
+        .filter(|path| !path.ends_with("lock") && path.extension().is_none_or(|it| it != "contents"))
+        .collect()
 }
 
 #[test]

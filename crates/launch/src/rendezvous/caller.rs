@@ -1,9 +1,26 @@
 //! What the head knows of each machine that has called it.
 
 use reshuffle_node::{LinkId, Time};
-use reshuffle_wire::control::LaunchId;
+use reshuffle_wire::{
+    bounds::{Bounded, SHORT_BYTES},
+    control::LaunchId,
+    message::write_control,
+};
 
-use super::protocol::{Arrival, FromHead, Job, Stage};
+use super::protocol::{Arrival, FromHead, Job, Stage, ToHead};
+
+/// For the lists of workers and of launches. The head keeps only so many [long](Caller::is_long) callers.
+const LISTS_BYTES: usize = 1 << 20;
+
+impl Bounded for ToHead {
+    fn exempt_bytes(&self, _: usize) -> usize {
+        let mut record = Vec::new();
+        if let Self::Arrive(arrival, _) = self {
+            write_control(&arrival.record, &mut record);
+        }
+        record.len() + LISTS_BYTES
+    }
+}
 
 /// A machine that is connected.
 pub struct Caller {
@@ -15,6 +32,8 @@ pub struct Caller {
     pub lacks_manifest: bool,
     /// It has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
+    /// Of its arrival, and of its last report.
+    pub bytes: [usize; 2],
     pub arrived_at: Time,
     pub heard_at: Time,
     /// The last thing that its link carried, heartbeats aside.
@@ -22,6 +41,10 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn is_long(&self) -> bool {
+        self.bytes.iter().any(|&bytes| bytes > SHORT_BYTES)
+    }
+
     /// Whether it has been told to start, on this link or an earlier one.
     pub fn has_started(&self) -> bool {
         self.launch.is_some() || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare(_)))

@@ -9,7 +9,10 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
 use reshuffle_plan::Membership;
-use reshuffle_wire::message::{self, DecodeError};
+use reshuffle_wire::{
+    bounds,
+    message::{self, DecodeError},
+};
 
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
@@ -109,6 +112,16 @@ impl Head {
             self.phase = Phase::Closed(now);
         }
         last_word.unwrap_or(answers)
+    }
+
+    /// Each machine may have much to say, and so may one that waits for its place. Any other must call again.
+    fn long_caller_too_many(&self, now: Time) -> Option<LinkId> {
+        let long =
+            || self.callers.iter().filter(|(_, it)| it.is_long() && it.arrival.incarnation != self.own);
+        let (&link, _) = long().max_by_key(|(_, it)| {
+            (now >= it.heard_at + SILENT_AFTER, it.arrival.settings != self.settings, it.arrived_at)
+        })?;
+        (long().count() > self.settings.machines.max.saturating_mul(2)).then_some(link)
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {
@@ -272,13 +285,13 @@ fn participants(
         }
         _ => (None, None, None, &[][..]),
     };
-    let given_up = succession::launches_given_up(arrivals, job.id, given_up);
     let takes_over_from =
         predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.most_machines);
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
     let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
-    let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id));
+    let given_up = succession::launches_given_up(arrivals, job.id, given_up, launch);
+    let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id, launch));
     let mut held = arrivals.iter().filter_map(|it| it.last_launch_of(job.id));
     let was_unnamed = !follows.is_empty() && held.all(|last| last.name().is_none() || last.is_being_named);
 
@@ -328,7 +341,8 @@ fn participants(
 impl Machine for Head {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         let now = self.clock.read(now);
-        match (message::decode(&body), self.callers.get_mut(&link)) {
+        let read = message::decode_head(&body).and_then(|read| bounds::check(&body, read));
+        match (read.map(|(message, _)| message), self.callers.get_mut(&link)) {
             (Ok(ToHead::Arrive(mut arrival, launch)), None) => {
                 arrival.last.take_if(|last| !last.is_sound());
                 let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
@@ -341,6 +355,7 @@ impl Machine for Head {
                     stage: Stage::Waiting,
                     lacks_manifest: false,
                     gave_up: None,
+                    bytes: [body.len(), 0],
                     arrived_at: now,
                     heard_at: now,
                     told: None,
@@ -356,7 +371,7 @@ impl Machine for Head {
                     caller.gave_up = own.map(|last| last.job).filter(|job| given_up.contains(job));
                 }
                 caller.lacks_manifest |= stage == Stage::LacksManifest;
-                (caller.stage, caller.heard_at) = (stage, now);
+                (caller.stage, caller.heard_at, caller.bytes[1]) = (stage, now, body.len());
             }
             (Ok(ToHead::Outsiders(workers)), Some(caller)) if caller.arrival.incarnation == self.own => {
                 if let Phase::Running(running) = &mut self.phase {
@@ -371,6 +386,12 @@ impl Machine for Head {
                 self.callers.remove(&link);
                 out.close(link);
             }
+        }
+        if body.len() > bounds::SHORT_BYTES
+            && let Some(extra) = self.long_caller_too_many(now)
+        {
+            self.callers.remove(&extra);
+            out.close(extra);
         }
     }
 

@@ -74,22 +74,24 @@ pub fn launch_id(machines: &[&Arrival], job: JobId, clock_ms: u64) -> LaunchId {
 }
 
 /// The launches of the job that these machines have ruled out, now or before.
-pub fn launches_followed(machines: &[&Arrival], job: JobId) -> Vec<LaunchId> {
+pub fn launches_followed(machines: &[&Arrival], job: JobId, launch: LaunchId) -> Vec<LaunchId> {
     let remembered = machines.iter().filter_map(|machine| machine.last_launch_of(job));
-    latest(remembered.flat_map(|last| last.follows.iter().chain([&last.id])))
+    latest(launch, remembered.flat_map(|last| last.follows.iter().chain([&last.id])))
 }
 
 /// The launches whose jobs the user has given up for this one: before, or `now`.
-pub fn launches_given_up(machines: &[&Arrival], job: JobId, now: &[Job]) -> Vec<LaunchId> {
+pub fn launches_given_up(machines: &[&Arrival], job: JobId, now: &[Job], launch: LaunchId) -> Vec<LaunchId> {
     let held = || machines.iter().filter_map(|machine| machine.last.as_ref());
     let before =
         held().filter(|last| last.job.id == job || now.contains(&last.job)).flat_map(|last| &last.given_up);
     let ended = held().filter(|last| now.contains(&last.job));
-    latest(before.chain(ended.flat_map(|last| last.follows.iter().chain([&last.id]))))
+    latest(launch, before.chain(ended.flat_map(|last| last.follows.iter().chain([&last.id]))))
 }
 
-fn latest<'a>(ids: impl Iterator<Item = &'a LaunchId>) -> Vec<LaunchId> {
-    BTreeSet::from_iter(ids).into_iter().rev().take(REMEMBERED_LAUNCHES).copied().collect()
+/// Ids beyond this `launch` come last, or made-up ones would crowd out all true ones for good.
+fn latest<'a>(launch: LaunchId, ids: impl Iterator<Item = &'a LaunchId>) -> Vec<LaunchId> {
+    let ranked = BTreeSet::from_iter(ids.map(|&id| (id < launch, id)));
+    ranked.into_iter().rev().take(REMEMBERED_LAUNCHES).map(|(_, id)| id).collect()
 }
 
 /// Whether all machines of that launch are here. Each holds the folder that it had, so its command has ended.

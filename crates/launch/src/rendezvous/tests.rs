@@ -1,12 +1,13 @@
 //! The head, with the test playing the machines. `tests/test_launch.py` has real ones.
 
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
-use reshuffle_plan::{JobId, Membership, SchemeKind};
+use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
-    control::{BallotNumber, LaunchId},
+    access::{self, Role},
+    control::{BallotNumber, LaunchId, RunId},
     frame::Incarnation,
     message::{self, LENGTH_BYTES},
-    record::seat_of,
+    record::{Decisions, JobRecord, seat_of},
 };
 
 use super::{
@@ -225,7 +226,7 @@ fn a_launch_is_ruled_out_by_half_of_the_folders_in_each_list_of_its_latest_recor
 fn a_spare_that_comes_back_after_hundreds_of_launches_casts_no_doubt() {
     let (mut head, spare) = (after(0, 1, Vec::new()), after(1, 1, Vec::new()));
     for id in 2..500 {
-        head = after(0, id, succession::launches_followed(&[&head], JOB.id));
+        head = after(0, id, succession::launches_followed(&[&head], JOB.id, LaunchId(id)));
     }
     assert_eq!(succession::launches_that_may_go_on(&[&spare]), [LaunchId(1)].into());
     assert!(!succession::launches_that_may_go_on(&[&head, &spare]).contains(&LaunchId(1)));
@@ -266,4 +267,49 @@ fn a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run
         meeting.pass(1, &[0, 2], &Stage::Failed);
         assert_eq!(meeting.words_to(0).any(|word| word == FromHead::EndsEverywhere), is_same_folder);
     }
+}
+
+#[test]
+fn made_up_launches_do_not_crowd_out_those_that_were_ruled_out() {
+    let mut meeting = Meeting::new("2:4");
+    let made_up = Vec::from_iter((u64::MAX - 2000..u64::MAX).map(LaunchId));
+    meeting.say(0, &ToHead::Arrive(after(0, 7, Vec::new()).into(), None));
+    meeting.say(1, &ToHead::Arrive(after(1, 7, made_up).into(), None));
+    meeting.pass(LAST_CALL.as_secs() + 2, &[0, 1], &prepared(1));
+    assert!(meeting.start_of(0).unwrap().follows.contains(&LaunchId(7)));
+}
+
+#[test]
+fn the_head_keeps_few_long_callers_and_its_own_machines_among_them() {
+    let mut meeting = Meeting::new("2");
+    let long = |number, machines, bytes| {
+        ToHead::Arrive(Arrival { host: "h".repeat(bytes), ..arrival(number, machines) }.into(), None)
+    };
+    meeting.say(2, &long(2, "2", 2 << 20));
+    for stranger in 10..20 {
+        meeting.say(stranger, &long(stranger, "3", 100_000));
+        meeting.say(stranger + 10, &long(stranger + 10, "3", 1));
+        meeting.say(stranger + 10, &ToHead::Report(Stage::Broken("x".repeat(100_000))));
+    }
+    (0..2).for_each(|machine| meeting.say(machine, &long(machine, "2", 100_000)));
+    assert_eq!(meeting.out.actions.iter().filter(|it| matches!(it, Action::Close { .. })).count(), 18);
+    meeting.pass(2, &[0, 1], &prepared(1));
+    assert!(meeting.start_of(1).is_some());
+}
+
+/// The most samples that a job may drop take 4 MB of its record.
+#[test]
+fn a_machine_may_bring_a_long_record_under_credentials() {
+    let members = Membership::new(Vec::from_iter((0..33_000).map(|it| format!("{it:0128}")))).unwrap();
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
+    let mut record =
+        JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(2).unwrap()));
+    record.payload.roster.members = members;
+    let long = ToHead::Arrive(Arrival { record: Some(record), ..arrival(1, "2") }.into(), None);
+    assert_eq!(access::check(Role::Worker, Role::Worker, &message::encode(&long)[LENGTH_BYTES..]), Ok(()));
+    let mut meeting = Meeting::new("2");
+    meeting.arrive(0);
+    meeting.say(1, &long);
+    meeting.pass(2, &[0, 1], &prepared(1));
+    assert!(meeting.start_of(1).is_some());
 }

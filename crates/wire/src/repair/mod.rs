@@ -17,7 +17,10 @@ pub use self::{
     assembler::Assembler,
     sent::{ParityTask, RepairRecipients, SentBlock},
 };
-use crate::frame::BlockId;
+use crate::{
+    frame::{BlockId, MAX_ORIGINALS},
+    message::at_most,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -34,6 +37,7 @@ pub const NO_PARITY: u16 = u16::MAX;
 pub struct RepairRequest {
     pub block: BlockId,
     /// As many lost original shards as the receiver is short of. Any parity shard can replace any of them.
+    #[serde(deserialize_with = "at_most::<_, _, MAX_ORIGINALS>")]
     pub missing: Vec<u16>,
     /// Parity shards before this one have been received or given up for lost. Naming a range, not a
     /// count, lets the sender merge the requests of several receivers without waiting for them all.

@@ -52,11 +52,12 @@ impl<'a> LoneObject<'a> {
         }
     }
 
-    /// Copies it into `file`, which lies at `path`. Returns whether it exists.
-    pub fn download(&self, mut file: impl Write, path: &Path) -> Result<bool, CorpusError> {
+    /// Copies up to `most_bytes` of it into `file`, which lies at `path`. Returns whether it exists.
+    pub fn download(&self, mut file: impl Write, path: &Path, most_bytes: u64) -> Result<bool, CorpusError> {
         let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(false) };
-        for offset in (0..object.stamp.bytes).step_by(PART_BYTES) {
-            let mut part = vec![0; PART_BYTES.min((object.stamp.bytes - offset) as usize)];
+        let bytes = object.stamp.bytes.min(most_bytes);
+        for offset in (0..bytes).step_by(PART_BYTES) {
+            let mut part = vec![0; PART_BYTES.min((bytes - offset) as usize)];
             self.bucket.read_at(&object, offset, &mut part)?;
             file.write_all(&part).map_err(CorpusError::writing(path))?;
         }

@@ -101,7 +101,15 @@ impl AmazonLogin {
                 (_, Some(failure)) => failure,
                 (error, None) => {
                     let root = std::iter::successors(Some(&error as &dyn Error), |&it| it.source()).last();
-                    LoginError::BadSettings(root.unwrap_or(&error).to_string())
+                    let text = root.unwrap_or(&error).to_string();
+                    // What the program has printed may hold a secret.
+                    LoginError::BadSettings(match text.split_once(". Stderr: ") {
+                        Some((end, _)) => format!(
+                            "the profile's credential_process failed ({}); run it yourself to see why",
+                            end.rsplit("with code ").next().unwrap_or(end)
+                        ),
+                        None => text,
+                    })
                 }
             })?;
         let credential = AwsCredential {

@@ -1,0 +1,135 @@
+//! Finds dropped samples in copies that the job's manifests do not name, through the lists of their [contents].
+//! The copies of 0.3.0 and before have none, so the manifests in the user's cache are searched too.
+
+use std::{
+    ffi::OsString,
+    fs,
+    io::{self, Read, Seek},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    StagingFolder, contents,
+    erasure::{Version, version_of},
+    folder::{MIRROR_EXTENSION, entries},
+};
+use crate::{
+    Manifest,
+    manifest::{Origin, StagedCopy, StagedFile, manifest_cache, scan},
+    source::File,
+};
+
+#[derive(Default)]
+pub struct OtherCopies {
+    /// By [`contents::id_of`] the file.
+    dropped: FxHashMap<u128, Dropped>,
+    searched: FxHashMap<PathBuf, Version>,
+}
+
+struct Dropped {
+    path: Vec<u8>,
+    /// Absent if the file is read in place.
+    own_copy: Option<StagedCopy>,
+    keys: FxHashSet<Vec<u8>>,
+    /// In the file itself, each with its sample's hash. A file that is staged has one with none, for all of it.
+    ranges: Vec<(Range<u64>, Option<[u8; 32]>)>,
+}
+
+/// The name of a copy, and a sample's range in it.
+type Place = (OsString, Range<u64>);
+
+impl OtherCopies {
+    /// The sample has this `range` of the job's own copy, if the file is staged, and else of the file.
+    pub fn add(
+        &mut self,
+        file: &File,
+        own_copy: Option<StagedCopy>,
+        key: &[u8],
+        hash: [u8; 32],
+        range: Range<u64>,
+    ) {
+        let dropped = self.dropped.entry(contents::id_of(file)).or_insert_with(|| Dropped {
+            path: file.path.clone(),
+            own_copy,
+            keys: FxHashSet::default(),
+            ranges: Vec::from_iter(own_copy.map(|_| (0..file.stamp.bytes, None))),
+        });
+        if own_copy.is_some() {
+            _ = dropped.keys.insert(key.into())
+        } else {
+            dropped.ranges.push((range, Some(hash)))
+        }
+    }
+
+    /// Searches each list once. Any other path gives nothing.
+    pub fn find_listed(&mut self, list: &Path, on_progress: &dyn Fn()) -> io::Result<Vec<Place>> {
+        let Some((copy, dropped)) =
+            contents::subjects(list).and_then(|(copy, file)| Some((copy, self.dropped.get(&file)?)))
+        else {
+            return Ok(Vec::new());
+        };
+        let (name, version) = (copy.file_name().unwrap_or_default(), version_of(list)?);
+        let is_own =
+            dropped.own_copy.is_some_and(|it| StagingFolder::new(Path::new("")).path_of(&it) == name);
+        let ranges = if is_own || self.searched.get(list) == Some(&version) {
+            Vec::new()
+        } else if copy.extension().is_some_and(|it| it == MIRROR_EXTENSION) {
+            // Other corpora may well have shards of the same names and sizes.
+            let held = dropped.ranges.iter().inspect(|_| on_progress()).filter(|(range, hash)| {
+                hash.is_none_or(|hash| hash_at(&copy, range).map_or(true, |found| found == hash))
+            });
+            held.map(|(range, _)| range.clone()).collect()
+        } else {
+            contents::find(list, |it| dropped.keys.contains(&it.key(&dropped.path)))?
+        };
+        self.searched.insert(list.into(), version);
+        Ok(ranges.into_iter().map(|range| (name.into(), range)).collect())
+    }
+
+    /// Searches each manifest once.
+    pub fn find_new(&mut self, on_progress: &dyn Fn()) -> Vec<Place> {
+        let mut places = Vec::new();
+        for path in entries(&manifest_cache()).filter(|it| it.extension().is_some_and(|it| it == "manifest"))
+        {
+            on_progress();
+            if let Ok(version) = version_of(&path)
+                && self.searched.insert(path.clone(), version) != Some(version)
+                && let Ok(manifest) = Manifest::open(&path)
+            {
+                places.extend(self.search(&manifest, on_progress));
+            }
+        }
+        places
+    }
+
+    fn search(&self, manifest: &Manifest, on_progress: &dyn Fn()) -> Vec<Place> {
+        let Origin::Files(files) = manifest.origin() else {
+            return manifest.parts().iter().flat_map(|it| self.search(&it.manifest, on_progress)).collect();
+        };
+        let affected = FxHashMap::from_iter(files.staged.iter().filter_map(|StagedFile { file, copy }| {
+            let dropped = self.dropped.get(&contents::id_of(file)).filter(|it| it.own_copy != Some(*copy))?;
+            Some((&file.path[..], (copy, &dropped.keys)))
+        }));
+        if affected.is_empty() {
+            return Vec::new();
+        }
+        let anywhere = StagingFolder::new(Path::new(""));
+        // What is damaged in another job's manifest is that job's to report.
+        let samples = scan(manifest).inspect(|_| on_progress()).flatten().flatten();
+        let places = samples.filter_map(|(file, sample)| {
+            let (copy, keys) = affected.get(&file.path[..])?;
+            keys.contains(&sample.name.key(&file.path)[..])
+                .then(|| (anywhere.path_of(copy).into(), sample.offset..sample.offset + sample.size))
+        });
+        places.collect()
+    }
+}
+
+fn hash_at(path: &Path, range: &Range<u64>) -> io::Result<blake3::Hash> {
+    let mut file = fs::File::open(path)?;
+    file.seek(io::SeekFrom::Start(range.start))?;
+    Ok(blake3::Hasher::new().update_reader(file.take(range.end - range.start))?.finalize())
+}
