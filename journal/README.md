@@ -422,12 +422,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
+- [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
 - [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
+- [A peer that gave nothing was waited for again and again](bug-a-peer-was-waited-for-again-and-again.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
 - [A reboot undid a confirmed removal](bug-a-reboot-undid-a-removal.md)
 - [A relaunch needed a sound disk with room](bug-a-relaunch-needed-a-sound-disk.md)
@@ -453,6 +455,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
 - [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition forgot what its source had settled](bug-an-addition-forgot-what-its-source-had-settled.md)
 - [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
 - [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
@@ -493,6 +496,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
@@ -508,6 +512,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that had left long ago outvoted a survivor on the names](bug-outdated-machines-outvoted-a-survivor.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](bug-overlapping-indexing-lost-a-manifest.md)
 - [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
+- [Parity for one slow port filled the link](bug-parity-for-one-slow-port.md)
 - [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
@@ -530,6 +535,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
@@ -546,4 +552,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
+- [What the guards leave open](what-the-guards-leave-open.md)
 - [Which job is this?](which-job-is-this.md)

@@ -2,22 +2,17 @@
 
 import contextlib
 import gzip
-import json
 import math
 import pickle
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 import sys
 import threading
 import time
-import zlib
 from itertools import islice
 from pathlib import Path
 
-import msgpack
 import pytest
 import torch
 import torch.distributed as dist
@@ -34,12 +29,8 @@ from cluster import (
 )
 from launches import train
 from memory_bucket import bucket
-from recipes import read
 from reshuffle.torch._stream import laggards, share
 from streams import PACK, open_stream, write_documents
-from test_additions import drop, ids, rows
-from test_corpus_changes import change
-from test_corpus_lists import write
 from test_job_identity import write_later
 from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
@@ -54,66 +45,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("folder")]
 NAMED = ("--job", "mine")
 
 
-def test_no_error_quotes_a_secret_of_a_failing_credential_process(cloud, monkeypatch):  # noqa: F811
-    (trace := cloud.home / "trace").write_text("+ secret=hunter2")
-    export(monkeypatch, cloud.config(f"credential_process = cat '{trace}' >&2 && false"))
-    assert "hunter2" not in run_reshuffle("index", f"s3://{OBJECTS}").stderr
-
-
 # A direct child would inherit the peak of pytest's own process.
-PRINTS_PEAK_MEMORY = """
-import resource, subprocess, sys
-subprocess.run(sys.argv[1:])
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024)
-"""
-
-
-def test_a_huge_change_file_is_not_read_whole(site, corpus, tmp_path):
-    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
-    with (tmp_path / "manifest.change-1").open("wb") as sparse:
-        sparse.truncate(size := 512 << 20)
-    flags = ("--readers", 2, "--manifest", tmp_path / "manifest")
-    machine = site.start("a", *flags, command=["true"], prefix=[sys.executable, "-c", PRINTS_PEAK_MEMORY])
-    machine.exit_code()
-    assert int(machine.log.read_text().split()[-1]) < size
-
-
-def receive(link):
-    """A frame's version and message."""
-    with link.makefile("rb") as incoming:
-        body = incoming.read(struct.unpack("<I", incoming.read(4))[0])
-    return body[:2], msgpack.unpackb(body[2:-4])
-
-
-def test_a_master_keeps_no_guests_among_its_ended_workers(site, corpus, processes, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        processes.start("status", ["reshuffle", "status", f"127.0.0.1:{listener.getsockname()[1]}"])
-        with listener.accept()[0] as link:
-            version, _ = receive(link)
-        processes.kill("status")
-    train(site.launch("ab"), 0, corpus)
-    launch_id = json.loads((tmp_path / "a/run-0/launch.json").read_text())["id"]
-
-    def report_end(name):
-        question = {"launch": launch_id, "worker": name, "joining": None, "has_ended": True}
-        body = version + msgpack.packb({"AskLaunch": question})
-        body += struct.pack("<I", zlib.crc32(body))
-        with socket.create_connection(("127.0.0.1", site.port), PATIENCE_S) as link:
-            link.sendall(struct.pack("<I", len(body)) + body)
-            return receive(link)[1]["order"]["Launch"]
-
-    for name in ("guest0", "guest1", "guest2"):
-        place = ["--name", name, "--dir", name, "--master", f"127.0.0.1:{site.port}"]
-        processes.start(name, ["reshuffle", "worker", *place])
-        wait_until(lambda it=name: not report_end(it)["is_worker_silent"], "the guest is heard")
-        processes.kill(name)
-        wait_until(
-            lambda it=name: (
-                not any(w["name"] == it and w["connected"] for w in site.machines[0].status()["workers"])
-            ),
-            "it has gone",
-        )
-    assert report_end("nobody")["ended"] == []
 
 
 def test_no_job_runs_under_a_folder_that_anybody_may_rename(site, corpus, tmp_path):
@@ -312,54 +244,6 @@ def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_
     assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
 
 
-def test_a_mislabelled_image_can_be_dropped_and_added_to_its_right_class(up, folder):
-    write(folder, {name: name.encode() for name in ["cat/1.jpg", "cat/2.jpg", "dog/3.jpg", "dog/4.jpg"]})
-    job = up(1, "--readers", 1, "--source", f"pets={folder}")
-    drop(job, "pets/cat/2.jpg")
-    (folder / "cat/2.jpg").rename(folder / "dog/2.jpg")
-    assert "pets/dog/2.jpg" in dict(read(job, change(job, "add", f"pets={folder}")))
-
-
-def save_labels(folder, labels):
-    folder.mkdir()
-    pytest.importorskip("pandas").DataFrame({"label": labels}).to_parquet(folder / "rows.parquet")
-
-
-def test_a_source_can_grow_once_its_only_partition_with_a_word_is_deleted(up, folder):
-    save_labels(folder / "code=en", [1])
-    save_labels(folder / "code=1", [2, 3])
-    job = up(1, "--readers", 1, "--source", f"shop={folder}")
-    drop(job, "shop/code=en/rows.parquet#0")
-    shutil.rmtree(folder / "code=en")
-    save_labels(folder / "code=2", [4, 5])
-    assert len(read(job, change(job, "add", f"shop={folder}"))) == 4
-
-
-def test_a_shard_that_was_dropped_and_deleted_is_not_missing(up, folder):
-    write(folder, {f"shard-{it:05}.jsonl": rows(8 * it) for it in range(3)})
-    job = up(1, "--readers", 1, "--source", f"web={folder}")
-    drop(job, *(f"web/shard-00001.jsonl#{it}" for it in range(8)))
-    (folder / "shard-00001.jsonl").unlink()
-    write(folder, {"shard-00003.jsonl": rows(24)})
-    assert ids(job, change(job, "add", f"web={folder}")) == [*range(8), *range(16, 32)]
-
-
-def test_a_file_that_was_excluded_by_its_path_is_not_added_under_another_source(up, folder):
-    write(folder, {"web/good.jsonl": rows(0), "web/bad.jsonl": rows(100)})
-    job = up(1, "--readers", 1, "--source", f"a={folder}", "--exclude", "a/web/bad.jsonl")
-    write(folder, {"web/new.jsonl": rows(8)})
-    assert ids(job, 0) == [*range(8)]
-    assert ids(job, change(job, "add", f"b={folder}/web")) == [*range(16)]
-
-
-def test_added_integers_become_floats_where_their_source_has_those(up, folder):
-    save_labels(folder / "old", [3, None])
-    job = up(1, "--readers", 1, "--source", f"shop={folder}")
-    save_labels(folder / "new", [1, 2])
-    labels = [reshuffle.row(it)["label"] for _, it in read(job, change(job, "add", f"shop={folder}"))]
-    assert len({type(it) for it in labels if it is not None}) == 1, labels
-
-
 def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):
     write_corpus(folder, 240, 50_000)
     cluster, budget = up(6, corpus=folder), 3_000_000
@@ -387,14 +271,3 @@ def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch): 
     cloud.quota = throttle
     output_of("index", f"gs://{OBJECTS}")
     assert len(refused) == 1
-
-
-def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
-    machines = network.launch("ab", "--transport", "multicast", "--senders", 1, "--spare", 0)
-    train(machines, 0, corpus)
-    network.sh("a", "ip link set eth0 mtu 1200")
-    for epoch in (10, 20, 30):
-        time.sleep(3)
-        train(machines, epoch, corpus)
-    last = machines[0].status()["epochs"][-1]
-    assert last["repair_bytes"] < last["payload_bytes"] / 2
