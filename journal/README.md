@@ -423,8 +423,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
 - [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
+- [A maintenance page ended a launch, and other small finds in stores](bug-a-maintenance-page-ended-a-launch.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
+- [A master waited for ever for a store at a mistyped address](bug-a-mistyped-store-was-waited-for.md)
 - [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
@@ -492,6 +494,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)

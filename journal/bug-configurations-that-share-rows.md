@@ -13,6 +13,9 @@ The threshold is a hundredth for a file whose own rows all differ, and an eighth
 
 Our first try let the new field into the files' checksums, which manifests store. An existing test caught it.
 
+**Under the threshold nothing shows.** Two languages that were each rid of duplicates may still share a few rows of boilerplate, which their card means to give twice.
+Their files are byte for byte those of two configurations that overlap a little, and the card's own reader gives those rows twice as well. A notice names the configuration that is not the default.
+
 **Cost.** The refusal comes after indexing, and not before. Indexing that an earlier release left unfinished starts again.
 After a change to such a corpus, its unchanged files are read once more.
 

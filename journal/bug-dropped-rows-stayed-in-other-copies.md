@@ -10,6 +10,9 @@ Found by a tester of additions. After the promised release a dropped row could s
 So each copy and mirror now says what it holds, in a `.contents` file beside it that names its file by path and size alone. To mistake another corpus's file for it costs that job a second read. In a mirror, the sample's hash is checked first.
 `up` stays with its own folder, and deletes it when it is given `--staging`.
 
+**Machines were missed too,** the same tester found: one whose `--dir` had been emptied, one that had only run `index`, and one whose folder of 0.3.0 lacked an addition's manifest. Only a manifest in the folder had marked a former sender.
+Now any machine of a launch that has staged anything erases, and looks for the manifests in its folder, its cache and at `--manifest` once a drop is due.
+
 **A failed sync** left the zeros in the page cache, where the next try found them and wrote nothing. A tester of the record found that. The copy's pages are now dropped after such a failure.
 
 **Still open, for copies that earlier releases made.** Those are bare samples end to end, named by a hash. With no manifest nothing says which file they are of, or where a row begins.

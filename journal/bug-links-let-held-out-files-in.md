@@ -7,7 +7,7 @@
 **Cause.** Lists were sought only above the real path, and globs were matched only against the path as listed.
 
 **Fix.** Indexing also gets the path as it was typed, and looks above that. A folder behind a link is matched against `--validation` under its real path too. Both raise a doubt, so a job that has begun goes on.
-A list above a link selects no samples, since nodes index the real path and must get the same manifest. So single samples that such a list excludes still pass, which is a known issue.
+A list above a link selects no samples, since nodes index the real path and must get the same manifest. So a shard of which such a list excludes anything is refused. Naming the list's own folder as the corpus leaves those samples out (`test_what_energon_excludes_does_not_pass_though_the_list_lies_above_a_link`).
 Links to single files are not compared: a cache that stores equal files once would have sound corpora refused.
 
 **Tests.** `test_a_list_above_a_link_to_the_corpus_holds_its_files_out` and the one after it, in `tests/test_corpus_checks.py`.

@@ -227,3 +227,50 @@ def test_a_link_within_the_corpus_does_not_let_the_validation_split_into_trainin
     (folder / "latest").symlink_to("val")
     assert_refused(["index", folder, "--validation", "val"], "latest/b.jsonl", "by a link")
     indexed(folder, "--validation", "val", "--exclude", "latest")
+
+
+@pytest.mark.parametrize("excluded", ["shards/0.tar/b", "shards/0.tar"])
+def test_what_energon_excludes_does_not_pass_though_the_list_lies_above_a_link(folder, excluded):
+    splits = {"split_parts": {"train": ["shards/0.tar", "shards/1.tar"]}, "exclude": [excluded]}
+    shards = {
+        f"elsewhere/{it}.tar": tar_of({f"{stem}.txt": f"{it}{stem}".encode() for stem in "abc"})
+        for it in "01"
+    }
+    write(folder, shards | {"set/.nv-meta/split.yaml": splits})
+    (folder / "set/shards").symlink_to(folder / "elsewhere")
+    assert_refused(["index", folder / "set/shards"], "0.tar", "split.yaml")
+    assert indexed(folder / "set/shards", "--exclude", "0.tar")[0] == 3
+    assert indexed(folder / "set")[0] == (5 if excluded.endswith("b") else 3)
+
+
+def test_a_cards_comment_needs_no_space_after_a_quote(folder):
+    card = """---
+configs:
+- config_name: "défaut"# the only one
+  data_files:
+  - {split: train, path: '#a.jsonl'}# to learn from
+  - split: test
+    path: 'b.jsonl'# held out
+---"""
+    write(folder, {"README.md": card.encode(), "#a.jsonl": rows([1]), "b.jsonl": rows([2])})
+    assert_refused(["index", folder], "b.jsonl", "held out")
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "said"),
+    [
+        ("testing_list.txt", "gone.tar\rb.tar\r", "held out"),
+        (
+            "README.md",
+            "---\rconfigs:\r- config_name: default\r  data_files:\r  - {split: train, path: a.tar}\r"
+            "  - {split: test, path: b.tar}\r---\rText",
+            "held out",
+        ),
+        ("sizes.json", '{"a.tar": 1, "b.tar": 2.0}', "1 of the 2"),
+        ("sizes.json", '{"a.tar": "1", "b.tar": "2"}', "1 of the 2"),
+        ("_info.json", '// by hand\n{"splits": {"test": {"filenames": ["b.tar"]}}}', "cannot be read"),
+    ],
+)
+def test_a_list_counts_however_it_was_typed(folder, name, text, said):
+    write(folder, {f"{it}.tar": tar_of({"0.txt": it.encode()}) for it in "ab"} | {name: text.encode()})
+    assert_refused(["index", folder], name, said)

@@ -261,3 +261,27 @@ def test_zeros_that_a_disk_has_failed_to_take_are_written_again(tmp_path, folder
         assert device.image.find(gone[0][:32], 0) >= 0
         device.unwritable[block] = 0
         wait_until(lambda: device.image.find(gone[0][:32], 0) < 0, "the sample has left the device")
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_machine_that_has_only_indexed_erases_its_copies(
+    tmp_path, site, folder, job, gone, is_pinned, monkeypatch
+):
+    samples, pin = dict(read(job, 0)), ("--manifest", tmp_path / "manifest") * is_pinned
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "caches/b"))
+    assert command("index", folder, *pin).returncode == 0
+    place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "RESHUFFLE_CORPUS": folder}
+    for rank, host in enumerate("ab"):
+        site.start(
+            host, "--readers", 2, *pin, NODE_RANK=rank, XDG_CACHE_HOME=tmp_path / "caches" / host, **place
+        )
+    train(site.machines, 0, samples)
+    assert holders(tmp_path / "caches/b", gone)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "caches/a"))
+    command("corpus", f"127.0.0.1:{site.port}", *keys_to_drop(tmp_path))
+    for number in range(DROPPED):
+        del samples[f"all.tar.gz/{number}"]
+    for epoch in (1, 2):
+        train(site.machines, epoch, samples)
+    assert not holders(tmp_path / "caches", gone)
+    finish(site.machines)

@@ -546,6 +546,7 @@ def test_etcd_with_a_password(up, etcd, corpus, tmp_path, monkeypatch):
     assert "authentication failed" in reshuffle("up", *flags).stderr
 
     monkeypatch.setenv("ETCDCTL_USER", "root:hunter2")
+    monkeypatch.setenv("ETCDCTL_PASSWORD", "")
     cluster = up(2, "--etcd", etcd.url)
     check_epoch(cluster, corpus, 0)
     # A restart makes etcd forget its tokens.

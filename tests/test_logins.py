@@ -268,3 +268,10 @@ def test_an_account_that_cannot_be_used_is_named_and_does_not_matter_to_public_d
     monkeypatch.setenv("GOOGLE_SKIP_SIGNATURE", "true")
     cloud.key = ""
     assert indexed(f"gs://{OBJECTS}")[0] == len(SAMPLES)
+
+
+def test_a_redirect_to_nowhere_from_googles_token_service_is_refused(cloud, monkeypatch):
+    export(monkeypatch, cloud.log_in("gs user"))
+    cloud.quota = lambda _: (301, b"")
+    done = run_reshuffle("index", f"gs://{OBJECTS}")
+    assert (done.returncode, "gives no token" in done.stderr) == (2, True)

@@ -27,7 +27,6 @@ from memory_bucket import bucket
 from reshuffle.torch import Dataset, EpochLoader, Stream
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
-from test_bad_files import tar_of
 from test_corpus_checks import card_of
 from test_corpus_checks import rows as long_rows
 from test_corpus_lists import write
@@ -220,16 +219,6 @@ def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_
     with bucket(monkeypatch, objects, interfere=deny):
         done = run_reshuffle("index", "s3://bucket/t/day=1")
     assert (done.returncode, "table" in done.stderr) == (2, True)
-
-
-def test_a_sample_that_energon_excludes_is_left_out_though_the_list_lies_above_a_link(folder):
-    splits = {"split_parts": {"train": ["shards/0.tar"]}, "exclude": ["shards/0.tar/b"]}
-    shard = tar_of({f"{stem}.txt": stem.encode() for stem in "abc"})
-    write(folder, {"elsewhere/0.tar": shard, "set/.nv-meta/split.yaml": splits})
-    (folder / "set/shards").symlink_to(folder / "elsewhere")
-    done = run_reshuffle("index", folder / "set/shards")
-    if "split.yaml" not in done.stderr or not done.returncode:
-        assert int(done.stdout.split()[0]) == 2
 
 
 def test_slice_does_not_divide_an_epoch_with_no_figures_among_later_members(up):

@@ -903,3 +903,9 @@ def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
     job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
     assert exit_code_within(45, ["reshuffle", "master", *place, *job]) == 2
+
+
+@pytest.mark.slow
+def test_a_sender_refuses_a_corpus_at_a_mistyped_port():
+    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--master", "127.0.0.1:1"]
+    assert exit_code_within(30, ["reshuffle", "sender", "--metrics", "127.0.0.1:0", *job]) == 2

@@ -192,3 +192,18 @@ def test_google_is_asked_for_the_bytes_as_they_are_stored(store, folder):
 def test_wrong_bytes_under_the_right_headers_are_not_indexed(store):
     store.tamper = lambda status, body, headers: (status, body.replace(b"1", b"2"), headers)
     assert_refused(["index", f"{store.url}/bucket/a.jsonl"])
+
+
+@pytest.mark.parametrize("pages", [1, 4])
+def test_a_page_in_place_of_an_object_is_waited_out(monkeypatch, folder, pages):
+    def maintenance(request):
+        return (
+            unsent.pop() if unsent and request.command == "GET" and request.path.endswith("a.jsonl") else None
+        )
+
+    write(folder, {"a.jsonl": LINE})
+    with serving(folder) as server, bucket(monkeypatch, {"a.jsonl": LINE}, interfere=maintenance):
+        server.interfere = maintenance
+        for url in (f"{server.url}/a.jsonl", "s3://bucket"):
+            unsent = [(200, b"<html><body>We will be back soon</body></html>", {})] * pages
+            assert (indexed(url)[0], unsent) == (1, [])

@@ -16,7 +16,7 @@ pub fn quoted(key: &[u8]) -> String {
     text + "\""
 }
 
-/// Each line that is not empty is a bare key, or one that is [`quoted`].
+/// Each line that is not blank is a bare key, or one that is [`quoted`].
 pub fn parse_lines(text: &[u8]) -> Result<Vec<Vec<u8>>> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     let lines = text.split(|&byte| byte == b'\n').map(|line| line.strip_suffix(b"\r").unwrap_or(line));
@@ -24,7 +24,7 @@ pub fn parse_lines(text: &[u8]) -> Result<Vec<Vec<u8>>> {
         [b'"', ..] => unquoted(line).with_context(|| format!("line {number} is no JSON string; correct it")),
         _ => Ok(line.into()),
     };
-    (1..).zip(lines).filter(|(_, line)| !line.is_empty()).map(key).collect()
+    (1..).zip(lines).filter(|(_, line)| !line.trim_ascii().is_empty()).map(key).collect()
 }
 
 fn unquoted(line: &[u8]) -> Option<Vec<u8>> {
@@ -71,5 +71,6 @@ mod tests {
         let text = format!("x.jsonl#7\r\n\n{}\n", quoted(odd));
         assert_eq!(parse_lines(text.as_bytes()).unwrap(), [b"x.jsonl#7", odd]);
         assert!(parse_lines(b"a\n\"b").unwrap_err().to_string().starts_with("line 2"));
+        assert_eq!(parse_lines(b"a \n \t\n").unwrap(), [b"a "]);
     }
 }

@@ -151,7 +151,9 @@ impl Launch {
         let masters = flag("--master", start.master_list());
         let launch = flag("--launch", start.launch.to_string());
         let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
-        let may_have_staged = kept.is_ok() && !start.roles.has(NodeKind::Sender);
+        let roots = self.corpus().staging_root.into_iter().chain([reshuffle_corpus::default_staging_root()]);
+        let has_copies = roots.flat_map(std::fs::read_dir).flatten().next().is_some();
+        let may_have_staged = (kept.is_ok() || has_copies) && !start.roles.has(NodeKind::Sender);
         let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
         let corpus =
             [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
@@ -194,7 +196,10 @@ impl Launch {
         }
         let mut worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
         if may_have_staged && args.job.grid.key().is_some() {
-            worker.extend(flag("--erase-by", path_text(&folder.manifest())?));
+            let own = [folder.manifest(), self.corpus().default_manifest_path()].map(ManifestPlace::Path);
+            for place in own.iter().chain(&args.manifest) {
+                worker.extend(flag("--erase-by", place.absolute()?.to_string()));
+            }
             if let Some(root) = self.corpus().staging_root {
                 worker.extend(flag("--erase-under", path_text(&std::path::absolute(root)?)?));
             }

@@ -31,6 +31,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(60);
 struct Task {
     /// Rises with each task.
     number: u64,
+    corpus: [u8; 32],
     serial: u64,
     removals: Vec<Removal>,
     /// Each with its number of training samples.
@@ -44,9 +45,10 @@ struct Progress {
     moved_at: Option<Instant>,
 }
 
+/// `open` gives the manifests of the job with this corpus, once something is to be erased.
 /// `beforehand` is told all the samples, sorted, before any new one is overwritten.
 pub fn start(
-    manifests: JobManifests,
+    open: impl Fn([u8; 32]) -> Option<Arc<JobManifests>> + Send + 'static,
     staging_root: Option<PathBuf>,
     beforehand: impl Fn(&[SampleId]) + Send + 'static,
 ) -> Eraser {
@@ -55,22 +57,25 @@ pub fn start(
     // `reshuffle index` stages in the cache, whatever the job is given.
     let mut roots = Vec::from_iter(staging_root.into_iter().chain([default_staging_root()]));
     roots.dedup();
-    let digest = manifests.first().digest();
-    let sweeper = Sweeper { manifests, roots, progress: progress.clone(), beforehand: Box::new(beforehand) };
+    let sweeper = Sweeper { roots, progress: progress.clone(), beforehand: Box::new(beforehand) };
     let ((tell, tasks), span) = (mpsc::channel(), tracing::Span::current());
-    thread::spawn(move || span.in_scope(|| sweeper.run(&tasks)));
+    thread::spawn(move || span.in_scope(|| sweeper.run(&tasks, open)));
     let last = RefCell::new((0, None));
     Box::new(move |spec: &JobSpec, serial| {
-        if spec.corpus != digest {
-            return ErasureReport { serial, problem: None };
-        }
         let (due, (number, told)) = (|| removals_due_by(spec, serial), &mut *last.borrow_mut());
-        let outline = Some((serial, Vec::from_iter(due().map(|it| (it.after_serial, it.samples.len())))));
+        let outline =
+            Some((spec.corpus, serial, Vec::from_iter(due().map(|it| (it.after_serial, it.samples.len())))));
         if *told != outline {
             (*number, *told) = (*number + 1, outline);
             let added = spec.grid.iter().flat_map(|grid| grid.added());
             let additions = added.map(|(source, it)| (source.samples, it.clone())).collect();
-            _ = tell.send(Task { number: *number, serial, removals: due().cloned().collect(), additions });
+            _ = tell.send(Task {
+                number: *number,
+                corpus: spec.corpus,
+                serial,
+                removals: due().cloned().collect(),
+                additions,
+            });
         }
         let progress = progress.lock().expect("no holder panics");
         if progress.moved_at.is_some_and(|at| at.elapsed() >= STUCK_AFTER) {
@@ -87,28 +92,37 @@ pub fn start(
 type Beforehand = Box<dyn Fn(&[SampleId]) + Send>;
 
 struct Sweeper {
-    manifests: JobManifests,
     roots: Vec<PathBuf>,
     progress: Arc<Mutex<Progress>>,
     beforehand: Beforehand,
 }
 
 impl Sweeper {
-    fn run(self, tasks: &Receiver<Task>) {
+    fn run(self, tasks: &Receiver<Task>, open: impl Fn([u8; 32]) -> Option<Arc<JobManifests>>) {
         let Ok(mut task) = tasks.recv() else { return };
         let (mut erasure, mut added, mut located) = (Erasure::default(), Vec::<Manifest>::new(), None);
+        let (mut manifests, mut begun) = (None::<Arc<JobManifests>>, 0);
         loop {
             self.note_progress();
-            // A source whose manifest is not here yet has not been staged here by this job.
-            for (_, addition) in &task.additions {
-                if !added.iter().any(|it| it.digest() == addition.digest) {
-                    added.extend(self.manifests.on_this_machine(addition).inspect(|_| located = None));
-                }
+            let is_new = std::mem::replace(&mut begun, task.number) != task.number;
+            if is_new && manifests.as_ref().is_none_or(|it| it.first().digest() != task.corpus) {
+                (manifests, located) = (open(task.corpus), None);
             }
             let mut errors = Vec::new();
-            if located.as_ref() != Some(&task.removals) {
-                errors.extend(self.locate(&task, &added, &mut erasure));
-                located = errors.is_empty().then(|| task.removals.clone());
+            if let Some(manifests) = &manifests {
+                // A source whose manifest is not to be had yet has not been staged here by this job.
+                for (_, addition) in &task.additions {
+                    if !added.iter().any(|it| it.digest() == addition.digest) {
+                        let found = manifests
+                            .on_this_machine(addition)
+                            .or_else(|| is_new.then(|| manifests.kept(addition))?);
+                        added.extend(found.inspect(|_| located = None));
+                    }
+                }
+                if located.as_ref() != Some(&task.removals) {
+                    errors.extend(self.locate(&task, manifests.first(), &added, &mut erasure));
+                    located = errors.is_empty().then(|| task.removals.clone());
+                }
             }
             let began = Instant::now();
             errors.extend(erasure.sweep(&self.roots, &|| self.note_progress()));
@@ -123,12 +137,17 @@ impl Sweeper {
     }
 
     /// Tells the erasure of every sample that it can. Returns the first error.
-    fn locate(&self, task: &Task, added: &[Manifest], erasure: &mut Erasure) -> Option<CorpusError> {
+    fn locate(
+        &self,
+        task: &Task,
+        first: &Manifest,
+        added: &[Manifest],
+        erasure: &mut Erasure,
+    ) -> Option<CorpusError> {
         let mut dropped = Vec::from_iter(task.removals.iter().flat_map(|it| it.samples.iter().copied()));
         dropped.sort_unstable();
         (self.beforehand)(&dropped);
         erasure.clear();
-        let first = self.manifests.first();
         let of = |addition: &Addition| added.iter().find(|it| it.digest() == addition.digest);
         let sources = task.additions.iter().map(|(samples, addition)| (*samples, of(addition)));
         let (mut first_id, mut rest, mut error) = (0, &dropped[..], None);

@@ -65,9 +65,8 @@ impl JobManifests {
 
     fn find(&self, spec: &JobSpec, name: &str, corpus: &CorpusSpec, addition: &Addition) -> Result<Manifest> {
         let is_wanted = |manifest: &Manifest| manifest.digest() == addition.digest;
-        let kept = || self.places_of(addition.digest).flat_map(|it| it.open_existing()).find(is_wanted);
         let cached = Manifest::open(&cached_path(corpus, addition.digest)).ok().filter(is_wanted);
-        if let Some(found) = cached.or_else(kept) {
+        if let Some(found) = cached.or_else(|| self.kept(addition)) {
             return Ok(found);
         }
         let inherited = &corpus.selection.validation | &corpus.selection.train_on;
@@ -98,6 +97,13 @@ impl JobManifests {
             }
         }
         Ok(())
+    }
+
+    /// An added source's manifest, if it lies beside the first.
+    pub fn kept(&self, addition: &Addition) -> Option<Manifest> {
+        self.places_of(addition.digest)
+            .flat_map(|it| it.open_existing())
+            .find(|it| it.digest() == addition.digest)
     }
 
     /// An added source's manifest, if that takes neither a store nor indexing.

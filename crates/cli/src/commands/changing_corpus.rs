@@ -65,7 +65,9 @@ impl ChangingCorpus {
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let of_the_eraser = JobManifests::new(manifests.first().clone(), None, manifests.pinned().cloned());
         let corpus = shared.clone();
-        let eraser = eraser::start(of_the_eraser, staging_root.clone(), move |erased| {
+        let of_the_eraser = Arc::new(of_the_eraser);
+        let open = move |digest| Some(of_the_eraser.clone()).filter(|it| it.first().digest() == digest);
+        let eraser = eraser::start(open, staging_root.clone(), move |erased| {
             corpus.update(|state| state.erased = erased.into());
             corpus.state().tell_the_corpus_of_drops();
         });

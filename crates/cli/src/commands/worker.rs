@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::Manifest;
 use reshuffle_folder::no_follow;
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
@@ -17,6 +16,7 @@ use reshuffle_program::{
     flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
     job_corpus::JobManifests,
+    pinning::ManifestPlace,
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{
@@ -59,10 +59,10 @@ pub struct Args {
     /// That launch has started this worker before. `reshuffle run` gives this
     #[arg(long, requires = "launch", hide = true)]
     rejoins: bool,
-    /// Erase dropped samples from what an earlier sender on this machine has staged by this manifest. `reshuffle run`
-    /// gives this
-    #[arg(long, value_name = "PATH", hide = true)]
-    erase_by: Option<PathBuf>,
+    /// Erase dropped samples from what this machine has staged, by the first of these manifests that is the job's.
+    /// Those of additions may also lie beside the last. `reshuffle run` gives this
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]
+    erase_by: Vec<ManifestPlace>,
     /// That sender's --staging. `reshuffle run` gives this
     #[arg(long, value_name = "DIR", requires = "erase_by", hide = true)]
     erase_under: Option<PathBuf>,
@@ -162,16 +162,18 @@ pub fn run(args: Args) -> Result<()> {
     check_name(&config, record_from)?;
     let mut worker =
         Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
-    match args.erase_by.as_deref().map(Manifest::open) {
-        Some(Ok(manifest)) => worker.erase_staged_copies(eraser::start(
-            JobManifests::new(manifest, None, None),
-            args.erase_under,
-            |_| (),
-        )),
-        Some(Err(error)) => {
-            tracing::warn!("dropped samples will stay in this machine's staging folder: {error}")
-        }
-        None => {}
+    if !args.erase_by.is_empty() {
+        let places = args.erase_by;
+        let open = move |digest| {
+            let first = places.iter().flat_map(ManifestPlace::open_existing).find(|it| it.digest() == digest);
+            if first.is_none() {
+                tracing::warn!(
+                    "this machine lacks the job's manifest, so dropped samples stay in whatever it has staged"
+                );
+            }
+            Some(JobManifests::new(first?, None, places.last().cloned()).into())
+        };
+        worker.erase_staged_copies(eraser::start(open, args.erase_under, |_| ()));
     }
     node::serve(network, &mut Watched::new(worker, watched))
 }

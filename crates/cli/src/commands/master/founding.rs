@@ -98,7 +98,8 @@ impl Indexer {
 
     /// Why the last attempt failed, unless that was an outage which may pass.
     pub fn failure(&self) -> Option<&CorpusError> {
-        self.error.as_ref().filter(|error| !error.is_transient())
+        let may_be_mistyped = || self.corpus.as_ref().is_some_and(GivenCorpus::is_unheard_of);
+        self.error.as_ref().filter(|error| !error.is_transient() || may_be_mistyped())
     }
 
     fn after(&mut self, began: Instant, outcome: Result<Settings, CorpusError>) -> State {

@@ -193,6 +193,10 @@ impl GivenCorpus {
         Ok(())
     }
 
+    pub fn is_unheard_of(&self) -> bool {
+        self.corpus.location.is_unheard_of()
+    }
+
     fn may_give(&self, job: &JobSpec) -> bool {
         if Manifest::open(&self.manifest_path).is_ok_and(|manifest| manifest.digest() == job.corpus) {
             return true;

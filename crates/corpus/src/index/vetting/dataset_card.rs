@@ -72,7 +72,11 @@ impl<'de> Visitor<'de> for Header {
 /// The header, and whether it has an end.
 fn header(readme: &str) -> Option<(&str, bool)> {
     let rest = readme.trim_start().strip_prefix("---")?;
-    Some(rest.split_once("\n---").map_or((rest, false), |(header, _)| (header, true)))
+    Some(
+        rest.split_once("\n---")
+            .or(rest.split_once("\r---"))
+            .map_or((rest, false), |(header, _)| (header, true)),
+    )
 }
 
 /// Whether the README's header names files, even if it cannot be parsed.

@@ -176,7 +176,12 @@ impl FileList {
         };
         let (mut names, mut counts) = (Vec::new(), Vec::new());
         let mut add = |name: String, role, count: &Value| {
-            counts.extend(count.as_u64().map(|count| (name.trim_start_matches("./").into(), count)));
+            // pandas writes 3.0 in a column with gaps, and a shell script "3".
+            let count = count
+                .as_f64()
+                .or_else(|| count.as_str()?.trim().parse().ok())
+                .filter(|it| *it >= 0.0 && it.fract() == 0.0);
+            counts.extend(count.map(|count| (name.trim_start_matches("./").into(), count as u64)));
             names.push((name, role));
         };
         match serde_json::from_slice(json).ok()? {
@@ -206,7 +211,7 @@ impl FileList {
     pub fn of_held_out((name, text): &Document) -> Self {
         let split = Role::HeldOut(name.trim_end_matches("_list.txt").into());
         let paths: FxHashSet<_> = String::from_utf8_lossy(text)
-            .lines()
+            .split(['\n', '\r'])
             .map(|it| it.trim().trim_start_matches("./").to_owned())
             .collect();
         let role = move |path: &str| Some(if paths.contains(path) { split.clone() } else { Role::Training });

@@ -73,9 +73,13 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
 /// The user has chosen a part of what such a list covers, so only what it holds out, excludes or repeats counts.
 fn apply_outer<'a>(corpus: &'a Vetting, list: &OuterList) -> Result<Option<Applied<'a>>, CorpusError> {
     let applied = apply(corpus, &*list.source, list.kind, b"", &list.way_down, vec![&list.file])?;
-    Ok(applied.map(|Applied { record, is_damaged, mut shards, configs, exclusions, .. }| {
+    Ok(applied.map(|Applied { record, is_damaged, mut shards, configs, mut exclusions, .. }| {
         shards.retain(|(_, role)| role.as_ref().is_some_and(|role| *role != Role::Training));
-        let exclusions = if list.is_above_link { Default::default() } else { exclusions };
+        if list.is_above_link {
+            let reason = Role::LeftOut("is reached by a link, and has samples that are excluded by".into());
+            let affected = mem::take(&mut exclusions).into_keys().filter_map(|path| corpus.file(&path));
+            shards.extend(affected.map(|file| (file, Some(reason.clone()))));
+        }
         Applied { record, is_damaged, shards, configs, exclusions, ..Applied::default() }
     }))
 }
@@ -201,7 +205,11 @@ fn is_web(source: &dyn Source) -> bool {
 fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
     let text = String::from_utf8_lossy(text);
     let has_any = |words: &[&str]| words.iter().any(|word| text.contains(word));
-    let is_json_with = |words| text.trim_start().starts_with('{') && has_any(words);
+    let is_json_with = |words| {
+        !text.trim_start().starts_with(['<', '['])
+            && text.lines().any(|it| it.trim_start().starts_with('{'))
+            && has_any(words)
+    };
     match kind {
         Sidecar::EnergonSplits | Sidecar::EnergonCounts => {
             !is_web(source) || has_any(&["split_parts", "exclude:", "shard_counts"])

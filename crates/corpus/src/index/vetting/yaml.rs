@@ -3,6 +3,9 @@
 use serde::de::DeserializeOwned;
 use serde_saphyr::{Budget, DuplicateKeyPolicy, NonFiniteFloatPolicy, Options};
 
+/// PyYAML needs no space between a quote or a bracket and a comment. Here each such comment takes another pass.
+const MAX_CLOSE_COMMENTS: usize = 100;
+
 /// The limits on a text's length are lifted, since it is in memory already. Those on its depth and on what its aliases
 /// expand to stay.
 pub fn read<T: DeserializeOwned>(text: &[u8]) -> Option<T> {
@@ -21,5 +24,19 @@ pub fn read<T: DeserializeOwned>(text: &[u8]) -> Option<T> {
     options.budget = Some(budget);
     options.duplicate_keys = DuplicateKeyPolicy::LastWins;
     options.non_finite_float_policy = NonFiniteFloatPolicy::PassThrough;
-    serde_saphyr::from_str_with_options(&String::from_utf8_lossy(text), options).ok()
+    let mut text = String::from_utf8_lossy(text);
+    for _ in 0..=MAX_CLOSE_COMMENTS {
+        let place = match serde_saphyr::from_str_with_options(&text, options.clone()) {
+            Ok(value) => return Some(value),
+            Err(error) => error.location()?,
+        };
+        let line: usize =
+            text.split_inclusive('\n').take(place.line().checked_sub(1)? as usize).map(str::len).sum();
+        let (column, _) = text[line..]
+            .char_indices()
+            .nth(place.column().checked_sub(1)? as usize)
+            .filter(|it| it.1 == '#')?;
+        text.to_mut().insert(line + column, ' ');
+    }
+    None
 }

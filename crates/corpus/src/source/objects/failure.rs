@@ -46,6 +46,8 @@ pub struct Failure {
     pub cause: String,
     /// object_store does not ask again if a listing breaks off, or the text of an error, whose status is then lost.
     pub is_cut_short: bool,
+    /// A request for a range was answered with status 200.
+    pub is_whole: bool,
     is_network: bool,
     is_bad_key: bool,
     /// Why the request had no credentials, and so was never made.
@@ -80,6 +82,8 @@ impl From<object_store::Error> for Failure {
             status: status.filter(|_| login.is_none()),
             cause: printable(login.as_ref().map_or(cause, LoginError::to_string).as_bytes()),
             is_cut_short: error.to_string().contains("response body"),
+            is_whole: root.starts_with("Range request not supported")
+                || root.starts_with("Received non-partial"),
             is_network: chain.iter().any(|error| error.is::<HttpError>()),
             is_bad_key: matches!(error, object_store::Error::InvalidPath { .. }),
             login,
@@ -88,6 +92,10 @@ impl From<object_store::Error> for Failure {
 }
 
 impl Failure {
+    pub fn into_outage(self, cause: &str) -> Self {
+        Self { cause: cause.into(), is_network: true, ..self }
+    }
+
     pub fn is_throttling(&self) -> bool {
         matches!(self.any_status(), Some(429 | 503))
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{failure::Failure, login::Login};
-use crate::{ObjectUrl, source::Patience};
+use crate::{Location, ObjectUrl, source::Patience};
 
 pub const CUT_SHORT_ATTEMPTS: u32 = 3;
 pub const CUT_SHORT_PAUSE: Duration = Duration::from_millis(100);
@@ -22,6 +22,21 @@ const LOGIN_RETRIES_WITHIN: Duration = Duration::from_secs(60);
 
 /// The services that have answered this process, through any of its clients.
 static HAVE_ANSWERED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+fn service_of(url: &ObjectUrl) -> String {
+    if url.store.is_web() { url.base() } else { format!("{:?}", url.store) }
+}
+
+impl Location {
+    /// Whether it is in a store that has never answered this process, and whose address may be mistyped.
+    pub fn is_unheard_of(&self) -> bool {
+        match self {
+            Self::Objects(url) => !HAVE_ANSWERED.lock().unwrap().contains(&service_of(url)),
+            Self::Mixture(sources) => sources.iter().any(|it| it.location.is_unheard_of()),
+            _ => false,
+        }
+    }
+}
 
 pub struct Retrier {
     /// A web server's address, or a cloud's name: the environment gives all of a cloud's buckets one address.
@@ -37,8 +52,14 @@ pub struct Retrier {
 
 impl Retrier {
     pub fn new(url: &ObjectUrl, patience: Patience, login: Option<Arc<dyn Login>>) -> Self {
-        let service = if url.store.is_web() { url.base() } else { format!("{:?}", url.store) };
-        Self { service, name: url.to_string(), patience, login, served: 0.into(), warned_at: None.into() }
+        Self {
+            service: service_of(url),
+            name: url.to_string(),
+            patience,
+            login,
+            served: 0.into(),
+            warned_at: None.into(),
+        }
     }
 
     fn note_an_answer(&self) {

@@ -57,6 +57,8 @@ pub struct Objects {
     only: Option<Arc<[String]>>,
     /// One that the store has been seen to serve.
     known_object: Arc<OnceLock<Path>>,
+    /// Its one file need not exist, and a site may have a page for every path.
+    is_companion: bool,
 }
 
 impl Objects {
@@ -82,6 +84,7 @@ impl Objects {
             root,
             only: only.map(Arc::from),
             known_object: Arc::default(),
+            is_companion: false,
         })
     }
 
@@ -335,7 +338,22 @@ impl Objects {
         let mut attempt = 1;
         loop {
             let began = Instant::now();
-            let reply = self.get(&self.object(&file.path)?, &options).await.map_err(failed)?;
+            let object = self.object(&file.path)?;
+            let reply = match self.get(&object, &options).await {
+                Err(failure) if failure.is_whole && self.has_a_stand_in(&object, file).await => {
+                    let failure = failure.into_outage("a page comes in place of a file");
+                    if self.retrier.waits_out(&failure).await {
+                        continue;
+                    }
+                    return Err(failed(failure));
+                }
+                // The page may just have gone.
+                Err(failure) if failure.is_whole && attempt == 1 => {
+                    attempt += 1;
+                    continue;
+                }
+                reply => reply.map_err(failed)?,
+            };
             // Not every store honours If-Match.
             if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
                 return Err(self.changed(&file.path, Change::Modified));
@@ -358,6 +376,18 @@ impl Objects {
                 Err(failure) => return Err(failed(failure)),
             }
         }
+    }
+
+    /// Whether something else is served under a file's name, such as a page about maintenance. A server that merely
+    /// lacks ranges gives the file itself.
+    async fn has_a_stand_in(&self, object: &Path, file: &File) -> bool {
+        let size = async {
+            match self.client.objects.get(object).await {
+                Ok(reply) => Some(reply.meta.size),
+                Err(_) => Some(self.client.objects.head(object).await.ok()?.size),
+            }
+        };
+        !self.is_companion && size.await != Some(file.stamp.bytes)
     }
 
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
@@ -456,7 +486,11 @@ impl Source for Objects {
     }
 
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
-        let source = Self { only: Some([String::from_utf8_lossy(path).into_owned()].into()), ..self.clone() };
+        let source = Self {
+            only: Some([String::from_utf8_lossy(path).into_owned()].into()),
+            is_companion: true,
+            ..self.clone()
+        };
         match block_on(source.look_for(path)) {
             Ok(Some(file)) => Ok(Some((Box::new(source), file))),
             Err(error) if error.is_transient() => Err(error),

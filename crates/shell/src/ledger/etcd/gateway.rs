@@ -67,7 +67,7 @@ impl Gateway {
         // weighs that (see docs/standby-masters.md); journal/bug-secrets-in-the-clear.md has when they mean
         // TLS.
         let login = env::var("ETCDCTL_USER").ok().map(|user| {
-            let apart = env::var("ETCDCTL_PASSWORD").ok();
+            let apart = env::var("ETCDCTL_PASSWORD").ok().filter(|it| !it.is_empty());
             let both = apart.as_deref().map(|password| (&*user, password)).or(user.split_once(':'));
             let (name, password) = both.unwrap_or((&user, ""));
             json!({ "name": name, "password": password })

@@ -2,11 +2,13 @@
 //! machine's own. The library renews them in the background.
 
 use std::{
+    panic::AssertUnwindSafe,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use async_trait::async_trait;
+use futures_util::FutureExt;
 use google_cloud_auth::{
     build_errors,
     credentials::{AccessTokenCredentials, Builder},
@@ -67,7 +69,15 @@ impl CredentialProvider for GoogleLogin {
             return Err(LoginError::Status(pause.status).into());
         }
         let Held { account, loaded_at } = self.held()?;
-        let outcome = tokio::time::timeout_at(deadline, account.access_token()).await;
+        // The library panics on a reply that is neither a success nor an error, such as a redirect to nowhere.
+        let asking = AssertUnwindSafe(tokio::time::timeout_at(deadline, account.access_token()));
+        let Ok(outcome) = asking.catch_unwind().await else {
+            *self.held.lock().unwrap() = None;
+            return Err(LoginError::BadSettings(
+                "the service that hands out credentials gives no token".into(),
+            )
+            .into());
+        };
         *pause = outcome.as_ref().ok().and_then(|it| Pause::after(it.as_ref().err()?, pause.as_ref()));
         if let Some(pause) = &*pause {
             *self.held.lock().unwrap() = None;
