@@ -404,6 +404,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
+- [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
@@ -421,8 +422,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
+- [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
+- [A maintenance page ended a launch, and other small finds in stores](bug-a-maintenance-page-ended-a-launch.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
+- [A master waited for ever for a store at a mistyped address](bug-a-mistyped-store-was-waited-for.md)
 - [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
@@ -453,6 +457,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
 - [An addition doubled files, and brought dropped ones back](bug-an-addition-doubled-files.md)
+- [An addition forgot what its source had settled](bug-an-addition-forgot-what-its-source-had-settled.md)
 - [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
 - [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
@@ -489,10 +494,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
+- [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
+- [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
@@ -531,6 +538,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
@@ -547,4 +555,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
+- [What the guards leave open](what-the-guards-leave-open.md)
 - [Which job is this?](which-job-is-this.md)

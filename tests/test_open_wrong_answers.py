@@ -27,8 +27,6 @@ from memory_bucket import bucket
 from reshuffle.torch import Dataset, EpochLoader, Stream
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
-from test_additions import ids, rows, samples
-from test_bad_files import tar_of
 from test_corpus_checks import card_of
 from test_corpus_checks import rows as long_rows
 from test_corpus_lists import write
@@ -205,22 +203,6 @@ def test_a_drop_inside_a_merged_item_that_pack_has_cut_repeats_no_token(up, tmp_
         assert set(chain(*trained)) & set(chain(*following)) == set()
 
 
-def test_corpus_add_leaves_out_a_renamed_copy_of_a_loose_file(up, folder):
-    corpus = write_corpus(folder, 8)
-    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
-    shutil.copy(folder / "class0/0.bin", folder / "class0/renamed.bin")
-    run_reshuffle("corpus", job.run, "add", f"web={folder}")
-    assert samples(job, 3).count(corpus["class0/0.bin"]) == 1
-
-
-def test_corpus_add_leaves_out_rows_that_were_rewritten_into_other_shards(up, folder):
-    write(folder, {"a.jsonl": rows(0), "b.jsonl": rows(8)})
-    (job := up(1, "--readers", 1, "--source", f"web={folder}")).epoch(0)
-    write(folder, {"merged.jsonl": rows(0, 16)})
-    run_reshuffle("corpus", job.run, "add", f"web={folder}")
-    assert ids(job, 3) == [*range(16)]
-
-
 def test_configurations_that_share_a_few_rows_are_refused(folder):
     files = {"default.jsonl": long_rows(range(2000)), "more.jsonl": long_rows(range(1990, 4000))}
     write(folder, files | card_of("default", "more"))
@@ -237,16 +219,6 @@ def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_
     with bucket(monkeypatch, objects, interfere=deny):
         done = run_reshuffle("index", "s3://bucket/t/day=1")
     assert (done.returncode, "table" in done.stderr) == (2, True)
-
-
-def test_a_sample_that_energon_excludes_is_left_out_though_the_list_lies_above_a_link(folder):
-    splits = {"split_parts": {"train": ["shards/0.tar"]}, "exclude": ["shards/0.tar/b"]}
-    shard = tar_of({f"{stem}.txt": stem.encode() for stem in "abc"})
-    write(folder, {"elsewhere/0.tar": shard, "set/.nv-meta/split.yaml": splits})
-    (folder / "set/shards").symlink_to(folder / "elsewhere")
-    done = run_reshuffle("index", folder / "set/shards")
-    if "split.yaml" not in done.stderr or not done.returncode:
-        assert int(done.stdout.split()[0]) == 2
 
 
 def test_slice_does_not_divide_an_epoch_with_no_figures_among_later_members(up):

@@ -15,7 +15,9 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     corpus::CorpusSpec,
-    host, indexing, logging,
+    host, indexing,
+    kept_changes::COPY_MARK,
+    logging,
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::ledger::{
@@ -56,17 +58,34 @@ impl RunFolder {
             }
             ClaimError::Unusable(error) => unusable(error),
         })?;
-        Ok(Self { path: path.canonicalize().map_err(unusable)?, handle: lock })
+        let folder = Self { path: path.canonicalize().map_err(unusable)?, handle: lock };
+        if let Some(original) = folder.recorded_owner().filter(|it| folder.has_a_twin_at(it.path.as_ref())) {
+            folder.save(COPY_MARK, &original.path)?;
+        }
+        Ok(folder)
+    }
+
+    fn has_a_twin_at(&self, place: &Path) -> bool {
+        let job_in = |run| Self::masters_records_in(run).next().map(|record| record.spec.id());
+        matches!(self.handle.is_at(place), Ok(false))
+            && job_in(place).is_some_and(|job| Some(job) == job_in(&self.path))
     }
 
     /// Says where `corpus` is staged: in the job's own folder, unless `reshuffle index` has done that work in
-    /// the user's cache.
+    /// the user's cache first. A folder that the job leaves for `--staging` goes, since no drop would reach it.
     pub fn with_staging(&self, corpus: &CorpusSpec) -> CorpusSpec {
         let in_cache = corpus.staged_by_default_in(default_staging_root());
-        if in_cache.staging_path().exists() {
+        let own = self.path.join("staged");
+        let is_elsewhere = |root: &PathBuf| {
+            !root.ancestors().flat_map(fs::canonicalize).any(|it| it.starts_with(&self.path))
+        };
+        if corpus.staging_root.as_ref().is_some_and(is_elsewhere) {
+            _ = fs::remove_dir_all(&own);
+        }
+        if in_cache.staging_path().exists() && !own.exists() {
             in_cache
         } else {
-            corpus.staged_by_default_in(self.path.join("staged"))
+            corpus.staged_by_default_in(own)
         }
     }
 
@@ -137,8 +156,12 @@ impl RunFolder {
     }
 
     pub fn masters_records(&self) -> impl Iterator<Item = Decisions> {
+        Self::masters_records_in(&self.path)
+    }
+
+    fn masters_records_in(run: &Path) -> impl Iterator<Item = Decisions> {
         let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
-        Self::master_dirs(&self.path).into_iter().filter_map(record_in)
+        Self::master_dirs(run).into_iter().filter_map(record_in)
     }
 
     fn build_or_check(
@@ -230,6 +253,9 @@ impl RunFolder {
                         etcd.latest_at(&original.path, is_related)?.copy_record_to(&name)
                     })
                     .map_err(unreachable)?;
+                }
+                if original.path != us.path {
+                    self.save(COPY_MARK, &original.path)?;
                 }
                 logging::notice(&format!(
                     "{} is a copy of {}, and goes on as a job of its own",
