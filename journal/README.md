@@ -497,6 +497,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
 - [A sender at localhost listened everywhere](bug-localhost-listened-everywhere.md)
+- [Long keys took the spare of short rows](bug-long-keys-took-the-spare.md)
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
@@ -519,10 +520,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
+- [A repeated source crossed the link many times](bug-repeats-crossed-the-link-many-times.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [`--replace` stopped a launch, and was then refused](bug-replace-stopped-a-launch-for-nothing.md)
 - [Resumes that lay just beside the fixed ones](bug-resumes-beside-the-fixed-ones.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
+- [Rounds that fitted neither the disk nor the reads](bug-rounds-that-did-not-fit.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
@@ -534,6 +537,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The batch script deleted its credentials under a preempted job](bug-the-batch-script-deleted-its-credentials.md)
 - [The check of memory ignored weights](bug-the-check-of-memory-ignored-weights.md)
 - [The eraser deleted files of the user's](bug-the-eraser-deleted-a-users-files.md)
+- [The grid's forecast was off in three ways](bug-the-grids-forecast.md)
 - [The guide said that compression never changes slices](bug-the-guide-on-gzipped-shards.md)
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)

@@ -362,3 +362,8 @@ def test_plan_holds_under_the_grid(job):
     _, *later = ask(f"bench {job} --epochs 7")["epochs"]
     sent = sum(epoch["link_bytes"] for epoch in later) / 6
     assert ask(f"plan {job} --epochs 6")["link_bytes"] == pytest.approx(sent, rel=0.05)
+
+
+def test_plan_holds_for_the_first_epoch_of_a_repeated_source():
+    job = "--workers 8 --readers 16 --source a=synthetic:samples=2000,size=8000 --repeat a=3 --spare 0.5"
+    assert ask(f"plan {job}")["first_epoch"]["payload_bytes"] == pytest.approx(2000 * 8000, rel=0.02)

@@ -199,3 +199,26 @@ def passes_with_shuffled_reads(cluster, corpus):
 def test_reads_in_a_shuffled_order_cost_one_pass(up, tmp_path):
     corpus = write_corpus(tmp_path / "few", samples=800, sample_bytes=8000)
     assert passes_with_shuffled_reads(up(2, *SMALL_DISKS, corpus=tmp_path / "few"), corpus) < 2 * 1.05
+
+
+def up_with_a_repeated_source(up, tmp_path, *flags):
+    corpus, sources = {}, []
+    for name, samples in [("web", 80), ("books", 240)]:
+        corpus |= {f"{name}/{key}": it for key, it in write_corpus(tmp_path / name, samples, 20_000).items()}
+        sources += ["--source", f"{name}={tmp_path / name}"]
+    return up(4, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_the_rest_of_an_epoch_sends_a_repeated_source_once(up, tmp_path, transport):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport)
+    for part in cluster.epoch(3, from_step=10, members=cluster.workers).values():
+        assert read(part) == planned(cluster, corpus, part)[2 * 10 :]
+    assert passes(cluster, corpus, range(3, 4))[0] < 1.05
+    train(cluster, corpus, range(4, 5))
+
+
+def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "20Mbit")
+    train(cluster, corpus, range(2), early_start=True)
+    assert passes(cluster, corpus, range(1))[0] < 1.05

@@ -1,19 +1,18 @@
-"""The rest of an epoch of a mixture costs several passes over the corpus, with no warning.
+"""With an early start, the rest of an epoch of a mixture costs several passes, with no warning.
 
 Promise: docs/promises-in-detail.md: "Any epoch costs at most 1.05 passes over the corpus from the moment
-it is asked for", and where a jump or the first epoch will cost more, "`plan`, `up`, `run` and the master
-say how much".
+it is asked for".
 
 Seen: with no fault, 8 workers behind a relay, and two sources of which the larger has --repeat 4. On empty
-disks, as after a requeue, trainers ask for epoch 3 from step 10 of 130. That costs about 2.6 passes,
-though the whole of epoch 3 would cost 1.0.
+disks, trainers ask for epoch 3 from step 10 of 130, and start early.
 
-Cause: `Director::stream_to` in crates/master/src/director/barrier.rs gives the rest of an epoch
-`Stream::Rest`, in which nothing is broadcast or passed on: each worker fetches its own part. That is at
-most a pass only if no two workers read the same sample. Under `peers` it is the same.
+Cause: `Director::is_over_a_pass` in crates/master/src/director/barrier.rs. No stream has a rest in reading
+order, so each worker fetches its own part, and several fetch the same sample.
 
-Control: the trainers ask for the whole of epoch 3.
+Control: a normal start.
 """
+
+import time
 
 from _rig import CONTROL, CannotJudge, main, until
 
@@ -30,7 +29,8 @@ def trial(job):
     )
     for name in NAMES:
         job.worker(name)
-    job.init(), job.epoch(3, NAMES, from_step=0 if CONTROL else 10, members=NAMES)
+    job.init(), job.epoch(3, NAMES, from_step=10, members=NAMES, early_start=not CONTROL)
+    time.sleep(5)
     if not (epochs := until(lambda: job.status().get("epochs"), 10)):
         raise CannotJudge("`status` has no figures of the epoch")
     passes = epochs[0]["link_bytes"] / corpus_bytes

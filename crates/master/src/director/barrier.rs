@@ -231,7 +231,7 @@ impl Director {
         if has_peers && (goes_on || is_inherited || self.begins_from_whole_slices()) {
             Stream::Exchange
         } else if !self.lays_a_layout(portion) {
-            if !has_peers && self.is_over_a_pass(portion) { Stream::Owners } else { Stream::Rest }
+            if self.is_over_a_pass(portion) { Stream::Owners } else { Stream::Rest }
         } else if has_peers {
             Stream::Owners
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &self.spec(), workers))
@@ -244,7 +244,7 @@ impl Director {
         }
     }
 
-    /// Whether the rest of an epoch repeats samples so often that one broadcast of each costs less than all fetches.
+    /// Whether the rest of an epoch repeats samples so often that to send each once costs less than all fetches.
     /// No stream has a rest in reading order, so trainers that start early still fetch.
     fn is_over_a_pass(&self, rest: &Portion) -> bool {
         let spec = self.spec();

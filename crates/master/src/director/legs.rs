@@ -51,7 +51,10 @@ impl Director {
     /// The leg that this stream leads to, of the coming portion. A plain stream brings a whole round, or leaves [`Leg::REPEATS`].
     pub(super) fn leg_for(&self, stream: Stream, itinerary: &Itinerary) -> Leg {
         let Some(coming) = self.state.coming().filter(|it| self.lays_a_layout(it)) else {
-            return itinerary.last();
+            return match stream {
+                Stream::Owners if self.log.link.peers.is_some() => Leg::default(),
+                _ => self.state.leg.filter(|&leg| leg == Leg::REPEATS).unwrap_or(itinerary.last()),
+            };
         };
         let may_split = coming.checkpoint.is_none();
         self.state.leg.unwrap_or_else(|| match stream {

@@ -33,10 +33,6 @@ impl Exchange {
 }
 
 impl DiskPlan {
-    pub fn is_an_exchange(&self) -> bool {
-        self.stream == Stream::Exchange
-    }
-
     pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
         if owed.is_empty() && kept.is_empty() && self.stream != Stream::Exchange {
             return;

@@ -54,10 +54,7 @@ pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
 pub fn overdraft_bytes(contents: &Contents) -> u64 {
     let present = present_overdraft_bytes(contents);
     let foreseen = present + Growth::Imminent as u64 * budget_samples(contents);
-    // An exchange needs its spare, so there a repack comes before the index has taken much of it.
-    let spare_bytes =
-        contents.plan.spare_bytes() / if contents.plan.is_an_exchange() { GROWTH_DIVISOR } else { 1 };
-    if present > 0 && foreseen > spare_bytes { foreseen } else { 0 }
+    if present > 0 && foreseen > contents.plan.spare_bytes() { foreseen } else { 0 }
 }
 
 /// By how much the index is longer than the allowance can bear.

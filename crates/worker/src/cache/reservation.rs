@@ -167,9 +167,7 @@ impl Reservation {
         if self.room_check_at().is_none() {
             return false;
         }
-        // In mid-exchange it is samples that are owed which make way, so that is put off for as long as it can be.
-        let growth = if contents.plan.is_an_exchange() { Growth::None } else { Growth::Imminent };
-        let excess_bytes = index_excess_bytes(contents, growth);
+        let excess_bytes = index_excess_bytes(contents, Growth::Imminent);
         let mut is_due = excess_bytes > self.for_index_bytes;
         if is_due {
             self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);

@@ -475,7 +475,13 @@ impl PlanTask {
             return Ok(Share::NONE);
         };
         self.check_memory(members, *stream)?;
+        // Between peers, a rest with many repeats begins with the first leg of the whole epoch.
+        let precedes_repeats = || {
+            *stream == Stream::Owners && self.target.leg < Itinerary::new(&self.spec, portion.epoch).last()
+        };
         if self.spec.rounds() == 1
+            && portion.checkpoint.is_some()
+            && !precedes_repeats()
             && let Some(slice) = self.planner.slice_of_rest(&self.spec, portion, members, worker)
         {
             return Ok(Share::of_slice(*stream, slice.samples.iter().copied()));

@@ -36,9 +36,9 @@ impl Misses {
     }
 
     /// A new leg moves all ranks' misses on.
-    pub fn forgive_a_few(&mut self) {
+    pub fn forgive_one(&mut self) {
         if !self.are_random() {
-            self.leaps_back = 0;
+            self.leaps_back = self.leaps_back.saturating_sub(1);
         }
     }
 }

@@ -116,7 +116,7 @@ impl Rounds {
             let arrived = was.awaited.saturating_sub(is.awaited).max(is.held.saturating_sub(was.held));
             self.passing_records = self.passing_records.saturating_add(arrived);
         } else {
-            self.misses.forgive_a_few();
+            self.misses.forgive_one();
         }
         self.progress = is;
         let has_fillers = self.fillers.first_if_among(slice.samples.len()).is_some();
@@ -177,7 +177,7 @@ impl Rounds {
         let is_to_come = position >= slice.begun
             || cache.plan().is_on_its_way(sample)
             || slice.is_of_a_later_leg(position, discards, cache.plan());
-        if is_to_come && self.fillers.first_if_among(position).is_none() && !self.misses.are_random() {
+        if is_to_come && self.fillers.first_if_among(position).is_none() && !self.misses.may_be_random() {
             cache.unpin_discards();
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);

@@ -1,16 +1,11 @@
-"""With `--rounds`, a DataLoader with `shuffle=True` is over a hundred times slower, and its epoch costs
-over 1.5 passes.
+"""With `--rounds` on a disk smaller than a slice, a DataLoader with `shuffle=True` is over a hundred
+times slower.
 
-Promise: `shuffle=True` is among what is "all fine" (docs/pytorch.md). With rounds "training code does not
-change", and only "without our PyTorch dataset" must one read in order (docs/grid.md). "Any epoch costs at
-most 1.05 passes" (docs/promises-in-detail.md).
+Promise: `shuffle=True` is among what is "all fine" (docs/pytorch.md).
 
-Seen: 8,000 samples in 8 rounds, no fault. The epoch takes about 16 s in place of 0.1 s, and 1.57 passes.
-Nothing raises.
+Seen: 8,000 samples in 8 rounds, no fault. The epoch takes tens of seconds in place of 0.1 s.
 
-Cause: for each read of a later round, `Rounds::admit` (crates/worker/src/trainers/rounds.rs) fetches up to
-an eighth of a round ahead, and `make_room_for` lets those samples go again for the next random read. The
-guard against random reads, `Discards::note_miss`, is never reached with rounds.
+Cause: the worker cannot know the order, so about half of the reads miss. Each waits for a fetch and a sync.
 
 Control: the same job and loader with `--rounds 1`.
 """
@@ -43,7 +38,7 @@ def case(root):
     took, status = time.monotonic() - began, job.status()
     passes = (status["epochs"] or [status["next"]])[0]["link_bytes"] / (SAMPLES * SIZE)
     return (
-        passes <= 1.05 and read == SAMPLES,
+        took < 5 and passes <= 1.05 and read == SAMPLES,
         f"in {took:.1f} s the loader read {read} of {SAMPLES} samples, for {passes:.2f} passes on the link",
     )
 

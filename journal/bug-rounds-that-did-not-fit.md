@@ -1,0 +1,31 @@
+# Rounds that fitted neither the disk nor the reads
+
+Found by testers of the promises and of the worker's disk.
+
+## Many small sources
+
+With 32 sources and 64 rounds, workers that had the promised disk exited. Each source's share of a round is rounded up, so round 0 had 32 rows where the mean was 6. Slices depend on that rounding.
+
+**Fix.** A `--disk` that holds the mean round takes as much of a heavier one as fits, in reading order. Reads fetch the rest.
+
+**Cost.** What is left out may cross the link twice. A default budget still grows to the round.
+
+## A loader that shuffles
+
+Its epochs cost 1.4 to 2.4 passes. Each miss fetched ahead, the next one pushed that out, and the stream then brought rounds of which much had been read.
+
+**Fix.** Misses that leap back, and far from the last few, show that reads are random. After two, reads no longer wait for the stream, and fetch ahead only into half of the disk. After eight, the worker takes no later round of that epoch.
+
+| 8 rounds, epochs 1 to 3 | passes before | after |
+|---|---|---|
+| one worker, spare 0.25 | 1.46 to 2.40 | 0.93 |
+| four workers | 1.66 to 1.87 | 1.06 to 1.09 |
+| four under `peers` | 1.41 to 1.45 | 0.90 to 0.98 |
+| four, spare 2 | 0.20 to 0.24 | 0.19 to 0.25 |
+
+**Cost.** What such reads fetch after the last round has gone by counts in the next epoch's figures.
+
+**Left.** It is no faster. A disk of h slices, with a share u unread, has the next sample of an unknown order with a chance of at most h / u. So at least 1 - h + h ln h of all reads miss, whatever is kept: 15% at half a slice, and 40% at a quarter.
+Each waits for a sender and a sync.
+
+**Tests.** `test_many_small_sources_fit_two_mean_rounds_of_disk`, `test_reads_in_a_shuffled_order_cost_one_pass`.
