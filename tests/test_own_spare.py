@@ -114,4 +114,5 @@ def test_a_job_with_no_spare_takes_short_rows_under_a_long_path(up, tmp_path):
     (folder := tmp_path / "rows").mkdir()
     (folder / f"{'k' * 100}.jsonl").write_text("".join(f'{{"x": "{n:0200}"}}\n' for n in range(80_000)))
     keys = {key for part in up(2, "--spare", 0, corpus=folder).epoch(0).values() for key in part.keys}
-    assert len(keys) == 80_000 and all(key.startswith("k" * 100) for key in keys)
+    assert len(keys) == 80_000
+    assert all(key.startswith("k" * 100) for key in keys)

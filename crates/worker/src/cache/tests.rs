@@ -54,6 +54,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         origin: None,
     };
     let task = PlanTask {
+        reads_at_random: false,
         spec: spec.clone(),
         heritage: None,
         worker: "w0".into(),
