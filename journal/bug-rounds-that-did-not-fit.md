@@ -14,7 +14,9 @@ With 32 sources and 64 rounds, workers that had the promised disk exited. Each s
 
 Its epochs cost 1.4 to 2.4 passes. Each miss fetched ahead, the next one pushed that out, and the stream then brought rounds of which much had been read.
 
-**Fix.** Misses that leap back, and far from the last few, show that reads are random. After two, reads no longer wait for the stream, and fetch ahead only into half of the disk. After eight, the worker takes no later round of that epoch.
+**Fix.** Misses that leap back, and far from the last few, show that reads are random. After three, reads no longer wait for the stream, and fetch ahead only into half of the disk. After six, the worker takes no later round of that epoch.
+
+These were measured with a first version, which took a few more misses to decide.
 
 | 8 rounds, epochs 1 to 3 | passes before | after |
 |---|---|---|

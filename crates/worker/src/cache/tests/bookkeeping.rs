@@ -94,7 +94,8 @@ fn short_rows_under_a_long_path_keep_their_whole_spare() {
     let path = "language=eng_Latn/snapshot=2024-10/quality=high/part-00000-8c1f2a7e-c000.jsonl";
     for path in [path, &path[25..]] {
         let mut rig = Rig::new(MemoryDisk::new(), 8 * SAMPLES, 60);
-        rig.follow(layout((0..SAMPLES).map(|sample| (sample, (sample % 3) as _))), 60 * SAMPLES, &[]);
+        let share = layout((0..SAMPLES).map(|sample| (sample, sample as u32 % 3)));
+        rig.follow(Share { stream: Stream::Fill, ..share }, 60 * SAMPLES, &[]);
         let row = |sample| (Label::of(SampleId(sample), format!("{path}#{sample}"), &[0; 60]), vec![0; 60]);
         for first in (0..SAMPLES).step_by(1000) {
             (first..first + 1000).for_each(|sample| rig.accept_labelled(vec![row(sample)], 0));
