@@ -24,6 +24,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
+| `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). No fix has been tried. |
+| `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |
 | `test_a_sender_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-a-mistyped-store-was-waited-for.md), which a job's new sender must outlast. |
 | `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
 | `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. For the second, a new kind of quorum is left to try. |

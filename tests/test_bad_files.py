@@ -560,3 +560,16 @@ def test_a_pax_value_may_hold_newlines(folder):
             entry.size, entry.pax_headers = 1, {"SCHILY.acl.access": "user::rw-\n14 path=c.txt\n"}
             shard.addfile(entry, io.BytesIO(b"7"))
     assert indexed(folder)[0] == 2
+
+
+def test_a_rewritten_corpus_needs_no_room_for_its_old_copies(tmp_path, folder, disks, monkeypatch):
+    (staging := tmp_path / "staging").mkdir()
+    for name, value in disks.environment.items():
+        monkeypatch.setenv(name, value)
+    disks.set_capacity(staging, 1_400_000)
+    for version in "12":
+        for name in "abcd":
+            text = random.Random(version + name).randbytes(250_000).hex()
+            (folder / f"{name}.jsonl").write_text(f'{{"text": "{text}"}}')
+        subprocess.run(["reshuffle", "index", folder, "--staging", staging], check=True)
+        assert len(list(staging.glob("*/*.samples"))) == 4

@@ -1,10 +1,12 @@
 """What a user may expect, and a stated limit denies. Each test is one of the README's known issues."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -149,3 +151,19 @@ def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site
     for run in runs:
         run.exit_code()
         assert "already in use" not in run.log.read_text()
+
+
+@pytest.mark.slow
+def test_indexing_takes_no_more_memory_for_more_loose_files(folder):
+    peaks = []
+    for numbers in (range(20_000), range(20_000, 120_000)):
+        for number in numbers:
+            (folder / f"{number}.txt").touch()
+        index = subprocess.Popen(["reshuffle", "index", folder, "--format", "files"])
+        peak = 0
+        while index.poll() is None:
+            found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{index.pid}/status").read_text())
+            peak = int(found[1]) * 1024 if found else peak
+            time.sleep(0.01)
+        peaks.append(peak)
+    assert (peaks[1] - peaks[0]) / 100_000 * 20_000_000 < 4e9

@@ -275,3 +275,14 @@ def test_a_redirect_to_nowhere_from_googles_token_service_is_refused(cloud, monk
     cloud.quota = lambda _: (301, b"")
     done = run_reshuffle("index", f"gs://{OBJECTS}")
     assert (done.returncode, "gives no token" in done.stderr) == (2, True)
+
+
+def test_keys_may_be_indented(cloud, monkeypatch):
+    export(monkeypatch, cloud.log_in("s3 file"))
+    (cloud.home / "keys").write_text((cloud.home / "keys").read_text().replace("aws_", "  aws_"))
+    assert indexed(f"s3://{OBJECTS}")[0] == len(SAMPLES)
+
+
+def test_an_empty_variable_names_no_account(cloud, monkeypatch):
+    monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", "")
+    assert indexed(f"gs://{OBJECTS}")[0] == len(SAMPLES)

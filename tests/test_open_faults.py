@@ -1,7 +1,6 @@
 """Leaks, hangs, needless refusals and missed promises. Each test is one of the README's known issues."""
 
 import contextlib
-import gzip
 import math
 import pickle
 import shutil
@@ -127,29 +126,6 @@ def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, mo
             train(machines, 5, samples)
         finally:
             is_slow.clear()
-
-
-def test_machines_with_a_cache_each_begin_though_a_file_comes_between_their_listings(
-    site, folder, monkeypatch
-):
-    write_rows(folder)
-    objects = {path.name: path.read_bytes() for path in folder.iterdir()}
-    is_added = threading.Event()
-
-    def add_a_file(request):
-        if request.path.endswith(".jsonl.gz"):
-            objects["late.jsonl.gz"] = gzip.compress(b'{"text": "late"}', mtime=0)
-            is_added.set()
-        elif "SECOND" in request.headers.get("Authorization", ""):
-            is_added.wait(PATIENCE_S)
-
-    with bucket(monkeypatch, objects, interfere=add_a_file):
-        place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "RESHUFFLE_CORPUS": "s3://bucket"}
-        for rank, host in enumerate(["FIRST", "SECOND"]):
-            own = {"NODE_RANK": rank, "XDG_CACHE_HOME": site.folder / f"cache-{host}"}
-            keys = {"AWS_ACCESS_KEY_ID": host, "AWS_SECRET_ACCESS_KEY": "x", "AWS_SKIP_SIGNATURE": "false"}
-            site.start(host, "--senders", 2, command=["true"], **place, **own, **keys)
-        assert [it.exit_code() for it in site.machines] == [0, 0], site.machines[0].log.read_text()
 
 
 def outrun_a_rank_with_no_memory(rank, worker):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Nodes, free_port, in_parallel, wait_until
+from cluster import PATIENCE_S, Nodes, free_port, in_parallel, wait_until
 from launches import finish, train
 from memory_bucket import bucket
 from web_store import serving
@@ -350,3 +350,26 @@ def test_so_do_those_of_senders_that_share_a_cache(site, folder, store, small_di
     finish(machines)
     # Each sender measures the disk while the others write.
     assert mirrored_bytes(site.folder / "home") <= 5e6 + 2 * WINDOWS * WINDOW_BYTES
+
+
+def test_machines_with_a_cache_each_begin_though_a_file_comes_between_their_listings(
+    site, folder, monkeypatch
+):
+    write_rows(folder)
+    objects = {path.name: path.read_bytes() for path in folder.iterdir()}
+    is_added = threading.Event()
+
+    def add_a_file(request):
+        if request.path.endswith(".jsonl.gz"):
+            objects["late.jsonl.gz"] = gzip.compress(b'{"text": "late"}', mtime=0)
+            is_added.set()
+        elif "SECOND" in request.headers.get("Authorization", ""):
+            is_added.wait(PATIENCE_S)
+
+    with bucket(monkeypatch, objects, interfere=add_a_file):
+        place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "RESHUFFLE_CORPUS": "s3://bucket"}
+        for rank, host in enumerate(["FIRST", "SECOND"]):
+            own = {"NODE_RANK": rank, "XDG_CACHE_HOME": site.folder / f"cache-{host}"}
+            keys = {"AWS_ACCESS_KEY_ID": host, "AWS_SECRET_ACCESS_KEY": "x", "AWS_SKIP_SIGNATURE": "false"}
+            site.start(host, "--senders", 2, command=["true"], **place, **own, **keys)
+        assert [it.exit_code() for it in site.machines] == [0, 0], site.machines[0].log.read_text()

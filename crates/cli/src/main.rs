@@ -114,6 +114,12 @@ fn parse() -> anyhow::Result<Cli> {
         // SAFETY: no thread has been started yet.
         unsafe { reshuffle_launch::inherited::forget_place() };
     }
+    // Google's library would take it for a path.
+    const ACCOUNT: &str = "GOOGLE_APPLICATION_CREDENTIALS";
+    if std::env::var_os(ACCOUNT).is_some_and(|it| it.is_empty()) {
+        // SAFETY: no thread has been started yet.
+        unsafe { std::env::remove_var(ACCOUNT) };
+    }
     let line = settings::CommandLine::complete(Cli::command(), argv, &|name| std::env::var_os(name))?;
     Cli::try_parse_from(&line.argv).map_err(|error| match line.origin_of(&error) {
         Some(origin) => flag_error(&error).context(origin.to_owned()),

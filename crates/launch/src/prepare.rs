@@ -12,7 +12,8 @@ use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Manifest, Sharing};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
-    advice::Adviser, host, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging, ports::claim_port, sharing,
+    advice::Adviser, host, indexing::index_again, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging,
+    ports::claim_port, sharing,
 };
 use reshuffle_wire::{access::Role, record::JobRecord};
 
@@ -49,6 +50,7 @@ struct Findings {
     indexed: Option<Indexed>,
     /// What the machines held as the indexing began.
     indexed_for: Stored,
+    has_listed_again: bool,
     has_tried_to_keep: bool,
     /// The manifest, if its copy must wait until the last job's data has been cleared.
     unkept: Option<Manifest>,
@@ -248,7 +250,11 @@ impl Launch {
         );
         records.iter().chain(self.folder.job_record()).for_each(|record| stored.note(&record.payload.spec));
         // Machines may come or go while the corpus is indexed.
-        if found.indexing.is_none() && (found.indexed.is_none() || found.indexed_for != stored) {
+        if found.indexing.is_none()
+            && (found.indexed.is_none()
+                || found.indexed_for != stored
+                || found.has_listed_again != preparation.lists_again)
+        {
             let (launch, roles, mut known) = (self.clone(), roles.clone(), stored.clone());
             // On machines that are all new, only etcd knows the samples of a job with this name.
             let is_unknown = !stored.jobs.iter().any(|it| match request.origin.name {
@@ -263,7 +269,16 @@ impl Launch {
             request.check_settings(&known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
+            found.has_listed_again = preparation.lists_again;
+            let takes_new_files = preparation.lists_again
+                && self.args.manifest.is_none()
+                && !known.jobs.iter().any(|it| request.resembles(it));
             let index = move || {
+                if takes_new_files {
+                    let corpus = launch.corpus();
+                    let options = reshuffle_corpus::IndexOptions { refresh: true, ..corpus.index_options() };
+                    index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
+                }
                 let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
@@ -277,8 +292,10 @@ impl Launch {
                 return Ok(Readiness::Reached(Stage::LacksManifest));
             }
         }
-        let Some(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job }) =
-            found.indexed.as_ref().filter(|_| found.indexed_for == stored)
+        let Some(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job }) = found
+            .indexed
+            .as_ref()
+            .filter(|_| found.indexed_for == stored && found.has_listed_again == preparation.lists_again)
         else {
             return Ok(Readiness::Indexing);
         };

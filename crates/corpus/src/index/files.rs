@@ -1,6 +1,6 @@
 //! Indexes files and objects: lists them, and reads those that are not yet known.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, path::Path, time::SystemTime};
 
 use super::{
     classes, held_out,
@@ -46,11 +46,30 @@ pub struct Indexing<'a> {
 impl Indexing<'_> {
     /// Without `options.refresh`, `old` is replaced only if the samples prove the same, as after a copy or a touch.
     pub fn run(self, old: Option<Manifest>) -> Result<Manifest, CorpusError> {
-        match index_after(self, old) {
+        let began = SystemTime::now();
+        match index_after(self, old.clone()) {
+            Err(CorpusError::NoRoomToStage { .. })
+                if self.options.refresh && self.remove_copies(old.as_ref(), began) =>
+            {
+                index_after(self, old)
+            }
             // Damage to the old one's entries shows only when they are to be copied.
             Err(CorpusError::BadManifest { .. }) if self.options.refresh => index_after(self, None),
             outcome => outcome,
         }
+    }
+
+    /// Those that are still wanted are staged again.
+    fn remove_copies(self, old: Option<&Manifest>, before: SystemTime) -> bool {
+        let (Some(Origin::Files(files)), Some(path)) = (old.map(Manifest::origin), &self.options.staging)
+        else {
+            return false;
+        };
+        let folder = StagingFolder::new(path);
+        folder
+            .lock(self.source.location(), self.meter)
+            .map(|it| it.remove_if_older(files.staged.iter(), before))
+            .is_ok()
     }
 }
 

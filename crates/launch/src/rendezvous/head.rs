@@ -1,6 +1,7 @@
 //! The head of a launch: it keeps the links, and gathers the machines until the launch can start.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     time::Duration,
@@ -40,6 +41,7 @@ pub struct Head {
     callers: BTreeMap<LinkId, Caller>,
     last_arrival_at: Time,
     phase: Phase,
+    lists_again: Cell<bool>,
     decide_at: Time,
     heartbeat_at: Time,
 }
@@ -64,6 +66,7 @@ impl Head {
             callers: BTreeMap::new(),
             last_arrival_at: Time::ZERO,
             phase: Phase::Gathering,
+            lists_again: false.into(),
             decide_at: Time::ZERO,
             heartbeat_at: Time::ZERO,
         }
@@ -171,7 +174,7 @@ impl Head {
             .filter(|_| arrivals.iter().any(is_of_use));
         let has_stand_ins = stand_ins.is_some();
         let stand_ins = stand_ins.filter(|_| machines.iter().any(|(_, caller)| caller.lacks_manifest));
-        let first_round = u64::from(stand_ins.is_some());
+        let first_round = u64::from(stand_ins.is_some()) + 2 * u64::from(self.lists_again.get());
         let roles = stand_ins.map_or_else(|| assignment::roles(&arrivals, &self.settings, false), Ok)?;
         succession::check_no_trial_has_the_name(&as_they_came, &arrivals)?;
         let given_up = BTreeSet::from_iter(
@@ -208,11 +211,16 @@ impl Head {
                     checked: if is_a_reader { checked.clone() } else { Vec::new() },
                     has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
+                    lists_again: self.lists_again.get(),
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
             ));
         }
-        let Some(job) = agreed_job(&machines, &roles, round)? else { return Ok(None) };
+        let agreed = agreed_job(&machines, &roles, round);
+        if agreed.is_err() && !self.lists_again.replace(true) {
+            return Ok(None);
+        }
+        let Some(job) = agreed? else { return Ok(None) };
         let participants = participants(now, &machines, &arrivals, roles, job)?;
         Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }

@@ -89,6 +89,9 @@ pub struct Preparation {
     /// The machine's last launch could release epochs without the machines that have come to this one.
     #[serde(default)]
     pub last_may_go_on: bool,
+    /// The machines have found different corpora. A file may have come between their listings.
+    #[serde(default)]
+    pub lists_again: bool,
     /// As in [`Start`].
     #[serde(default)]
     pub senders: Vec<SocketAddr>,

@@ -1,17 +1,24 @@
 //! Keys from Amazon's chain: profiles, `credential_process`, SSO, web identity, and container and instance roles.
 
 use std::{
+    env,
     error::Error,
+    fs,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use async_trait::async_trait;
 use aws_config::{
-    BehaviorVersion, Region, default_provider::credentials::DefaultCredentialsChain, imds,
-    meta::region::ProvideRegion, profile::ProfileFileRegionProvider, provider_config::ProviderConfig,
+    BehaviorVersion, Region,
+    default_provider::credentials::DefaultCredentialsChain,
+    imds,
+    meta::region::ProvideRegion,
+    profile::{ProfileFileCredentialsProvider, ProfileFileRegionProvider},
+    provider_config::ProviderConfig,
 };
 use aws_credential_types::provider::{ProvideCredentials, error::CredentialsError};
+use aws_runtime::env_config::file::{EnvConfigFileKind, EnvConfigFiles};
 use aws_types::service_config::ServiceConfigKey;
 use object_store::{CredentialProvider, aws::AwsCredential, client::HttpClient};
 use tokio::sync::Mutex;
@@ -60,7 +67,14 @@ impl AmazonLogin {
     pub async fn new(http: HttpClient, region: Option<String>, metadata_endpoint: Option<String>) -> Self {
         let region = match region {
             Some(region) => Region::new(region),
-            None => quietly(ProfileFileRegionProvider::new().region()).await.unwrap_or(DEFAULT_REGION),
+            None => quietly(
+                ProfileFileRegionProvider::builder()
+                    .profile_files(unindented_files().unwrap_or_default())
+                    .build()
+                    .region(),
+            )
+            .await
+            .unwrap_or(DEFAULT_REGION),
         };
         Self { http, region, metadata_endpoint, held: None.into() }
     }
@@ -73,6 +87,7 @@ impl AmazonLogin {
     pub async fn endpoint(&self) -> Option<String> {
         let loader =
             aws_config::defaults(BehaviorVersion::latest()).no_credentials().region(self.region.clone());
+        let loader = loader.profile_files(unindented_files().unwrap_or_default());
         let config = quietly(loader.http_client(AmazonHttp::new(self.http.clone())).load()).await;
         let key =
             ServiceConfigKey::builder().service_id("S3").env("AWS_ENDPOINT_URL").profile("endpoint_url");
@@ -92,9 +107,21 @@ impl AmazonLogin {
                 .endpoint(url)
                 .map_err(|_| LoginError::BadSettings("AWS_METADATA_ENDPOINT is no URL".into()))?;
         }
+        let profile = unindented_files().map(|files| {
+            let config = config.clone().with_region(Some(self.region.clone()));
+            ProfileFileCredentialsProvider::builder().configure(&config).profile_files(files).build()
+        });
         let chain = DefaultCredentialsChain::builder().configure(config).region(self.region.clone());
         let chain = chain.imds_client(metadata.build()).build().await;
-        let found = tokio::time::timeout(ANSWER_WITHIN, chain.provide_credentials()).await;
+        let ask = async {
+            match (chain.provide_credentials().await, profile) {
+                (Err(CredentialsError::InvalidConfiguration(_)), Some(profile)) => {
+                    profile.provide_credentials().await
+                }
+                (found, _) => found,
+            }
+        };
+        let found = tokio::time::timeout(ANSWER_WITHIN, ask).await;
         let found =
             found.map_err(|_| LoginError::NoAnswer)?.map_err(|error| match (error, http.last_failure()) {
                 (CredentialsError::CredentialsNotLoaded(_), _) => LoginError::NotFound,
@@ -147,6 +174,17 @@ impl AmazonLogin {
         };
         Held { keys, loaded_at, renew_at: Instant::now() + interval.max(MIN_INTERVAL) }
     }
+}
+
+/// Present if the file of credentials has indented lines, which boto3 reads and the library does not.
+fn unindented_files() -> Option<EnvConfigFiles> {
+    let usual = || Some(env::home_dir()?.join(".aws/credentials").into());
+    let text = fs::read_to_string(env::var_os("AWS_SHARED_CREDENTIALS_FILE").or_else(usual)?).ok()?;
+    text.lines().any(|line| line.starts_with([' ', '\t'])).then(|| {
+        let flat = Vec::from_iter(text.lines().map(str::trim_start)).join("\n");
+        let files = EnvConfigFiles::builder().include_default_config_file(true);
+        files.with_contents(EnvConfigFileKind::Credentials, flat).build()
+    })
 }
 
 /// The library's warnings quote whole replies.
