@@ -536,6 +536,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
+- [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

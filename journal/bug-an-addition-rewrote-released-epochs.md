@@ -10,8 +10,12 @@
 
 With `--manifest`, an addition is refused until a trainer has had a slice. Refusing only a record with no release would miss machines that are out of date. It is never made to wait for a release, since training may be waiting for the command.
 
-Still open: a rollback on machines that never saw the later epochs. Only a write beside the manifest before every release would tell them. That was not built: jobs that never change may have a manifest that they cannot write beside, and no outage of its store may stop an epoch.
+Machines that never saw the later epochs learn of them from `MANIFEST.reached-ID`. A thread of the master raises its number after each release, and `corpus add` passes it on. It is replaced, since a file for each epoch could not be found without a listing. A job that is begun again with the same name, manifest and settings counts as rolled back.
+
+Still open: epochs that their machines could not note, because the store refused or was down until they ended, or because they ended within a moment of the release. New machines then read just what they would if those epochs had never been. Only holding each release for the write would close that, but a job may have a manifest that it cannot write beside, and no outage of that store may stop an epoch.
 
 **Test.** `test_an_addition_after_a_rollback_changes_no_epoch_that_was_released` in `tests/test_corpus_changes.py`, and `test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come` in `tests/test_confirmed_changes.py`. Two tests had used these bugs to get a mismatch, and now add on machines with no `--manifest`.
 
-**Cost.** After a rollback, added samples come late. A script cannot add before its launch's first slice.
+`test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released` is there too.
+
+**Cost.** One small read and write for each epoch. After a rollback, added samples come late. A script cannot add before its launch's first slice.

@@ -10,4 +10,8 @@
 
 **Test.** `test_harmed_change_files_are_refused_and_the_advice_works` and the two after it, in `tests/test_confirmed_changes.py`.
 
-**Still open:** keys that may read only the manifest, and may not list. S3 gives them the very answers that it gives for a job with no changes to keys that may read everything but not list: the manifest, and 403 for all else. No rule can refuse the first and serve the second while the manifest is the same in both. A file that is always there does not help, since stored and copied manifests have none. What is left is to rewrite the manifest at the first change, which was not built: it may have many gigabytes, and jobs that share it rely on its being written once.
+**Keys that may read only the manifest, and may not list,** get from S3 the very answers that keys which may read everything but not list get for a job with no changes: the manifest, and 403 for all else. So the difference has to be in the manifest. When `run` or `up` with readers writes one to a URL, it first writes `MANIFEST.made-0`, and puts a hash of that URL into the manifest, before the summary, where no release looks. If a marked manifest's companion is denied, so may a change file be, and the launch does not begin. The test is `test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes`.
+
+`run` used to wait for a denied change file without end, and held its machines. It now exits after 40 s of denials. A master that is started by hand still waits.
+
+**Still open:** such keys with a manifest that has no mark, since an earlier release, `reshuffle index` or a node by hand wrote it, or it was copied there. No rule can refuse those keys and serve the others while the manifest is the same for both, and a manifest's URL is promised to be written once. `index` and a sender could mark theirs, but do not know whether the job has readers, and one that has none is to write nothing beside its manifest.

@@ -6,9 +6,9 @@ At the end it still left out equal labels, and took a renamed loose file, rows t
 **The rule.** Two things prove that a file is the job's, and it is left out:
 
 - its place, also through a link;
-- a copy of a whole source: every file with the same path and hash, dropped ones too. That is what makes a copy the same corpus at a launch. An addition counts only with the earlier sources of its place. Dropped files may be absent only where an earlier addition has found that source.
+- a copy of a whole source: every file with the same path and hash, dropped ones too. That is what makes a copy the same corpus at a launch. A whole folder counts too, if the added place ends in that folder's path. An addition counts only with the earlier sources of its place. Dropped files may be absent only where an earlier addition has found that source.
 
-Any other file that shares one sample's bytes with the job refuses the addition, until the user has said what it is.
+Any other file that shares one sample's bytes with the job refuses the addition, until the user has said what it is. There are two exceptions, below.
 
 | the file has | `--as-copy` | `--as-new` |
 |---|---|---|
@@ -18,6 +18,13 @@ Any other file that shares one sample's bytes with the job refuses the addition,
 | dropped bytes and new ones | settles nothing | likewise |
 
 Bytes count as dropped only if the job trains on them under no other key, so one dropped label does not taint its class. No later addition inherits either flag. They are kept with the addition, so that its manifest can be made again.
+
+**Two kinds pass with a warning.** The first version had no exception. But nearly every shard of text has a row that is equal by chance, and labels repeat, so it refused most right additions, and would have taught users `--as-new '*'`. If they have no dropped bytes, these are taken:
+
+- a file with a new sample, unless it has all samples of one of the job's shards, or the name of one with which it shares any;
+- a file of one sample whose bytes the job has under two keys or more.
+
+Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let old rows come twice that were shuffled among new ones, and a copied folder of labels. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
 
 **Options that lost.**
 
@@ -35,6 +42,6 @@ With a manifest of 0.3.0 or earlier, the job's files of compressed rows are read
 
 **What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a byte-for-byte copy of a shard that gives other rows only by its folder or the flags: it is read as the job's own was.
 
-**Tests.** `tests/test_added_copies.py`. It replaces thirteen tests of the old guesses. Where those expected a copy to be left out, or a label taken, with no flag, these expect the refusal, and then the same samples with the flag.
+**Tests.** `tests/test_added_copies.py`. It replaces thirteen tests of the old guesses. Where those expected a copy to be left out, or a label that the job has once to be taken, with no flag, these expect the refusal, and then the same samples with the flag.
 
-**Cost.** An addition with equal labels or repeated rows, which 0.3.0 took, needs one `--as-new`. A manifest has 16 more bytes for each compressed sample. `add` reads all of the job's manifests.
+**Cost.** An addition needs `--as-new` for a label that the job has just once, or for a chance row in a shard that is named like the job's. 0.3.0 took those. A manifest has 16 more bytes for each compressed sample. `add` reads all of the job's manifests.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import write_corpus
-from recipes import read, refusal
+from recipes import command, read, refusal
 from test_additions import drop, ids, samples
 from test_bad_files import tar_of
 from test_corpus_changes import change
@@ -88,8 +88,8 @@ def test_new_labels_are_added_though_the_job_has_or_has_dropped_their_like(up, f
     job = up(1, "--readers", 1, "--source", f"a={folder}/a")
     drop(job, "a/0/label.txt")
     save(place, range(4) if place == "b" else range(4, 8), "mkv")
-    assert "files like it: 8" in refused(job, f"{place}={folder / place}")
-    assert len(read(job, change(job, "add", f"{place}={folder / place}", "--as-new", "*.txt"))) == 23
+    assert "8 of the samples" in command("corpus", job.run, "add", f"{place}={folder / place}").stderr
+    assert len(read(job, 0)) == 23
 
 
 @pytest.mark.parametrize("is_added", [False, True], ids=["left by a drop", "added by themselves"])
@@ -144,7 +144,6 @@ def test_rows_are_known_in_any_shard_and_order(up, folder, is_of_0_3_0):
         return f"b={folder}/b", *flags
 
     assert EQUAL in refused(job, *offer([3, 1]))
-    assert PARTLY_EQUAL in refused(job, *offer([20, 5], "--as-copy", "z.jsonl.gz"))
     assert PARTLY_DROPPED in refused(job, *offer([20, 0], "--as-new", "*"))
     assert DROPPED in refused(job, *offer([15]))
     job.epoch(1), job.epoch(2)
@@ -173,3 +172,47 @@ def test_a_dropped_tar_does_not_return_once_it_is_gzipped(up, folder):
     (folder / "bad.tar").unlink()
     write(folder, {"bad.tar.gz": gzip.compress(shards["bad.tar"])})
     assert f"bad.tar.gz {DROPPED}" in refused(job, f"a={folder}")
+
+
+def test_a_shard_with_new_rows_needs_a_flag_only_if_it_succeeds_one_of_the_jobs(up, folder):
+    write(folder / "a", {"x.jsonl": rows(range(4)), "y.jsonl": rows(range(4, 8))})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    write(folder, {"b/grown.jsonl": rows([9, 3, 2, 1, 0]), "c/y.jsonl.gz": gzip.compress(rows([5, 9]))})
+    for name in "bc":
+        assert PARTLY_EQUAL in refused(job, f"{name}={folder / name}", "--as-copy", "*")
+    write(folder, {"d/x.jsonl": rows([5, 9]), "d/z.jsonl": rows([0, 10])})
+    assert "2 of the samples" in command("corpus", job.run, "add", f"d={folder}/d").stderr
+    assert ids(job, 0) == sorted([*range(8), 0, 5, 9, 10])
+
+
+def test_a_folder_of_a_copy_needs_no_flag(up, folder):
+    write(folder / "a", {name: name.encode() for name in ["news/x", "news/y", "books/z"]})
+    shutil.copytree(folder / "a", folder / "moved")
+    job = up(1, "--readers", 1, corpus=folder / "moved")
+    drop(job, "news/x")
+    write(folder, {"a/news/late": b"late"})
+    assert samples(job, change(job, "add", f"more={folder}/a/news")) == [b"books/z", b"late", b"news/y"]
+
+
+def test_a_copy_of_labels_that_repeat_is_left_out_if_it_is_named(up, folder):
+    write(folder, {"labels/x": b"1", "labels/y": b"1"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, {"old/x": b"1", "old/y": b"1", "labels/z": b"1"})
+    assert len(read(job, change(job, "add", f"a={folder}", "--as-copy", "old"))) == 3
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [
+        ({"x.jsonl": rows(range(4))}, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 3, 9])}),
+        ({"labels/x": b"1", "labels/y": b"1"}, {"old/x": b"1", "old/y": b"1"}),
+    ],
+    ids=["rows", "labels"],
+)
+def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder, first, later):
+    write(folder, first)
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    before = samples(job, 0)
+    write(folder, later)
+    command("corpus", job.run, "add", f"a={folder}")
+    assert [it for it in samples(job, 1) if it in before] == before

@@ -354,12 +354,62 @@ def test_keys_that_may_read_only_the_manifest_miss_no_change(
         machine.await_line("job.change-1")
 
 
+@pytest.mark.parametrize("is_served", [False, True])
 def test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released(
+    tmp_path: Path, pinned: list[object], is_served: bool
+) -> None:
+    def is_noted(epoch: int) -> bool:
+        return [it.read_text() for it in tmp_path.glob("kept/job.reached-" + "?" * 16)] == [f"{epoch + 1}\n"]
+
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job" if is_served else pinned[-1]
+        with up_in(tmp_path, "first", *pinned) as job:
+            job.epoch(0)
+            wait_until(lambda: is_noted(0), "the first epoch is noted")
+            released = keys_in(job, 5)
+            wait_until(lambda: is_noted(5), "a later one is noted")
+        with up_in(tmp_path, "new", *pinned) as job:
+            job.epoch(1)
+            assert "gone back" in run_reshuffle("corpus", job.run, "add", NEWS).stderr
+            assert keys_in(job, 5) == released
+            assert len(keys_in(job, 6)) == len(released) + 8
+        with up_in(tmp_path, "other", *pinned, "--job", "other", "--seed", 7) as job:
+            job.epoch(0)
+            job.command("corpus", "add", NEWS)
+            assert len(keys_in(job, 1)) == len(released) + 8
+
+
+def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
     tmp_path: Path, pinned: list[object]
 ) -> None:
-    with up_in(tmp_path, "first", *pinned) as job:
-        released = keys_in(job, 5)
-    with up_in(tmp_path, "new", *pinned) as job:
-        job.epoch(1)
-        run_reshuffle("corpus", job.run, "add", NEWS)
-        assert keys_in(job, 5) == released
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        server.interfere = lambda request: (
+            request.command == "PUT" and "reached" in request.path and (403, b"")
+        )
+        with up_in(tmp_path, "first", *pinned) as job:
+            released = keys_in(job, 5)
+        with up_in(tmp_path, "new", *pinned) as job:
+            job.epoch(1)
+            run_reshuffle("corpus", job.run, "add", NEWS)
+            assert keys_in(job, 5) == released
+
+
+def test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes(
+    tmp_path: Path, pinned: list[object], site: Site
+) -> None:
+    def deny_the_missing(request: BaseHTTPRequestHandler) -> object:
+        return request.command != "PUT" and not (tmp_path / f"kept{request.path}").exists() and (403, b"")
+
+    with serving(tmp_path / "kept") as server:
+        pinned[-1], server.interfere = f"{server.url}/own", deny_the_missing
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        server.interfere = lambda request: request.path != "/own" and (403, b"")
+        [machine] = site.launch("a", *pinned, "--launch-timeout", "3s", command=["true"])
+        machine.await_line("own.change-1")
+        assert machine.exit_code() != 0
+        shutil.copy(tmp_path / "kept/own", tmp_path / "kept/copy")
+        pinned[-1], server.interfere = f"{server.url}/copy", deny_the_missing
+        with up_in(tmp_path, "other", *pinned) as job:
+            assert GONE in keys_in(job, 0)

@@ -5,12 +5,14 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 import reshuffle
 from cluster import describe_copy, output_of, run_group, run_reshuffle, wait_until, write_corpus
+from test_drops_in_an_epoch import Cuttable
 from test_launch import evicting_launch, train
 from test_two_masters import slices_within, status_of
 
@@ -149,3 +151,31 @@ def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site
     for run in runs:
         run.exit_code()
         assert "already in use" not in run.log.read_text()
+
+
+def test_new_machines_keep_a_jobs_default_scheme_under_another_transport(up):
+    jobs = [up(3, "--job", "a", "--transport", it) for it in ["relay", "peers"]]
+    first, second = (list(job.epoch(2)["w0"].keys) for job in jobs)
+    assert first == second
+
+
+def test_a_removal_outlives_every_copy_of_the_record(up):
+    first = up(3, "--job", "a")
+    first.epoch(0)
+    first.command("members", "remove", "w2")
+    assert "w2" not in up(3, "--job", "a").epoch(1)["w0"].members
+
+
+def test_a_process_that_asks_again_gets_no_dropped_sample_though_no_master_answers(up):
+    job = up(3, "--readers", 9)
+    argv = job.nodes["w0"]["argv"]
+    at = argv.index("--master") + 1
+    with closing(Cuttable(("127.0.0.1", 0), tuple(argv[at].split(":")))) as line:
+        job.kill("w0")
+        argv[at] = line.address
+        job.restart("w0")
+        key = job.epoch(0)["w0"].keys[0]
+        line.is_cut = True
+        wait_until(lambda: job.worker_status("w0")["presence"] != "live", "it is cut off")
+        drop(job, key)
+        assert key not in job.epoch(0, ["w0"])["w0"].keys

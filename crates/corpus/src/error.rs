@@ -105,6 +105,11 @@ impl CorpusError {
         matches!(self, Self::Unusable { problem, .. } if problem.starts_with(DENIED))
     }
 
+    /// Whether it is waited out only because the keys may be renewed.
+    pub fn awaits_other_keys(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
+    }
+
     /// Whether the same call may succeed once somebody has put a file back, made it readable, or made room.
     pub fn can_be_undone(&self) -> bool {
         matches!(

@@ -113,11 +113,11 @@ impl Launch {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
         let manifest = if let Some(place) = &self.args.manifest {
-            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, round, &mut others))?;
             let has_readers = self.args.job.grid.key().is_some();
-            let read = || KeptChanges::read(place, self.args.job_name.name());
-            let kept =
-                if has_readers { indexing::outlasting_outages(|| false, read)? } else { Default::default() };
+            let manifest = place
+                .open(&corpus, has_readers, || self.own_manifest(&corpus, stored, round, &mut others))?;
+            let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
+            let kept = if has_readers { read()? } else { Default::default() };
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
             let is_resumed = !resumed.is_empty();

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::record::JobName;
+use reshuffle_wire::record::{Decisions, JobName};
 
 use crate::Master;
 
@@ -51,6 +51,10 @@ impl ChangeKeeping {
 }
 
 impl Master {
+    pub fn committed(&self) -> Option<&Decisions> {
+        self.council.current().filter(|it| it.is_committed).map(|it| &it.payload)
+    }
+
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
     pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
         let spec = self.spec().filter(|_| self.has_change_files())?;

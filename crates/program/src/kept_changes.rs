@@ -4,8 +4,10 @@
 //! their names and ids.
 
 use std::{
+    cell::Cell,
     io,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -16,8 +18,12 @@ use reshuffle_wire::{record::JobName, status::CorpusPaths};
 use crate::{
     change_files::{ChangeFiles, Entry},
     flags::JobFlags,
+    indexing::outlasting_outages,
     pinning::ManifestPlace,
 };
+
+/// Time for keys that are being rotated. A launch that waits holds its machines.
+const AWAIT_KEYS_FOR: Duration = Duration::from_secs(40);
 
 const TO_PART_TWINS: &str =
     "give each of the two jobs its own copy of the manifest, on machines that have run it";
@@ -83,6 +89,23 @@ impl KeptChanges {
         let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
         let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
         Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
+    }
+
+    /// As [`Self::read`], for a launch. It outlasts an outage, but not a denial that stays.
+    pub fn await_them(
+        manifest: &ManifestPlace,
+        job: Option<&JobName>,
+        patience: Duration,
+    ) -> Result<ChangedJobs, CorpusError> {
+        let denied_since = Cell::new(None::<Instant>);
+        let attempt = || {
+            let outcome = Self::read(manifest, job);
+            let is_denied = outcome.as_ref().is_err_and(CorpusError::awaits_other_keys);
+            denied_since.set(is_denied.then(|| denied_since.get().unwrap_or_else(Instant::now)));
+            let gives_up = denied_since.get().is_some_and(|it| it.elapsed() > patience.min(AWAIT_KEYS_FOR));
+            if gives_up { Ok(outcome) } else { outcome.map(Ok) }
+        };
+        outlasting_outages(|| false, attempt)?
     }
 
     /// Notes that this job has taken its name over from one with other settings, or is no unnamed one, if the files know of such.
@@ -203,7 +226,7 @@ fn is_read_only(error: &anyhow::Error) -> bool {
 }
 
 /// A name that `up` has made up is another on each new machine, so such a job's changes go under none.
-fn filed_as(job: Option<&JobName>) -> Option<&JobName> {
+pub(crate) fn filed_as(job: Option<&JobName>) -> Option<&JobName> {
     job.filter(|name| !is_made_up(name.as_str()))
 }
 

@@ -14,6 +14,7 @@ pub mod logging;
 pub mod pinning;
 pub mod ports;
 pub mod process;
+pub mod reached;
 pub mod readers;
 pub mod security;
 pub mod settings;

@@ -47,6 +47,7 @@ impl ManifestPlace {
     pub fn open<E: From<CorpusError>>(
         &self,
         corpus: &CorpusSpec,
+        has_readers: bool,
         make: impl FnOnce() -> Result<Manifest, E>,
     ) -> Result<Manifest, E> {
         match self {
@@ -55,7 +56,7 @@ impl ManifestPlace {
                 Some(manifest) => Ok(manifest),
                 None => {
                     shared.refuse_inside(&corpus.location)?;
-                    Ok(shared.publish(&make()?)?)
+                    Ok(if has_readers { shared.publish_marked(&make()?) } else { shared.publish(&make()?) }?)
                 }
             },
         }
@@ -71,7 +72,7 @@ impl ManifestPlace {
     }
 }
 
-/// What is kept beside a job's manifest is in a place of the same kind, and is written once.
+/// What is kept beside a job's manifest is in a place of the same kind.
 impl ManifestPlace {
     pub fn pinned_in(paths: &CorpusPaths) -> Option<Self> {
         Self::from_os_str(paths.pinned.as_ref()).ok().filter(|_| !paths.pinned.is_empty())
@@ -153,6 +154,17 @@ impl ManifestPlace {
 
     /// Returns once it is durable. Does nothing if somebody else has written it first.
     pub fn create(&self, content: &mut dyn Read) -> Result<()> {
+        self.write(content, false)
+    }
+
+    pub fn replace(&self, mut content: &[u8]) -> Result<()> {
+        match self {
+            Self::Path(_) => self.write(&mut content, true),
+            Self::Url(shared) => Ok(shared.replace(content)?),
+        }
+    }
+
+    fn write(&self, content: &mut dyn Read, replaces: bool) -> Result<()> {
         let path = match self {
             Self::Path(path) => path.clone(),
             Self::Url(shared) => shared.path_of_copy(),
@@ -166,7 +178,7 @@ impl ManifestPlace {
             }
             file.sync_all()?;
             // Some file systems have no links.
-            if fs::hard_link(&draft, &path).is_err() && !path.exists() {
+            if replaces || fs::hard_link(&draft, &path).is_err() && !path.exists() {
                 fs::rename(&draft, &path)?;
             }
             Ok(fs::File::open(path.parent().context("it is in no folder")?)?.sync_all()?)

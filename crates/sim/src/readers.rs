@@ -160,6 +160,7 @@ impl World {
                 sizes: corpus.sizes_of(1),
                 addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
                 sources_before: 1,
+                not_before: 0,
             },
             None => {
                 let samples = corpus.sources().iter().sum();

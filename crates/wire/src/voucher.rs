@@ -127,7 +127,14 @@ mod tests {
             let addition =
                 Addition { digest: [digest; 32], samples: 10, flags: Vec::new(), extends: Vec::new() };
             let (name, sizes) = (name.into(), sizes.clone());
-            let change = CorpusChange::Add { name, weight: Weight::ONE, sizes, addition, sources_before };
+            let change = CorpusChange::Add {
+                name,
+                weight: Weight::ONE,
+                sizes,
+                addition,
+                sources_before,
+                not_before: 0,
+            };
             spec = spec.changed(&change, None).unwrap();
         }
         spec

@@ -95,6 +95,7 @@ impl RunFolder {
         &self,
         spec: &CorpusSpec,
         given: Option<&ManifestPlace>,
+        has_readers: bool,
         is_named: bool,
         allow_for_changes: AllowForChanges,
     ) -> Result<Manifest> {
@@ -104,7 +105,7 @@ impl RunFolder {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
         let Some(place) = given else { return self.own_manifest(spec, is_named, allow_for_changes) };
-        let manifest = place.open(spec, || self.own_manifest(spec, true, allow_for_changes))?;
+        let manifest = place.open(spec, has_readers, || self.own_manifest(spec, true, allow_for_changes))?;
         let recorded = self.recorded_corpus();
         ensure!(
             recorded.is_none_or(|digest| digest == manifest.digest()),

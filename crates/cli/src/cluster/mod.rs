@@ -104,8 +104,13 @@ impl Cluster {
         let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
         changed.extend(kept.all());
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
-        let manifest =
-            folder.index(&folder.with_staging(corpus), given_manifest, is_named, allow_for_changes)?;
+        let manifest = folder.index(
+            &folder.with_staging(corpus),
+            given_manifest,
+            place.is_some(),
+            is_named,
+            allow_for_changes,
+        )?;
         allow_for_changes(&manifest)?;
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),

@@ -19,6 +19,7 @@ use reshuffle_program::{
     job_corpus::JobManifests,
     logging,
     pinning::ManifestPlace,
+    reached::Reached,
     readers::weight_of_source,
 };
 use reshuffle_wire::{
@@ -194,8 +195,16 @@ impl Args {
         } else {
             format!("added {} samples as {name}", sizes.samples())
         };
-        let change =
-            CorpusChange::Add { name: name.into(), weight, sizes, addition, sources_before: sources.len() };
+        let reached = |place| Reached::of(&place, job.status.job.as_ref(), &job.spec).read();
+        let not_before = own_place(&job.status).map_or(Ok(0), reached).context("nothing was added")?;
+        let change = CorpusChange::Add {
+            name: name.into(),
+            weight,
+            sizes,
+            addition,
+            sources_before: sources.len(),
+            not_before,
+        };
         let after = job.spec.changed(&change, None)?;
         self.accept_the_keeping(job, &after).map_err(|line| anyhow!("nothing was added, since {line}"))?;
         if let Err(error) = rule_out_a_twin(&job.status, &after) {

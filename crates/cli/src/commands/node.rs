@@ -113,7 +113,9 @@ impl CorpusFlags {
             Some(ManifestPlace::Path(path)) => std::path::absolute(path)?,
             Some(url) => {
                 let open = || {
-                    url.open(&corpus, || indexing::index(&corpus.location, &usual, &corpus.index_options()))
+                    url.open(&corpus, false, || {
+                        indexing::index(&corpus.location, &usual, &corpus.index_options())
+                    })
                 };
                 indexing::outlasting_outages(|| false, open)?.path().into()
             }

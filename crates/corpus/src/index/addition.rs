@@ -73,6 +73,12 @@ impl Adding<'_> {
             }
             self.refuse_other_types(offer)?;
             ruling.refuse_the_unsettled(offer.source)?;
+            if let Some(first) = ruling.taken_unasked.keys().next().map(|it| offer.source.name(it)) {
+                let samples: u64 = ruling.taken_unasked.values().sum();
+                tracing::warn!(
+                    "{samples} of the samples to add have bytes that the job has already, as in {first}"
+                );
+            }
             say_what_is_left_out(offer, &overlaps, &ruling)?;
             let draft = self.cut_out(whole, offer.indexed, new)?;
             let related = overlaps
@@ -275,7 +281,7 @@ fn say_what_is_left_out(
     held_out.extend(offer.files.keys().filter(|it| validation.matches(it)));
     held_out.retain(|&path| !copies.contains(path) && !overlaps.iter().any(|it| it.1.known.contains(path)));
     for (reason, paths) in [
-        ("this place holds a copy of a whole source of the job's", copies),
+        ("this place holds a copy of a whole source or folder of the job's", copies),
         ("--as-copy says that the job has their samples", ruling.copies.iter().collect()),
         ("what replaces a dropped file needs another name", all(|it| &it.replaced)),
         ("a job's validation split cannot grow", held_out),
@@ -322,6 +328,14 @@ pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String>
     let inner = full.zip(root_of(place)).and_then(|(full, root)| {
         Some(globset::escape(&String::from_utf8_lossy(full.strip_prefix(&root[..])?)))
     });
-    let endings = ["", ".lock", ".change-*", ".made-*", ".added-*", &format!(".{}*", "[0-9a-f]".repeat(16))];
+    let endings = [
+        "",
+        ".lock",
+        ".change-*",
+        ".made-*",
+        ".reached-*",
+        ".added-*",
+        &format!(".{}*", "[0-9a-f]".repeat(16)),
+    ];
     inner.iter().flat_map(|inner| endings.map(|ending| format!("/{inner}{ending}"))).collect()
 }

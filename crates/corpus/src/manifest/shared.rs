@@ -1,21 +1,27 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
 use std::{
-    fs,
+    fs, io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use reshuffle_folder::{create_anew, refuse_planted};
+use reshuffle_folder::{create_anew, no_follow, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
-    CorpusError, Location, ObjectUrl, Selection, default_manifest_path, file_kind::marks,
-    progress::ProgressMeter, source::LoneObject,
+    CorpusError, Location, ObjectUrl, Selection, default_manifest_path, error::DENIED, file_kind::marks,
+    parallel::unique_number, progress::ProgressMeter, source::LoneObject,
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
+/// An object that is always beside a [marked](SharedManifest::publish_marked) manifest, so that no denial of it means "missing".
+const COMPANION: &str = "made-0";
+const MARK_BYTES: usize = 16;
+/// Of the length of the summary, with which a manifest ends.
+const LENGTH_BYTES: u64 = 8;
 const BETWEEN_DENIALS: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -77,6 +83,48 @@ impl SharedManifest {
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
 
+    /// As [`publish`](Self::publish), for a job that may change: writes the companion first, and marks the manifest.
+    /// The mark lies before the summary, where no reader looks. Keys that may write only the manifest leave it unmarked.
+    pub fn publish_marked(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
+        if self.beside(COMPANION).replace(b"{}").is_err() {
+            return self.publish(manifest);
+        }
+        let path = beside(&self.path_of_copy(), &format!(".{:016x}", unique_number()));
+        let write = || -> io::Result<()> {
+            reshuffle_folder::copy(manifest.path(), &path)?;
+            let file = no_follow().read(true).write(true).open(&path)?;
+            let (end, mut length) = (file.metadata()?.len(), [0; LENGTH_BYTES as usize]);
+            file.read_exact_at(&mut length, end - LENGTH_BYTES)?;
+            let mut tail = vec![0; (u64::from_le_bytes(length) + LENGTH_BYTES) as usize];
+            let start = end - tail.len() as u64;
+            file.read_exact_at(&mut tail, start)?;
+            file.write_all_at(&[&self.mark()[..], &tail].concat(), start)
+        };
+        let outcome =
+            write().map_err(CorpusError::writing(&path)).and_then(|()| self.publish(&Manifest::open(&path)?));
+        _ = fs::remove_file(&path);
+        outcome
+    }
+
+    /// A copy at another URL has no companion.
+    fn mark(&self) -> [u8; MARK_BYTES] {
+        twox_hash::XxHash3_128::oneshot(self.0.to_string().as_bytes()).to_le_bytes()
+    }
+
+    /// Whether these keys are shown not to see what lies beside the manifest.
+    fn is_companion_denied(&self) -> Result<bool, CorpusError> {
+        let (object, companion) = (LoneObject::new(&self.0)?, self.beside(COMPANION));
+        let Some(length) = object.read_before_the_end(LENGTH_BYTES)? else { return Ok(false) };
+        let distance = u64::from_le_bytes(length).saturating_add(LENGTH_BYTES + MARK_BYTES as u64);
+        if object.read_before_the_end(distance)? != Some(self.mark()) {
+            return Ok(false);
+        }
+        match LoneObject::new(&companion.0)?.exists() {
+            Err(error) if error.is_denied() => Ok(true),
+            outcome => outcome.map(|_| false),
+        }
+    }
+
     /// The object whose name has this extension too. It need not be a manifest.
     pub fn beside(&self, extension: &str) -> Self {
         Self(self.0.with_extension(extension))
@@ -110,6 +158,14 @@ impl SharedManifest {
                 return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
             }
         }
+        if self.is_companion_denied()? {
+            let companion = self.beside(COMPANION).0;
+            let cause = format!(
+                "it {DENIED} these keys, and so was {companion}, which was written with the manifest; let them read all \
+                 whose names begin with the manifest's, and put that file back if it is gone"
+            );
+            return Err(CorpusError::Unavailable { name: file.0.to_string(), cause });
+        }
         Ok(None)
     }
 
@@ -121,6 +177,10 @@ impl SharedManifest {
     /// Does nothing if another has come first.
     pub fn upload(&self, file: &Path) -> Result<(), CorpusError> {
         LoneObject::new(&self.0)?.create(file)
+    }
+
+    pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
+        LoneObject::new(&self.0)?.replace(bytes)
     }
 
     /// Refuses a URL at which the manifest would become a sample.

@@ -40,6 +40,8 @@ pub enum CorpusChange {
         sizes: SizeProfile,
         addition: Addition,
         sources_before: usize,
+        /// Other machines have released the epoch before this one.
+        not_before: Epoch,
     },
     Drop(SampleSet),
 }
@@ -241,7 +243,7 @@ impl JobSpec {
         let (after_serial, from_epoch) =
             last_release.map_or((0, grid.epoch_offset), |(serial, epoch)| (serial, epoch.saturating_add(1)));
         match change.clone() {
-            CorpusChange::Add { name, weight, sizes, addition, sources_before } => {
+            CorpusChange::Add { name, weight, sizes, addition, sources_before, not_before } => {
                 if grid.added().any(|(source, it)| source.name == name && it.digest == addition.digest) {
                     return Ok(spec);
                 }
@@ -256,7 +258,7 @@ impl JobSpec {
                     name,
                     samples: sizes.samples(),
                     weight,
-                    added_at: Some(from_epoch),
+                    added_at: Some(from_epoch.max(not_before)),
                 });
                 grid.additions.push(addition);
                 spec.sizes = SizeProfile::joined([&self.sizes, &sizes]);

@@ -14,7 +14,10 @@ use reshuffle_program::{
 };
 use reshuffle_wire::status::CorpusPaths;
 
+use super::epoch_keeper::EpochKeeper;
+
 pub struct ChangeKeeper {
+    epochs: EpochKeeper,
     errands: Sender<Errand>,
     outcomes: Receiver<(Errand, Result<Option<JobSpec>, String>)>,
     is_busy: bool,
@@ -26,6 +29,7 @@ impl ChangeKeeper {
         let ((errands, to_do), (done, outcomes)) = (mpsc::channel::<Errand>(), mpsc::channel());
         let (mut kept, span) =
             (KeptChanges::beside(&ManifestPlace::pinned_in(&paths)?), tracing::Span::current());
+        let epochs = EpochKeeper::start(paths.clone());
         thread::spawn(move || {
             let (_span, mut logged) = (span.enter(), None);
             for errand in to_do {
@@ -41,12 +45,15 @@ impl ChangeKeeper {
                 _ = done.send((errand, outcome));
             }
         });
-        Some(Self { errands, outcomes, is_busy: false })
+        Some(Self { epochs, errands, outcomes, is_busy: false })
     }
 
     /// Tells the master how the last errand has ended, and begins the next if one is due. It never blocks.
     /// Returns whether one has been under way.
     pub fn follow(&mut self, now: Time, master: &mut Master, out: &mut Outbox) -> bool {
+        if let Some(job) = master.committed() {
+            self.epochs.follow(job);
+        }
         let was_busy = self.is_busy;
         if let Ok((errand, outcome)) = self.outcomes.try_recv() {
             self.is_busy = false;

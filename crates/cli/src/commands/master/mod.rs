@@ -1,4 +1,5 @@
 mod change_keeper;
+mod epoch_keeper;
 mod founding;
 mod identity;
 mod machine;

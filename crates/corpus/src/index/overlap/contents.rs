@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{Offer, Pair};
 use crate::{
     CorpusError, Manifest,
+    file_kind::{file_name, split_compression},
     formats::{Extent, Input},
     hashing::{ByPath, IndexedFile},
     manifest::{Files, scan},
@@ -27,6 +28,10 @@ pub struct Shared {
     pub samples: u64,
     /// Those of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
+    /// Whether it has all samples of one of the job's shards, or the name of one with which it shares any.
+    pub succeeds_a_shard: bool,
+    /// Whether the job has any of those bytes under just one key.
+    pub has_unique: bool,
 }
 
 /// What the job does with some bytes. The last that applies counts.
@@ -93,14 +98,16 @@ pub fn shared<'a>(
         found.extend((shared.samples >= samples).then_some((path, Shared { samples, ..shared })));
     }
     let mut most = BTreeMap::<_, Shared>::new();
-    for (path, Shared { samples, dropped }) in found {
+    for (path, more) in found {
         let it = most.entry(path).or_default();
-        *it = Shared { samples: it.samples.max(samples), dropped: it.dropped.max(dropped) };
+        (it.samples, it.dropped) = (it.samples.max(more.samples), it.dropped.max(more.dropped));
+        it.succeeds_a_shard |= more.succeeds_a_shard;
+        it.has_unique |= more.has_unique;
     }
     Ok(most)
 }
 
-type EachSample<'a> = &'a mut dyn FnMut(&[u8], Mark, Use);
+type EachSample<'a> = &'a mut dyn FnMut(&IndexedFile, Mark, Use);
 
 fn count<'a>(
     files: &'a ByPath,
@@ -110,35 +117,58 @@ fn count<'a>(
     let mut counts = Vec::from_iter(files.keys().map(|path| (&path[..], Shared::default())));
     let numbers = FxHashMap::from_iter(counts.iter().map(|it| it.0).zip(0u32..));
     let turns = files.values().map(|it| it.samples.count).sum::<u64>().div_ceil(SAMPLES_AT_ONCE);
+    let mut by_name = FxHashMap::<_, Vec<u32>>::default();
+    numbers.iter().for_each(|(path, &file)| by_name.entry(name_of(path)).or_default().push(file));
+    // For each shard of the job's, the offered files that have had all of its samples so far.
+    let mut holders = FxHashMap::<*const IndexedFile, Vec<u32>>::default();
     for turn in 0..turns {
-        let mut table = Vec::<(Mark, u32, Option<Use>)>::new();
-        offered(&mut |path, mark, _| {
-            table.extend(numbers.get(path).filter(|_| mark.0 % turns == turn).map(|&file| (mark, file, None)))
+        // The first of each mark says what the job does with it, and whether it has it again.
+        let mut table = Vec::<(Mark, u32, Option<Use>, bool)>::new();
+        offered(&mut |it, mark, _| {
+            table.extend((mark.0 % turns == turn).then(|| (mark, numbers[&it.file.path[..]], None, false)))
         })?;
         if table.is_empty() {
             continue;
         }
         table.par_sort_unstable();
-        of_the_job(&mut |_, mark, usage| {
+        of_the_job(&mut |own, mark, usage| {
             let first = if mark.0 % turns == turn { table.partition_point(|it| it.0 < mark) } else { return };
-            if let Some(it) = table.get_mut(first).filter(|it| it.0 == mark) {
-                it.2 = it.2.max(Some(usage));
+            let end = table.partition_point(|it| it.0 <= mark);
+            let alike = &mut table[first..end];
+            let has_it = |file: &u32| alike.binary_search_by_key(file, |it| it.1).is_ok();
+            if own.samples.count > 1 {
+                let all = || alike.chunk_by(|a, b| a.1 == b.1).map(|it| it[0].1).collect();
+                let left = holders.entry(own).or_insert_with(all);
+                left.retain(has_it);
+                left.shrink_to_fit();
+            }
+            if let Some(&(_, file, earlier, _)) = alike.first() {
+                let namesakes = by_name.get(name_of(&own.file.path)).into_iter().flatten().copied();
+                namesakes.filter(has_it).for_each(|it| counts[it as usize].1.succeeds_a_shard = true);
+                alike[0] = (mark, file, earlier.max(Some(usage)), earlier.is_some());
             }
         })?;
-        for alike in table.chunk_by(|a, b| a.0 == b.0).filter(|it| it[0].2.is_some()) {
-            for &(_, file, _) in alike {
+        for alike in table.chunk_by(|a, b| a.0 == b.0) {
+            let (.., Some(usage), is_repeated) = alike[0] else { continue };
+            for &(_, file, ..) in alike {
                 let shared = &mut counts[file as usize].1;
                 shared.samples += 1;
-                shared.dropped += u64::from(alike[0].2 == Some(Use::Dropped));
+                shared.dropped += u64::from(usage == Use::Dropped);
+                shared.has_unique |= !is_repeated;
             }
         }
     }
+    holders.into_values().flatten().for_each(|it| counts[it as usize].1.succeeds_a_shard = true);
     counts.retain(|it| it.1.samples > 0);
     Ok(counts)
 }
 
+fn name_of(path: &[u8]) -> &[u8] {
+    file_name(split_compression(path).0)
+}
+
 impl Side<'_> {
-    fn samples(&self, mut each: impl FnMut(&[u8], Extent, Use)) -> Result<(), CorpusError> {
+    fn samples(&self, mut each: impl FnMut(&IndexedFile, Extent, Use)) -> Result<(), CorpusError> {
         let mut ids = (0..).map(SampleId);
         for batch in scan(self.manifest) {
             for ((file, sample), id) in batch?.into_iter().zip(&mut ids) {
@@ -147,7 +177,9 @@ impl Side<'_> {
                     Err(_) if id.0 < self.manifest.sizes().samples() => Use::Trained,
                     Err(_) => Use::HeldOut,
                 };
-                each(&file.path, sample, usage);
+                if let Some(file) = self.files.get(&file.path) {
+                    each(file, sample, usage);
+                }
             }
         }
         Ok(())
@@ -157,10 +189,11 @@ impl Side<'_> {
     /// files are read again. Returns those that are no longer there to be read.
     fn contents(&self, each: EachSample) -> Result<FxHashSet<Vec<u8>>, CorpusError> {
         let (mut unread, mut dropped) = (FxHashMap::<Vec<u8>, Use>::default(), FxHashSet::default());
-        self.samples(|path, sample, usage| {
+        self.samples(|own, sample, usage| {
+            let path = &own.file.path[..];
             if sample.uncompressed_hash.is_some() || sample.size == sample.uncompressed_size {
-                each(path, (sample.content(), sample.uncompressed_size), usage);
-            } else if self.files.contains_key(path) {
+                each(own, (sample.content(), sample.uncompressed_size), usage);
+            } else {
                 unread.entry(path.into()).and_modify(|it| *it = usage.max(*it)).or_insert(usage);
                 dropped.extend((usage == Use::Dropped).then(|| sample.name.key(path)));
             }
@@ -182,7 +215,7 @@ impl Side<'_> {
                 .map(|it| IndexedFile::read(Input::new(it, &file, &meter), context, None, &mut note))
             {
                 Some(Ok(read)) if read.samples == own.samples => {
-                    marks.into_iter().for_each(|(mark, usage)| each(&file.path, mark, usage))
+                    marks.into_iter().for_each(|(mark, usage)| each(own, mark, usage))
                 }
                 Some(Err(error)) if error.is_transient() => return Err(error),
                 _ => _ = gone.insert(file.path),
@@ -193,10 +226,10 @@ impl Side<'_> {
 
     /// All that is left to know a sample by if its file is gone: its name within that file, and its two sizes.
     fn outlines(&self, is_wanted: impl Fn(&[u8]) -> bool, each: EachSample) -> Result<(), CorpusError> {
-        self.samples(|path, it, usage| {
-            if is_wanted(path) && it.size != it.uncompressed_size {
+        self.samples(|own, it, usage| {
+            if is_wanted(&own.file.path) && it.size != it.uncompressed_size {
                 each(
-                    path,
+                    own,
                     (twox_hash::XxHash3_64::oneshot(&seal(&it.name, it.size)), it.uncompressed_size),
                     usage,
                 )
@@ -237,7 +270,7 @@ impl Pair<'_> {
                 let file = File { path: own_path.clone(), ..offered.file.clone() };
                 let (meter, context) = (ProgressMeter::new(&|_| {}), self.indexed.context(&ours));
                 let read = IndexedFile::read(Input::new(&source, &file, &meter), context, None, &mut |it| {
-                    each(path, (it.content(), it.uncompressed_size), Use::Trained);
+                    each(offered, (it.content(), it.uncompressed_size), Use::Trained);
                     Ok(())
                 });
                 read.err().filter(|it| it.is_transient() || it.is_denied()).map_or(Ok(()), Err)?;

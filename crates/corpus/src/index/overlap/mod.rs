@@ -1,7 +1,7 @@
 //! Tells which files of a place a job has already, under whatever source and key.
 //!
-//! Only two things prove that: the file's place, and a copy of a whole source. Any other file that has bytes of the
-//! job's is for the user to settle. See journal/how-an-addition-knows-the-jobs-samples.md.
+//! Only two things prove that: the file's place, and a copy of a whole source or folder. Of any other file with bytes
+//! of the job's, `verdicts` decides. See journal/how-an-addition-knows-the-jobs-samples.md.
 
 mod contents;
 mod verdicts;
@@ -91,21 +91,33 @@ impl<'a> Pair<'a> {
                 !is_one_file && (own_root.starts_with(root) || root.starts_with(own_root));
             self.match_places(own_root, root, &mut overlap)?;
         }
-        if earlier.iter().filter(|it| it.own.location == *place).chain([self]).all(Self::is_copied) {
-            let same = self.files.keys().filter(|it| self.is_offered(it) && !overlap.known.contains(*it));
-            overlap.copies = same.cloned().collect();
+        // The offer may be the copy itself, or one of its folders.
+        let root = root_of(self.offer.source.location()).unwrap_or_default();
+        for folder in (0..root.len()).filter(|&at| root[at] == b'/').map(|at| &root[at + 1..]) {
+            if earlier
+                .iter()
+                .filter(|it| it.own.location == *place)
+                .chain([self])
+                .all(|it| it.is_copied(folder))
+            {
+                let same =
+                    self.files.keys().filter(|it| self.is_offered(folder, it)).map(|it| &it[folder.len()..]);
+                overlap.copies.extend(same.filter(|it| !overlap.known.contains(*it)).map(Vec::from));
+            }
         }
         Ok(overlap)
     }
 
-    /// Whether the offer has every file, with the same path and bytes. Where the source is known to have been, those
-    /// that were dropped may have been deleted.
-    fn is_copied(&self) -> bool {
-        self.files.keys().all(|it| self.is_offered(it) || self.own.was_here && self.is_spent(it))
+    /// Whether the offer has every file of this folder, with the same path and bytes. Where the source is known to have
+    /// been, those that were dropped may have been deleted.
+    fn is_copied(&self, folder: &[u8]) -> bool {
+        let mut inside = self.files.keys().filter(|it| it.starts_with(folder));
+        inside.all(|it| self.is_offered(folder, it) || self.own.was_here && self.is_spent(it))
     }
 
-    fn is_offered(&self, path: &[u8]) -> bool {
-        self.offer.files.get(path).is_some_and(|it| it.samples == self.files[path].samples)
+    fn is_offered(&self, folder: &[u8], path: &[u8]) -> bool {
+        let offered = path.strip_prefix(folder).and_then(|it| self.offer.files.get(it));
+        offered.is_some_and(|it| it.samples == self.files[path].samples)
     }
 
     fn is_spent(&self, path: &[u8]) -> bool {

@@ -45,6 +45,8 @@ struct Flag<'a> {
 #[derive(Default)]
 pub struct Ruling {
     pub copies: Vec<Vec<u8>>,
+    /// Each with the number of its samples that the job has.
+    pub taken_unasked: BTreeMap<Vec<u8>, u64>,
     open: BTreeMap<Question, Vec<Vec<u8>>>,
 }
 
@@ -77,19 +79,28 @@ impl Verdicts {
         let (new, copies) = (Flag::new(NEW, &self.new)?, Flag::new(COPY, &self.copies)?);
         let mut ruling = Ruling::default();
         for (path, file) in files {
-            let Shared { samples, dropped } = shared.get(&path[..]).copied().unwrap_or_default();
+            let Shared { samples, dropped, succeeds_a_shard, has_unique } =
+                shared.get(&path[..]).copied().unwrap_or_default();
             let has_nothing_new = samples == file.samples.count;
             let question = match (samples, dropped, has_nothing_new) {
-                (0, _, false) if is_excluded(path) => Question::Excluded,
+                (_, 0, _) if !file.samples.is_empty() && is_excluded(path) => Question::Excluded,
                 (0, ..) => continue,
                 (_, 0, true) => Question::Equal,
                 (_, 0, false) => Question::PartlyEqual,
                 (.., true) => Question::Dropped,
                 (.., false) => Question::PartlyDropped,
             };
+            // Nearly every shard of text has a row that is equal by chance, and labels repeat.
+            let is_usual = match question {
+                Question::PartlyEqual => !succeeds_a_shard,
+                Question::Equal => samples == 1 && !has_unique,
+                _ => false,
+            };
             let (as_new, as_copy) = (new.naming(path), copies.naming(path));
             if as_copy > as_new && has_nothing_new {
                 ruling.copies.push(path.clone());
+            } else if is_usual && (as_copy == Naming::None || !has_nothing_new) {
+                ruling.taken_unasked.extend((as_new == Naming::None).then(|| (path.clone(), samples)));
             } else if as_new <= as_copy || dropped > 0 && as_new < Naming::ByItsPath {
                 ruling.open.entry(question).or_default().push(path.clone());
             }

@@ -7,7 +7,7 @@ use object_store::{
 };
 use reqwest::{
     Method, StatusCode,
-    header::{HeaderValue, IF_NONE_MATCH},
+    header::{CACHE_CONTROL, HeaderValue, IF_NONE_MATCH},
 };
 
 /// Wraps a connector, or a client that it has made. The function picks the requests that make an object.
@@ -15,8 +15,11 @@ use reqwest::{
 pub struct CreateOnly<T>(T, fn(&HttpRequest) -> bool);
 
 impl<T> CreateOnly<T> {
+    /// An object that may not be cached is one that is meant to be replaced.
     pub fn on_a_web_server(connector: T) -> Self {
-        Self(connector, |request| request.method() == Method::PUT)
+        Self(connector, |request| {
+            request.method() == Method::PUT && !request.headers().contains_key(CACHE_CONTROL)
+        })
     }
 
     /// For the request that ends an upload in parts. S3 lets the header go unsigned.

@@ -1,8 +1,10 @@
-//! One object that is no part of a corpus, and is written once: a manifest that machines share.
+//! One object that is no part of a corpus: a manifest that machines share, or a file beside it.
 
 use std::{fs, io::Write, os::unix::fs::FileExt, path::Path, thread, time::Duration};
 
-use object_store::{ObjectStoreExt, PutMode, PutPayload, WriteMultipart, list::PaginatedListOptions};
+use object_store::{
+    Attribute, Attributes, ObjectStoreExt, PutMode, PutPayload, WriteMultipart, list::PaginatedListOptions,
+};
 
 use super::{Objects, client::block_on};
 use crate::{
@@ -62,6 +64,22 @@ impl<'a> LoneObject<'a> {
             file.write_all(&part).map_err(CorpusError::writing(path))?;
         }
         Ok(true)
+    }
+
+    /// So many bytes, from this far before its end. `None` if it has no such part.
+    pub fn read_before_the_end<const N: usize>(&self, distance: u64) -> Result<Option<[u8; N]>, CorpusError> {
+        let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(None) };
+        let Some(offset) = object.stamp.bytes.checked_sub(distance) else { return Ok(None) };
+        let mut bytes = [0; N];
+        self.bucket.read_at(&object, offset, &mut bytes).map(|_| Some(bytes))
+    }
+
+    pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
+        let (store, object) = (&self.bucket.client.objects, self.bucket.object(self.url.path().as_bytes())?);
+        let uncached = || Attributes::from_iter([(Attribute::CacheControl, "no-cache")]);
+        let put = || store.put_opts(&object, bytes.to_vec().into(), uncached().into());
+        let outcome = block_on(self.bucket.retrier.ask(put));
+        outcome.map(drop).map_err(|it| it.about_a_write(self.url.to_string(), self.url.store))
     }
 
     /// Does nothing if somebody else has made it first.

@@ -1,0 +1,53 @@
+//! How far a pinned job with readers has come on any machines, so that no addition changes an epoch that others have
+//! released. It is one number in `MANIFEST.reached-ID`, the only file there that is ever replaced.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Context, Result};
+use reshuffle_plan::{Epoch, JobSpec};
+use reshuffle_wire::record::JobName;
+
+use crate::{kept_changes::filed_as, pinning::ManifestPlace};
+
+/// A read may meet a write.
+const READS: usize = 4;
+const BETWEEN_READS: Duration = Duration::from_millis(30);
+
+pub struct Reached {
+    manifest: ManifestPlace,
+    extension: String,
+}
+
+impl Reached {
+    /// Each name and order has its own.
+    pub fn of(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Self {
+        let name = filed_as(job).map_or("", JobName::as_str);
+        let id = blake3::Hasher::new().update(&spec.order_id().0).update(name.as_bytes()).finalize();
+        Self { manifest: manifest.clone(), extension: format!("reached-{:.16}", id.to_hex()) }
+    }
+
+    /// The epoch after the highest that is known to have been released.
+    pub fn read(&self) -> Result<Epoch> {
+        let manifest = self.behind_links();
+        let read = || {
+            let Some(bytes) = manifest.read_beside(&self.extension)? else { return Ok(0) };
+            serde_json::from_slice(&bytes).ok().with_context(|| {
+                let file = manifest.beside(&self.extension);
+                format!("{file} is damaged; write into it the number of the epoch after the job's highest")
+            })
+        };
+        let earlier = (1..READS).find_map(|_| read().inspect_err(|_| thread::sleep(BETWEEN_READS)).ok());
+        earlier.map_or_else(read, Ok)
+    }
+
+    pub fn raise_to(&self, epoch: Epoch) -> Result<()> {
+        if self.read()? >= epoch {
+            return Ok(());
+        }
+        self.behind_links().beside(&self.extension).replace(format!("{epoch}\n").as_bytes())
+    }
+
+    fn behind_links(&self) -> ManifestPlace {
+        self.manifest.through_links().pop().expect("a manifest has a place")
+    }
+}
