@@ -10,7 +10,7 @@
 
 **Test.** `test_harmed_change_files_are_refused_and_the_advice_works` and the two after it, in `tests/test_confirmed_changes.py`.
 
-**Keys that may read only the manifest, and may not list,** get from S3 the very answers that keys which may read everything but not list get for a job with no changes: the manifest, and 403 for all else. So the difference has to be in the manifest. When `run` or `up` with readers writes one to a URL, it first writes `MANIFEST.made-0`, and puts a hash of that URL into the manifest, before the summary, where no release looks. If a marked manifest's companion is denied, so may a change file be, and the launch does not begin. The test is `test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes`.
+**Keys that may read only the manifest, and may not list,** get from S3 the very answers that keys which may read everything but not list get for a job with no changes: the manifest, and 403 for all else. So the difference has to be in the manifest. When `run` or `up` with readers writes one to a URL, it first writes `MANIFEST.made-0`, and puts a hash of that URL into the manifest, before the summary, where no release looks. If a marked manifest's companion is denied, so may a change file be, and the launch does not begin. The test is `test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes`. It also showed that `up` could not begin a new job with keys that may not list, since it asked for the change files before the manifest was there.
 
 `run` used to wait for a denied change file without end, and held its machines. It now exits after 40 s of denials. A master that is started by hand still waits.
 

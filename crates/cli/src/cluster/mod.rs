@@ -101,8 +101,13 @@ impl Cluster {
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         let place = given_manifest.filter(|_| job.grid.key().is_some());
-        let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
-        changed.extend(kept.all());
+        let read_changes = || place.map(|it| KeptChanges::read(it, name.as_ref())).transpose();
+        // A denial can mean "missing" only once the manifest is there.
+        let early = match read_changes() {
+            Err(error) if error.awaits_other_keys() => None,
+            outcome => outcome?,
+        };
+        changed.extend(early.iter().flat_map(kept_changes::ChangedJobs::all));
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
         let manifest = folder.index(
             &folder.with_staging(corpus),
@@ -112,6 +117,7 @@ impl Cluster {
             allow_for_changes,
         )?;
         allow_for_changes(&manifest)?;
+        let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
