@@ -47,6 +47,8 @@ A developer who had written none of these changes read each one to an existing t
 | [Two whose premises failed](two-tests-whose-premises-failed.md) | The assertions are the same, and the slower disk asks more. The first no longer has a sender that ran through the deletion. |
 | `test_lightning_takes_a_state_of_0_1_0_…`, `test_a_stream_that_is_copied_…`, one seed of `seeds.rs` | More is checked. |
 | `test_a_launch_that_is_cut_off_from_etcd_…` | It has a second form. |
+| `test_new_job_writes_nothing_beside_…` | Allows `MANIFEST.reached-ID`, which a job writes only if it may. |
+| Thirteen tests of copies in `corpus add` | [Replaced with the design](how-an-addition-knows-the-jobs-samples.md). |
 | All others | New fields, arguments and helpers. |
 
 A later reader checked two more: the Trainer's test program waits for all ranks before it renames a checkpoint, and `test_no_file_comes_twice_and_no_dropped_one_returns` expects another refusal for a lone equal file in another place.

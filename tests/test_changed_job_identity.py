@@ -120,4 +120,5 @@ def test_new_job_writes_nothing_beside_the_changes_of_an_unrelated_job(site, cor
     run_and_drop(site, corpus, "a", *UNNAMED, *pinned)
     before = set(tmp_path.glob("manifest*"))
     go_on(site, corpus, "b", 0, *NAMED, *pinned, "--seed", 6, "--new-job")
-    assert set(tmp_path.glob("manifest*")) == before
+    # A job that cannot note its epoch there runs all the same.
+    assert set(tmp_path.glob("manifest*")) == before | set(tmp_path.glob("manifest.reached-*"))
