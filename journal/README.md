@@ -451,6 +451,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
+- [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
@@ -482,6 +483,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Dropped rows stayed in unfinished copies, and in those with other columns](bug-dropped-rows-stayed-in-other-copies.md)
 - [Dropped samples stayed in blocks that a data file had given back](bug-dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](bug-dropped-samples-stayed-staged.md)
+- [Drops that were repeated as one refused a state](bug-drops-repeated-as-one.md)
 - [Eviction misjudged the disks](bug-eviction-misjudged-the-disks.md)
 - [Evictions left a minority, or nobody](bug-evictions-left-a-minority.md)
 - [Faults that only a neighbouring file shows](bug-faults-that-only-a-neighbour-shows.md)
@@ -514,11 +516,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`pack` cast tokens to another item's type](bug-pack-cast-tokens.md)
 - [Parity for one slow port filled the link](bug-parity-for-one-slow-port.md)
 - [Planned bytes counted as repair](bug-planned-bytes-counted-as-repair.md)
+- [Two of PyTorch's failures came through](bug-pytorchs-failures-came-through.md)
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
+- [Ranks with no process group fetched earlier rounds](bug-ranks-with-no-group-fetched-earlier-rounds.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [`--replace` stopped a launch, and was then refused](bug-replace-stopped-a-launch-for-nothing.md)
 - [Resumes that lay just beside the fixed ones](bug-resumes-beside-the-fixed-ones.md)
+- [Resumes without PyTorch, and a schedule that lagged](bug-resumes-without-pytorch.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
@@ -547,6 +552,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
+- [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)
 - [Two tests whose premises failed now and then](two-tests-whose-premises-failed.md)
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
 - [A state says what its count is of](what-a-count-means.md)

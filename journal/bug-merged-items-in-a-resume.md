@@ -6,10 +6,18 @@
 
 The state counted the used tokens from the item's start. With an earlier sample dropped, that count passed over tokens that had had no step.
 
-The state now has the item's length too, and a shorter item is cut as far from its end as before. That is exact if the dropped sample lay before the cut, and otherwise repeats tokens of that one item.
-Two mergers that join the same samples in opposite orders give the same lengths and need different cuts, so no rule is exact for all.
+The first fix cut a shorter item as far from its end as before. That repeated tokens if the dropped sample lay after the cut, or if the merger took in a later sample.
+Now each item's mark lists its samples, `pack` finds them in the item by their tokens, and the state says in which sample the cut lies. A merger that changes or reorders them hides that, so its resume raises after a drop, and `untrained=1` begins the item again.
+A state of 0.3.0 does not say that its item was merged, and goes by its count.
 
-**Test.** `test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token`.
+**Cost.** Stages are watched in every stream, and not only in elastic ones. Items that are lists are copied.
+
+**Tests.** `test_stream_mergers.py`.
+
+## Mergers that other ranks did not notice
+
+A tester of resumes suspected a stage that merges into its last item in place. That passed for a filter, since it yields the same object; its length is now compared too.
+And a cut in a sample that a merger had left alone passed, though other ranks would join it to others. Once `pack` has seen a merged item, all count as merged.
 
 ## A stage that calls `pack` itself
 

@@ -15,7 +15,4 @@
 | A resume's first step had another rate. | The checkpoint's rate is of the last epoch's curve. | A resume always refits. |
 | A job that lacked one of many drops accepted a state. | Only 128 were checked. | Some of the job's drops must add up to the state's digest, unless the state names all of its own. |
 
-**Still open.** Under `"drop"`, a count depends on which drops came before the epoch, and a state has only their digest. Once those are repeated as one with later ones, the job does not know them either.
-Finding them is a search over all subsets, and naming them may take 3 MB in each state. So that resume is refused.
-
 **Tests.** In `test_stamps.py`, `test_epoch_lengths.py` and `test_stream_refusals.py`.

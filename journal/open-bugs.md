@@ -18,11 +18,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](what-the-guards-leave-open.md). |
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
-| `test_lightning_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
-| `test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one` | A state has [only a digest](bug-resumes-beside-the-fixed-ones.md) of the drops that came before its epoch. |
+| `test_a_fit_may_validate_on_the_training_loader` | [An evaluation would move the position](bug-lightning-evaluated-on-the-training-loader.md#still-open). To let it run made a resume miss the rest of an epoch, so it raises. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
-| `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | [The rank's mark](bug-a-request-taken-back.md) is a name in its own network namespace. A lock in the worker's folder would go with the wipe. No other sign has been tried. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-nodes-gave-up-for-a-manifest.md), which a job's new master must outlast. |
 | `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
@@ -30,7 +28,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_job_with_no_spare_takes_short_rows_under_a_long_path` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. No fix has been tried. |
 | `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
 | `test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it` | Each process takes `NODE_RANK` for its machine's rank, so several try to listen on the head's port. |
-| `test_in_rounds_ranks_with_no_process_group_ask_only_for_the_rest` | All ranks must ask for the same steps, and with no group none can tell that the others resume with it. So each asks for the whole slice. |
 | `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
 | `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
 | `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |

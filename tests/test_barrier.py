@@ -71,6 +71,26 @@ def test_a_paused_worker_hears_that_a_request_was_taken_back_by_a_trainer_that_h
     wait_until(lambda: cluster.worker_status("w0")["asking"] is None, "the request is taken back")
 
 
+def test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release(up):
+    cluster = up(2)
+    cluster.epoch(0)
+    argv = [sys.executable, "-c", f"import reshuffle; reshuffle.connect({cluster.socket('w0')!r}).epoch(1)"]
+
+    def release_the_next(_progress):
+        if old.poll() is None:
+            cluster.epoch(1, ["w1"])
+            wait_until(lambda: cluster.connect("w0").job().epoch == 1, "the worker has heard")
+            old.kill()
+            old.wait()
+
+    with Process(argv) as old:
+        wait_until(lambda: cluster.worker_status("w0")["asking"] == 1, "the master knows")
+        old.send_signal(signal.SIGSTOP)
+        with pytest.raises(reshuffle.Error) as raised:
+            cluster.connect("w0").epoch(0, 10, on_wait=release_the_next)
+    assert raised.type is reshuffle.Timeout, "it waits for the other machine's trainer to go back too"
+
+
 def go_back_during_a_release(cluster, disks, workers, restarted=()):
     """The master dies once it has proposed epoch 1, and completes the release after these have gone back."""
     folder = Path(cluster.nodes["m0"]["dir"]).resolve()
@@ -434,3 +454,26 @@ def test_a_job_resumes_on_another_number_of_workers_as_if_it_began_there(up, tmp
     with Cluster(tmp_path / "corpus", before.run, 5) as resumed:
         for worker, part in resumed.epoch(3).items():
             assert part.keys == fresh.epoch(3)[worker].keys
+
+
+LEAVES_A_SLICE = """
+import pickle, reshuffle, sys
+worker = reshuffle.connect(sys.argv[1])
+pickle.dump(worker.epoch(0), sys.stdout.buffer)
+worker.epoch(1)
+"""
+
+
+def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_path):
+    cluster = up(1)
+    argv = [sys.executable, "-c", LEAVES_A_SLICE, cluster.socket("w0")]
+    old = subprocess.check_output(argv, timeout=PATIENCE_S)
+    with pytest.raises(reshuffle.SliceExpired):
+        pickle.loads(old)[0]
+    cluster.wipe("w0")
+    wait_until(Path(cluster.socket("w0")).exists, "the worker is back")
+    argv = [sys.executable, "-c", f"import pickle; pickle.loads({old!r})[0]"]
+    reader = processes.start("reader", argv, log=tmp_path / "reader.log")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        reader.wait(20)
+    assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"

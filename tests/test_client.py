@@ -397,3 +397,11 @@ def test_a_script_with_no_worker_is_told_of_run(tmp_path, monkeypatch):
             ValueError, match=re.escape(f"`reshuffle run --job NAME --corpus {data or 'DATA'} --")
         ):
             reshuffle.connect(data, timeout=0)
+
+
+def test_a_checkpoint_is_refused_in_another_epoch(up):
+    part = (job := up(1)).epoch(0)["w0"]
+    rest = job.epoch(0, checkpoint=(first := reshuffle.checkpoint(part.members, 10, job=part.job)))["w0"]
+    for saved in first, reshuffle.checkpoint(rest.members, 10, after=rest.checkpoint):
+        with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
+            job.epoch(1, checkpoint=saved)

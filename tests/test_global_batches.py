@@ -180,6 +180,8 @@ def test_in_rounds_ranks_with_no_process_group_ask_only_for_the_rest(up, corpus)
     first, second = (up(2, *JOB, "--rounds", 6, "--spare", 0.1) for _ in range(2))
     state = train(first, [2, 2], "uneven", stop=4)[1]
     assert train(second, [2, 2], "uneven", state=state, stop=1)[2][0].part.steps[0] == 8
+    # One machine's ranks restart, while the other's read on.
+    assert train(second, [2], "uneven", state=state, stop=1)[2][0].part.steps[0] == 8
 
 
 def test_the_datasets_own_state_counts_global_batches_which_may_change_in_size(up):

@@ -13,6 +13,7 @@ from framework_runs import (
     Linear,
     ahead,
     at_once,
+    numbers_in,
     wrapped,
 )
 from reshuffle import one_for_one
@@ -242,17 +243,49 @@ def test_lightning_may_validate_on_the_training_loader(lightning_parts):
     assert results is not None
 
 
-def test_lightning_says_why_it_does_not_evaluate_on_the_training_loader(lightning_parts, order, tmp_path):
+def test_an_evaluation_on_the_training_loader_leaves_the_position(lightning_parts, order, tmp_path):
     make_trainer, make_module, make_data = lightning_parts
     trainer, module, resumed, data = make_trainer(max_steps=3), make_module(), make_module(), make_data()
     trainer.fit(module, data)
     for evaluate in (trainer.validate, make_trainer().validate):
-        with pytest.raises(reshuffle.Error, match="ValidationDataset"):
-            evaluate(module, data.train_dataloader())
+        seen = []
+        module.on_validation_batch_start = lambda batch, *_, seen=seen: seen.extend(numbers_in([batch]))
+        evaluate(module, data.train_dataloader(), verbose=False)
+        assert seen == order[:101]
+    del module.on_validation_batch_start
     trainer.validate(module, data, verbose=False)
     trainer.save_checkpoint(tmp_path / "last.ckpt")
     make_trainer().fit(resumed, make_data(), ckpt_path=tmp_path / "last.ckpt")
     assert module.model.trained_on + resumed.model.trained_on == order
+
+
+def fit_and_validate_on_the_training_loader(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+    data = make_data()
+    data.val_dataloader = data.train_dataloader
+    make_trainer().fit(make_module(), data)
+
+
+def test_lightning_says_why_a_fit_does_not_validate_on_the_training_loader(lightning_parts):
+    with pytest.raises(reshuffle.Error, match="ValidationDataset"):
+        fit_and_validate_on_the_training_loader(lightning_parts)
+
+
+def test_a_fit_may_validate_on_the_training_loader(lightning_parts):
+    try:
+        fit_and_validate_on_the_training_loader(lightning_parts)
+    except reshuffle.Error as error:
+        raise AssertionError from error
+
+
+def test_a_fit_goes_on_after_an_evaluation_on_the_training_loader(lightning_parts, order):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data = make_trainer(), make_module(), make_data()
+    for steps in 3, 6, -1:
+        trainer.fit_loop.epoch_loop.max_steps = steps
+        trainer.fit(module, data)
+        trainer.validate(module, data.train_dataloader(), verbose=False)
+    assert module.model.trained_on == order
 
 
 def test_lightning_evaluates_on_a_training_loader_whose_batch_sampler_is_set(lightning_parts):

@@ -3,24 +3,19 @@
 import contextlib
 import gzip
 import math
-import pickle
 import shutil
 import signal
-import subprocess
-import sys
 import threading
 import time
 from itertools import islice
 from pathlib import Path
 
 import pytest
-import torch
 import torch.distributed as dist
 
 import reshuffle
 from cluster import (
     PATIENCE_S,
-    TORCH_VARIABLES,
     free_port,
     output_of,
     run_reshuffle,
@@ -30,7 +25,7 @@ from cluster import (
 from launches import train
 from memory_bucket import bucket
 from reshuffle.torch._stream import laggards, share
-from streams import PACK, open_stream, write_documents
+from streams import open_stream, write_documents
 from test_job_identity import write_later
 from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
@@ -169,79 +164,6 @@ def test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_it
     write_documents(folder / "documents")
     cluster = up(2, corpus=folder / "documents")
     assert on_ranks(cluster, ["w0", "w1"], outrun_a_rank_with_no_memory) == [None, None]
-
-
-def time_two_iterators(rank, worker):
-    laggards.IDLE_S, seconds = 10, []
-    stream = open_stream(worker, PACK, laggards="skip")
-    for _ in range(2):
-        pairs, held, began = stream.marked(), [], time.monotonic()
-        for _ in range(8):
-            held += islice(pairs, 1 + 3 * rank - len(held))
-            dist.all_reduce(torch.zeros(1))
-            stream.commit(held.pop(0)[1])
-        seconds.append(time.monotonic() - began)
-    stream.close()
-    return seconds
-
-
-def test_skipping_ranks_behind_unequal_prefetchers_pause_only_once(up, folder):
-    write_documents(folder / "documents")
-    seconds, _ = on_ranks(up(2, corpus=folder / "documents"), ["w0", "w1"], time_two_iterators)
-    assert seconds[1] < 10, seconds
-
-
-LOSES_RANK_0 = """
-import itertools, os, sys, reshuffle, torch.distributed as dist
-from reshuffle.torch import Dataset, Stream
-dist.init_process_group("gloo")
-batches = iter(Stream(Dataset(sys.argv[1], tail="drop", timeout=20), laggards="skip"))
-next(batches)
-dist.barrier()
-print("has begun", flush=True)
-sys.stdin.read()
-try:
-    list(itertools.islice(batches, 500))
-except Exception as error:
-    print("raised", type(error), flush=True)
-os._exit(0)
-"""
-
-
-def test_a_stream_raises_an_error_of_ours_once_rank_0_is_dead(up, processes, tmp_path):
-    cluster = up(2)
-    place = TORCH_VARIABLES | {"WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}
-    for rank, name in enumerate(cluster.workers):
-        argv, log = [sys.executable, "-c", LOSES_RANK_0, cluster.socket(name)], tmp_path / f"rank{rank}.log"
-        processes.start(rank, argv, variables=place | {"RANK": rank}, log=log, stdin=subprocess.PIPE)
-    processes[1].await_line("has begun")
-    processes.kill(0)
-    processes[1].communicate(timeout=PATIENCE_S)
-    raised = [line for line in processes[1].log.read_text().splitlines() if line.startswith("raised")]
-    assert "reshuffle" in raised[0]
-
-
-LEAVES_A_SLICE = """
-import pickle, reshuffle, sys
-worker = reshuffle.connect(sys.argv[1])
-pickle.dump(worker.epoch(0), sys.stdout.buffer)
-worker.epoch(1)
-"""
-
-
-def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_path):
-    cluster = up(1)
-    argv = [sys.executable, "-c", LEAVES_A_SLICE, cluster.socket("w0")]
-    old = subprocess.check_output(argv, timeout=PATIENCE_S)
-    with pytest.raises(reshuffle.SliceExpired):
-        pickle.loads(old)[0]
-    cluster.wipe("w0")
-    wait_until(Path(cluster.socket("w0")).exists, "the worker is back")
-    argv = [sys.executable, "-c", f"import pickle; pickle.loads({old!r})[0]"]
-    reader = processes.start("reader", argv, log=tmp_path / "reader.log")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        reader.wait(20)
-    assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
 
 
 def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import islice
 from urllib.parse import unquote, urlsplit
 
 import pyarrow as pa
@@ -18,13 +18,12 @@ import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
-import test_stamps as stamps
 from cluster import Cluster, Pid, describe_copy, run_reshuffle, set_flag, wait_until, write_corpus
 from framework_runs import Linear, numbers_in
 from launches import train
 from loop_judge import Places
 from memory_bucket import bucket
-from reshuffle.torch import Dataset, EpochLoader, Stream
+from reshuffle.torch import EpochLoader
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
 from test_bad_files import tar_of
@@ -40,7 +39,6 @@ from test_two_masters import (
     restart,
     slices_within,
 )
-from test_unstepped_batches import moved_to
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("folder")]
 
@@ -155,53 +153,6 @@ def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dat
     with suppress(reshuffle.PositionUnknown):
         resumer.load_state(tmp_path / "saved")
         assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
-
-
-def test_accelerate_takes_a_checkpoint_of_0_1_0_back_to_its_last_step(open_dataset, order, tmp_path):
-    from accelerate import Accelerator
-
-    from reshuffle.accelerate import prepare
-
-    saver, resumer = (Accelerator(cpu=True, gradient_accumulation_steps=4) for _ in range(2))
-    loader, resumed = (prepare(it, DataLoader(open_dataset(), 8)) for it in (saver, resumer))
-    optimizer = saver.prepare(torch.optim.SGD((model := Linear()).parameters()))
-    for batch in islice(loader, 7):
-        with saver.accumulate(model):
-            saver.backward(model(**batch)["loss"])
-            optimizer.step()
-    saver.save_state(tmp_path / "old")
-    torch.save(moved_to(loader.state_dict(), 56), tmp_path / "old/custom_checkpoint_0.pkl")
-    with suppress(reshuffle.PositionUnknown):
-        resumer.load_state(tmp_path / "old")
-        assert numbers_in(resumed) == order[32:101]
-
-
-def test_a_drop_inside_a_merged_item_that_pack_has_cut_repeats_no_token(up, tmp_path):
-    def up_to_the_third(pairs):
-        held = []
-        for tokens, mark in pairs:
-            held += tokens
-            if tokens[0] // 10 not in order[:2]:
-                yield held, mark
-                held = []
-
-    def tokens_of(key, _sample):
-        return [10 * stamps.number_of(key) + place for place in range(10)]
-
-    def open_stream():
-        dataset = Dataset(job.socket("w0"), tail="uneven", transform=tokens_of)
-        return Stream(dataset, up_to_the_third, reshuffle.pack(15, 1))
-
-    order = stamps.read(job := stamps.start(up, tmp_path), "dataset", stop=2)[0]
-    trained, mark = next((stream := open_stream()).marked())
-    stream.commit(mark)
-    state = stream.state_dict()
-    stamps.drop(job, [order[1]])
-    with suppress(reshuffle.PositionUnknown):
-        (stream := open_stream()).load_state_dict(state)
-        following = next(iter(stream))
-        stream.close()
-        assert set(chain(*trained)) & set(chain(*following)) == set()
 
 
 def test_configurations_that_share_a_few_rows_are_refused(folder):

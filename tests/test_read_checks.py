@@ -1,12 +1,14 @@
 """Reading that would leave samples out or repeat an epoch raises, and no proper use of a loader does."""
 
 import copy
+import gc
 import itertools
 import multiprocessing
 import random
 import subprocess
 import sys
 import traceback
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -149,7 +151,7 @@ def read(loader, batches=None):
         return [key for batch in itertools.islice(loader, batches) for key in batch]
     except reshuffle.Error as error:
         # Frees the loader's iterator. PyTorch leaves it in a reference cycle with an error from one of its
-        # processes, and a later fork that collects the cycle can crash.
+        # processes, and collecting that cycle can take seconds.
         traceback.clear_frames(error.__traceback__)
         raise
 
@@ -527,6 +529,25 @@ def test_a_pass_that_has_read_ahead_raises_after_set_epoch(dataset, is_endless):
     with pytest.raises(reshuffle.EpochRepeated, match="make a new iterator"):
         read(batches, 5)
     del batches  # see `read`
+
+
+def test_a_loaders_process_frees_no_iterator_that_has_raised_in_the_trainer(dataset):
+    def collect_garbage(_):
+        gc.collect()
+        assert failed() is not None
+
+    def fail(_):
+        raise ValueError
+
+    failed = weakref.ref(batches := iter(DataLoader(dataset, BATCH, collate_fn=fail, **FORK)))
+    gc.disable()
+    try:
+        with suppress(ValueError):
+            next(batches)
+        del batches
+        assert len(read(DataLoader(dataset, BATCH, worker_init_fn=collect_garbage, **FORK))) == SAMPLES
+    finally:
+        gc.enable()
 
 
 def test_a_count_of_batches_that_may_overtake_each_other_is_refused(dataset):

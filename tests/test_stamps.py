@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import random
 from collections import Counter
 from functools import partial
 from itertools import chain, islice
@@ -15,7 +16,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import RandomSampler
 
 import reshuffle
-from cluster import in_parallel, output_of, write_corpus
+from cluster import in_parallel, output_of, wait_until, write_corpus
 from pages import ROOT, code_blocks
 from reshuffle.torch import Dataset, EpochLoader, Stream, load_loader_state
 from test_stream_ranks import on_ranks
@@ -163,17 +164,63 @@ def test_drops_between_resumes_move_no_other_sample(up, tmp_path, kind, tail, op
     assert_each_once(trained, range(40), padding=40 * (tail == "drop"))
 
 
-def test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one(up, tmp_path):
-    first, second = start(up, tmp_path), start(up, tmp_path)
-    drop(first, range(3))
-    first.epoch(0)
-    drop(first, range(3, 6))
-    state = read(first, "dataset", stop=9, tail="drop")[1]
-    drop(second, range(6))
-    try:
-        read(second, "dataset", state, tail="drop")
-    except reshuffle.StateMismatch as error:
-        raise AssertionError from error
+@pytest.mark.parametrize(
+    ("kind", "tail", "options"),
+    [
+        ("dataset", "drop", SPAWNED),
+        ("late dataset", "drop", {}),
+        ("loader", "drop", {}),
+        ("dataset", "uneven", {}),
+        ("stateful", "uneven", {"shuffle": True}),
+    ],
+)
+def test_drops_before_and_within_the_saved_epoch_may_be_repeated_as_one(up, tmp_path, kind, tail, options):
+    drop(job := start(up, tmp_path), range(20))
+    trained, state = read(job, kind, stop=6, tail=tail, shuffle=options.get("shuffle"))
+    for end, stop in (30, 6), (40, None):
+        drop(job := start(up, tmp_path), range(end))
+        samples, state = read(job, kind, state, stop, tail=tail, **options)
+        assert min(samples) >= end
+        trained += samples
+    drop(job := start(up, tmp_path), range(20))
+    assert set(trained) - set(range(40)) == set(read(job, "dataset", tail=tail)[0]) - set(range(40))
+    assert len(trained) - len(set(trained)) <= 20 * (tail == "drop")
+
+
+def test_a_state_lists_a_long_drop_only_near_another(up, tmp_path):
+    def drop_rows(job, rows):
+        (job.run / "keys").write_text("".join(f"web/rows.jsonl#{it}\n" for it in rows))
+        job.command("corpus", "drop", "--keys", job.run / "keys")
+
+    def resumed(job, state):
+        (dataset := Dataset(job.socket("w0"), tail="drop")).load_state_dict(state)
+        dataset.set_epoch(2)
+        return dataset
+
+    (tmp_path / "web").mkdir()
+    (tmp_path / "web/rows.jsonl").write_text("".join(f'{{"id": {it}}}\n' for it in range(100_000)))
+    rows = random.Random(0).sample(range(100_000), 40_000)
+    drop_rows(first := start(up, tmp_path), rows[1000:])
+    dataset = resumed(first, {})
+    assert len(json.dumps(dataset.state_dict(5000))) < 2000
+    drop_rows(first, rows[:1000])
+    drop_rows(second := start(up, tmp_path), rows)
+    wait_until(lambda: len(dataset.state_dict(5000)["job"]) > 2**14, "the state has both drops")
+    loaders = (
+        DataLoader(resumed(it, dataset.state_dict(5000)), 500, num_workers=1) for it in (first, second)
+    )
+    expected, batch = (next(iter(it)) for it in loaders)
+    assert batch == expected
+
+
+def test_a_drop_may_be_repeated_once_the_rest_of_its_epoch_has_been_refused(up, tmp_path):
+    first, second = (start(up, tmp_path) for _ in range(2))
+    drop(first, range(30))
+    state = read(first, "dataset", stop=12, tail="drop")[1]
+    with pytest.raises(reshuffle.StateMismatch, match="added or dropped"):
+        read(second, "dataset", state)
+    drop(second, range(30))
+    assert read(second, "dataset", state)[0] == read(first, "dataset", state)[0]
 
 
 def test_a_state_is_refused_if_one_of_many_drops_was_not_repeated(up, tmp_path):
@@ -228,33 +275,9 @@ def test_the_guides_place_without_pytorch_holds_across_a_drop(up, tmp_path):
     drop(job, map(number_of, [*keys[:30], keys[81], keys[84], keys[85]]))
     part = job.epoch(0)["w0"]
     assert list(part.keys)[guide["start_at"](part, *place) :] == keys[86:]
-
-
-@pytest.mark.parametrize(("which", "repeated"), [(0, 0), (1, 5), (2, 15)])
-def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_no_token(up, tmp_path, which, repeated):
-    def up_to_the_third(pairs):
-        held = []
-        for tokens, mark in pairs:
-            held += tokens
-            if tokens[0] // 10 not in order[:2]:
-                yield held, mark
-                held = []
-
-    def tokens_of(number):
-        return list(range(10 * number, 10 * number + 10))
-
-    def open_stream():
-        dataset = Dataset(job.socket("w0"), tail="uneven", transform=lambda key, _: tokens_of(number_of(key)))
-        return Stream(dataset, up_to_the_third, reshuffle.pack(15, 1))
-
-    order = read(job := start(up, tmp_path), "dataset", stop=2)[0]
-    (stream := open_stream()).commit(next(stream.marked())[1])
-    state = stream.state_dict()
-    drop(job, [order[which]])
-    (stream := open_stream()).load_state_dict(state)
-    owed = [it for it in list(chain(*map(tokens_of, order)))[15:] if it // 10 != order[which]]
-    assert [it for batch in islice(stream, 4) for it in batch[0]][repeated:] == owed[: 60 - repeated]
-    stream.close()
+    parts = up(2, "--readers", 8).epoch(0)
+    with pytest.raises(ValueError, match="each machine's own"):
+        guide["start_at"](parts["w1"], *guide["place_after"](parts["w0"], 5))
 
 
 def test_a_drop_moves_no_sample_of_a_state_of_0_3_0(up, tmp_path):
@@ -356,19 +379,21 @@ def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_
     assert dataset.state_dict(54 * 4)["trained"] == 54 * 4
 
 
-def test_with_rounds_trainers_with_no_group_resume_from_unequal_counts(up):
-    job = up(2, "--readers", 4, "--rounds", 2)
+@pytest.mark.parametrize("workers", [2, 1])
+def test_with_rounds_trainers_with_no_group_resume_from_unequal_counts(up, workers):
+    job = up(workers, "--readers", 4, "--rounds", 2)
 
-    def resume(worker):
-        dataset = Dataset(job.socket(worker), tail="pad", timeout=20)
+    def resume(rank):
+        local = rank // workers, 2 // workers
+        dataset = Dataset(job.socket(f"w{rank % workers}"), tail="pad", timeout=20, local=local)
         dataset.set_epoch(0)
-        whole, state = len(dataset), dataset.state_dict(4 if worker == "w0" else 8)
+        whole, state = len(dataset), dataset.state_dict(8 if rank else 4)
         dataset.set_epoch(1)
         dataset.load_state_dict(state)
         dataset.set_epoch(0)
         return whole - len(dataset)
 
-    assert in_parallel(resume, job.workers) == [4, 8]
+    assert in_parallel(resume, range(2)) == [4, 8]
 
 
 def open_apart(socket, global_batch, state=None, tail="uneven"):

@@ -2,6 +2,8 @@
 
 import json
 import random
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -11,10 +13,11 @@ from itertools import islice, takewhile
 from threading import Thread, current_thread
 
 import pytest
+import torch
 import torch.distributed as dist
 
 import reshuffle
-from cluster import run_group, wait_until
+from cluster import PATIENCE_S, TORCH_VARIABLES, free_port, run_group, wait_until
 from reshuffle import _progress
 from reshuffle.torch._stream import laggards, share
 from streams import BUCKET, PACK, PLACES, flat, open_stream, slice_keys, tokens_of, train, write_documents
@@ -405,3 +408,53 @@ def test_a_trainer_whose_epoch_is_released_is_not_told_that_ranks_ran_dry(caplog
     assert not caplog.text
     hint.observe(reshuffle.Progress(12, 3600, 5, 5, "w1 to ask for epoch 12"))
     assert "ran out of batches" in caplog.text
+
+
+def time_two_iterators(rank, worker):
+    laggards.IDLE_S, seconds = 10, []
+    stream = open_stream(worker, PACK, laggards="skip")
+    for _ in range(2):
+        pairs, held, began = stream.marked(), [], time.monotonic()
+        for _ in range(8):
+            held += islice(pairs, 1 + 3 * rank - len(held))
+            dist.all_reduce(torch.zeros(1))
+            stream.commit(held.pop(0)[1])
+        seconds.append(time.monotonic() - began)
+    stream.close()
+    return seconds
+
+
+def test_skipping_ranks_behind_unequal_prefetchers_pause_only_once(up, folder):
+    write_documents(folder / "documents")
+    seconds, _ = on_ranks(up(2, corpus=folder / "documents"), ["w0", "w1"], time_two_iterators)
+    assert seconds[1] < 10, seconds
+
+
+LOSES_RANK_0 = """
+import itertools, os, sys, reshuffle, torch.distributed as dist
+from reshuffle.torch import Dataset, Stream
+dist.init_process_group("gloo")
+batches = iter(Stream(Dataset(sys.argv[1], tail="drop", timeout=20), laggards="skip"))
+next(batches)
+dist.barrier()
+print("has begun", flush=True)
+sys.stdin.read()
+try:
+    list(itertools.islice(batches, 500))
+except Exception as error:
+    print("raised", type(error), flush=True)
+os._exit(0)
+"""
+
+
+def test_a_stream_raises_an_error_of_ours_once_rank_0_is_dead(up, processes, tmp_path):
+    cluster = up(2)
+    place = TORCH_VARIABLES | {"WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}
+    for rank, name in enumerate(cluster.workers):
+        argv, log = [sys.executable, "-c", LOSES_RANK_0, cluster.socket(name)], tmp_path / f"rank{rank}.log"
+        processes.start(rank, argv, variables=place | {"RANK": rank}, log=log, stdin=subprocess.PIPE)
+    processes[1].await_line("has begun")
+    processes.kill(0)
+    processes[1].communicate(timeout=PATIENCE_S)
+    raised = [line for line in processes[1].log.read_text().splitlines() if line.startswith("raised")]
+    assert "reshuffle" in raised[0]

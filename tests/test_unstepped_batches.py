@@ -1,6 +1,7 @@
 """A framework's checkpoint resumes before any batch that was read and had not reached the weights."""
 
 import json
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -8,7 +9,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
-from framework_runs import Linear
+from framework_runs import Linear, numbers_in
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -114,3 +115,44 @@ def test_the_trainer_asks_about_a_state_of_0_2_0_that_is_beyond_its_own_count(op
     with pytest.raises(reshuffle.PositionUnknown, match="untrained=2"):
         train(checkpoint)
     assert train(checkpoint, untrained=2) == order[56:101]
+
+
+def test_accelerate_takes_a_checkpoint_of_0_1_0_back_to_its_last_step(open_dataset, order, tmp_path):
+    from accelerate import Accelerator
+
+    from reshuffle.accelerate import prepare
+
+    saver, resumer = (Accelerator(cpu=True, gradient_accumulation_steps=4) for _ in range(2))
+    loader, resumed = (prepare(it, DataLoader(open_dataset(), 8)) for it in (saver, resumer))
+    optimizer = saver.prepare(torch.optim.SGD((model := Linear()).parameters()))
+    for batch in islice(loader, 7):
+        with saver.accumulate(model):
+            saver.backward(model(**batch)["loss"])
+            optimizer.step()
+    saver.save_state(tmp_path / "old")
+    torch.save(moved_to(loader.state_dict(), 56), tmp_path / "old/custom_checkpoint_0.pkl")
+    with pytest.raises(reshuffle.PositionUnknown, match="k is 3"):
+        resumer.load_state(tmp_path / "old")
+    resumed = prepare(resumer, DataLoader(open_dataset(), 8), untrained=3)
+    resumer.load_state(tmp_path / "old")
+    assert numbers_in(resumed) == order[32:101]
+
+
+@pytest.mark.parametrize("limit", [None, 5])
+def test_lightning_steps_an_epochs_schedule_once_though_a_resume_leaves_no_batch(
+    open_dataset, tmp_path, limit
+):
+    from lightning_modules import Plain
+
+    class Scheduled(Plain):
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters())
+            return [optimizer], [torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)]
+
+        def on_train_batch_end(self, *_):
+            if self.global_step == 5:
+                self.trainer.save_checkpoint(tmp_path / "saved")
+
+    fit(open_dataset(), Scheduled(Linear()), limit_train_batches=limit)
+    resumed = fit(open_dataset(), Scheduled(Linear()), tmp_path / "saved", limit_train_batches=5)
+    assert resumed.lr_scheduler_configs[0].scheduler.last_epoch == 1

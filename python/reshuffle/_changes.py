@@ -3,9 +3,11 @@
 On machines that are all new, with neither etcd nor `--manifest`, the same flags found a job with the same id
 and none of its `corpus add` and `drop`. So a state names its job as "ID+STAMP". The worker makes the stamp:
 crates/plan/src/grid/stamp.rs has its form. In a state of 0.3.0 it is the number of changed samples.
+A fourth part, if there is one, lists the dropped samples as DIGEST:CODE for each drop.
 """
 
 import zlib
+from base64 import b64encode
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -18,6 +20,11 @@ from reshuffle.errors import StateMismatch
 
 # Among a job's first so many drops, others may lie between those of a state.
 MOST_REORDERED_DROPS = 16
+# A state lists more dropped samples than these only if some were dropped in its epoch, or in the one before.
+MOST_LISTED_BYTES = 12_000
+
+# For each drop: the digest of all dropped samples after it, and the code of its own in base64.
+ListedDrops = Sequence[tuple[int, str]]
 
 
 class Addition(NamedTuple):
@@ -42,7 +49,7 @@ class Changes(NamedTuple):
         try:
             if ";" not in stamp:
                 return cls(int(stamp or 0))
-            added, (drops,), witnesses = (filter(None, it.split(",")) for it in stamp.split(";"))
+            added, (drops,), witnesses = (filter(None, it.split(",")) for it in stamp.split(";")[:3])
             additions = tuple(Addition(*map(int, it.split(":"))) for it in added)
             dropped, digest = map(int, drops.split(":"))
             samples = dropped + sum(it.samples for it in additions)
@@ -62,6 +69,8 @@ class ChangeWatch:
         """The stamp of the state that was loaded last."""
         self._unchecked = self._of_slice = ""
         self._lease_file: Path | None = None
+        # The stamp's fourth part, and the stamp that can do without it.
+        self._listed = self._settled = ""
 
     def expect(self, stamp: str) -> None:
         """Every slice is refused from now on, until one is of a job that has these changes."""
@@ -95,6 +104,16 @@ class ChangeWatch:
     def note(self, part: Slice) -> None:
         self._of_slice, self._lease_file = part._native.stamp, part._native.lease_file
 
+    def list_drops(self, part: Slice, first: ListedDrops) -> None:
+        """A count may depend on only some of the drops, which a job that repeats all as one cannot tell."""
+        native = part._native
+        own = zip(
+            (it for _, it in native.drops), (b64encode(it).decode() for it in native.drop_codes), strict=True
+        )
+        self._listed = ",".join(f"{digest}:{code}" for digest, code in (*first, *own))
+        is_settled = not first and all(it < part.epoch for it in native.drop_epochs)
+        self._settled = native.stamp if is_settled and len(self._listed) > MOST_LISTED_BYTES else ""
+
     def stamp(self) -> str:
         """It never waits. The corpus may have changed since the slice came, which the lease file tells."""
         if self._unchecked or not self._lease_file:
@@ -106,7 +125,13 @@ class ChangeWatch:
             latest, is_whole, _ = said[8:].decode().partition("\n")
             if is_whole and Changes.parse(latest).samples > Changes.parse(self._of_slice).samples:
                 self._of_slice = latest  # a worker that restarts empties the file for a while
-        return self._of_slice
+        is_listed = self._listed and self._of_slice != self._settled
+        return f"{self._of_slice};{self._listed}" if is_listed else self._of_slice
+
+
+def listed_in(stamp: str) -> ListedDrops:
+    drops = (it.split(":") for part in stamp.split(";")[3:] for it in part.split(","))
+    return [(int(digest), code) for digest, code in drops]
 
 
 def _make_up(totals: Sequence[tuple[int, int]], saved: Changes) -> bool:

@@ -8,12 +8,14 @@ import math
 import operator
 from bisect import bisect_left, insort
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, MutableSequence, Sequence
+from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import Any
 
+from reshuffle._cuts import place_of, spans_in
 from reshuffle._marks import Mark, checked_pair
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
 from reshuffle.errors import Error
@@ -59,19 +61,31 @@ def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any
 
 def _note_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
     """A filter also reads several items for one, but it passes on the last as it is."""
-    read: deque[Any] = deque()
+    read: deque[tuple[Any, StreamMark, int]] = deque()
 
     def inputs() -> Iterator[Any]:
-        for pair in pairs:
-            read.append(pair)
-            yield pair
+        for item, mark in pairs:
+            if not mark._ingredients and mark._owed is None:
+                mark._ingredients = [(mark._drawn, [_as_it_is(item)])]
+            read.append((item, mark, operator.length_hint(item)))
+            yield item, mark
 
     for pair in stage(inputs()):
         (item, mark), sources = checked_pair(pair, StreamMark), []
         while read and read[0][1]._drawn <= mark._drawn:
-            sources.append(read.popleft()[0])
-        mark._is_merged |= mark._owed is None and len(sources) > 1 and item is not sources[-1]
+            sources.append(read.popleft())
+        is_as_read = not sources or (item is sources[-1][0] and operator.length_hint(item) == sources[-1][2])
+        if mark._owed is None and not is_as_read:
+            mark._is_merged |= len(sources) > 1
+            mark._ingredients = [it for _, source, _ in sources for it in source._ingredients]
+            if len(mark._ingredients) == 1:
+                mark._ingredients[0][1].append(_as_it_is(item))
         yield pair
+
+
+def _as_it_is(item: Any) -> Any:
+    """A later stage may merge others into a list."""
+    return copy(item) if isinstance(item, MutableSequence) else item
 
 
 def _note_hidden_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
@@ -93,7 +107,8 @@ def _note_hidden_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> I
             read.popleft()
         if read and mark._used_tokens and mark._owed:
             (draws,), (_, before, length) = mark._owed, read[0]
-            mark._is_merged |= before > draws.start and length != mark._item_tokens
+            if before > draws.start and length != mark._item_tokens:
+                mark._is_merged, mark._cut_place = True, ()
         yield pair
 
 
@@ -145,6 +160,8 @@ class _Pack(_HoldingStage):
 
         batch_tokens = room = self.batch_size * self.length
         pieces: list[Any] = []
+        # Behind a merger, an item of one sample counts as merged too: other ranks would join it to others.
+        has_merger = False
         for item, mark, draws in items:
             tokens, used = np.asarray(item), mark._resumed_tokens
             if tokens.ndim != 1 or tokens.dtype.kind in "OSU":
@@ -152,9 +169,11 @@ class _Pack(_HoldingStage):
                     f"pack() takes 1-D arrays of numbers, but {mark._key} gave {type(item).__name__} of "
                     f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
                 )
-            # A drop has taken a sample out of a merged item, perhaps from before the cut.
-            if len(tokens) < mark._item_tokens:
-                used = max(used - mark._item_tokens + len(tokens), 0)
+            if mark._resumed_cut and mark._resumed_cut.has_lost_samples:
+                used = mark._resumed_cut.used_of(tokens, mark._ingredients, draws)
+            is_merged = mark._is_merged or has_merger
+            spans = spans_in(tokens, mark._ingredients) if is_merged else {}
+            has_merger = has_merger or (len(spans) > 1 and all(spans.values()))
             while len(tokens) - used >= room:
                 pieces.append(tokens[used : used + room])
                 used += room
@@ -162,7 +181,8 @@ class _Pack(_HoldingStage):
                 pieces, room = [], batch_tokens
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
                 after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
-                after._is_merged, after._item_tokens = mark._is_merged, len(tokens) if cut else 0
+                after._is_merged, after._item_tokens = is_merged, len(tokens) if cut else 0
+                after._cut_place = place_of(cut, spans, draws.start) if cut else ()
                 yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)

@@ -61,6 +61,16 @@ class StepTable:
         table.released = self
         return table
 
+    def led_by(self, first: Sequence[Sequence[int]]) -> "StepTable":
+        """This table as if some of its holes had been made by earlier drops, one for each of these lists."""
+        drops: list[list[int]] = []
+        made: set[int] = set()
+        for cells in chain(first, self.drops):
+            drops.append(sorted(set(cells) - made))
+            made.update(cells)
+        released = len(first) + len(self.released.drops)
+        return self._with(self.holes, drops).as_of(released).after(drops[released:])
+
     def as_of(self, drops: int) -> "StepTable":
         """With only the first so many drops."""
         if drops >= len(self.drops):

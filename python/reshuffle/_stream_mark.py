@@ -1,7 +1,9 @@
 """The mark that travels with each item of a `Stream`. Imports no framework."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+
+from reshuffle._cuts import Cut, Ingredient
 
 
 @dataclass(slots=True, unsafe_hash=True)  # Not frozen, which would triple its cost for each sample.
@@ -25,12 +27,17 @@ class StreamMark:
     _skipped_to: int = field(default=0, repr=False)
     # Whether a stage may have made the last item out of several samples.
     _is_merged: bool = field(default=False, repr=False, compare=False)
-    # The length of the item that `_used_tokens` or `_resumed_tokens` were counted in, or 0 if it is unknown.
+    # The length of the item that `_used_tokens` were counted in, and the `Cut.place` of those.
     _item_tokens: int = field(default=0, repr=False, compare=False)
+    _cut_place: Sequence[int] = field(default=(), repr=False, compare=False)
+    # Before `pack`: the samples that have gone into the item, and the cut that the iterator began at.
+    _ingredients: Sequence[Ingredient] = field(default=(), repr=False, compare=False)
+    _resumed_cut: Cut | None = field(default=None, repr=False, compare=False)
 
     def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
-        held, item = (self._owed, self._used_tokens), (self._is_merged, self._item_tokens)
-        return StreamMark(self._issuer, self._drawn, self._key, 0, *held, batch, skipped, skipped_to, *item)
+        held = self._issuer, self._drawn, self._key, 0, self._owed, self._used_tokens
+        cut = self._is_merged, self._item_tokens, self._cut_place
+        return StreamMark(*(*held, batch, skipped, skipped_to, *cut))
 
     def _follows(self, other: "StreamMark | None") -> bool:
         return other is None or self._progress() > other._progress()

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
+from reshuffle._checkpoint import at_step, check_epoch, check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
@@ -40,6 +40,8 @@ class Job:
     """With readers, the steps of an epoch. Some have a few less, if a source's weight is not whole."""
     rounds: int = 1
     """The job's `--rounds`."""
+    first_step: int = 0
+    """With readers, the step from which the last epoch was released. It is 0 unless that was resumed."""
 
 
 class Worker:
@@ -120,6 +122,7 @@ class Worker:
         names = None if members is None else list(members)
         early_from = first_position if early_start else None
         stages, saved_in = split(checkpoint)
+        check_epoch(checkpoint, epoch)
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
             check_workers_job(checkpoint, self.socket, job.id)

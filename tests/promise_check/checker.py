@@ -584,7 +584,7 @@ class LaunchChecker(Record):
                 yield "validation_parts", it["t"], f"the split is {split}, and the ranks read {it['places']}"
 
     def check_errors(self):
-        """A program that is right is told only that it has lost its worker or its place. Or PyTorch says that
+        """A program that is right is told only that it has lost its worker or its place. Or it hears that
         the process group's store is gone, which we use too, once ranks have been ended or cut off.
         """
         for error in self.of["error"]:
@@ -595,7 +595,7 @@ class LaunchChecker(Record):
             is_foreign = any(it["t"] < error["t"] < it["until"] for it in self.of["foreign_state"])
             known = ["Unreachable", "Removed", "MembershipMismatch"]
             known += ["SliceExpired"] * was_away + ["StateMismatch"] * is_foreign
-            known += ["DistNetworkError"] * any(it["what"] in ENDS_RANKS for it in faults)
+            known += ["StoreLost"] * any(it["what"] in ENDS_RANKS for it in faults)
             if error["error"] not in known:
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
 

@@ -218,7 +218,7 @@ def doctored_batches():
     cost = event("first_epoch", 8, has_new_seed=False, passes=0.2, ordinary=0.2)
     foreign = event("foreign_state", 8, until=10)
     killed = event("fault", 8, what="SIGKILL", hosts=MEMBERS)
-    lost_store = event("error", 9, host="w0", error="DistNetworkError", text="")
+    lost_store = event("error", 9, host="w0", error="StoreLost", text="")
     refusal = event("error", 9, host="w0", error="StateMismatch", text="")
     return [
         (None, launched_draws(*batches(*halves))),

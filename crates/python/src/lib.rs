@@ -45,9 +45,20 @@ mod _native {
 struct Worker(client::Worker);
 
 /// (id, corpus samples, members, last epoch released, whether this worker has a slice in it, classes,
-/// their depths in the keys of training and validation samples, readers, most steps of an epoch, rounds)
-type Job =
-    (String, u64, Vec<String>, Option<Epoch>, bool, Vec<String>, (u32, u32), Option<u32>, Option<u64>, u32);
+/// their depths in the keys of training and validation samples, readers, most steps of an epoch, rounds, first step)
+type Job = (
+    String,
+    u64,
+    Vec<String>,
+    Option<Epoch>,
+    bool,
+    Vec<String>,
+    (u32, u32),
+    Option<u32>,
+    Option<u64>,
+    u32,
+    u32,
+);
 
 /// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader, all holes)
 type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32, u64);
@@ -85,6 +96,7 @@ impl Worker {
                 readers,
                 most_steps,
                 job.rounds,
+                job.first_step,
             )
         });
         Ok((identity.name, job))
@@ -172,8 +184,26 @@ impl Slice {
 
     fn has_dropped_all(&self, py: Python<'_>, samples: Vec<u64>) -> bool {
         py.detach(|| {
-            self.0.changes().has_dropped_all(samples.into_iter().map(reshuffle_plan::SampleId).collect())
+            self.0
+                .changes()
+                .has_dropped_all(usize::MAX, samples.into_iter().map(reshuffle_plan::SampleId).collect())
         })
+    }
+
+    /// The coded samples of each drop.
+    #[getter]
+    fn drop_codes(&self) -> &[Vec<u8>] {
+        &self.0.changes().codes
+    }
+
+    /// The holes that these samples have left. Absent unless the slice knows that all are dropped.
+    fn holes_of(&self, code: &[u8]) -> Option<Vec<u64>> {
+        let (set, dropped) = (reshuffle_plan::grid::SampleSet::decode(code)?, self.0.dropped());
+        let removals = dropped.released.len() + dropped.later.len();
+        self.0
+            .changes()
+            .has_dropped_all(removals, set.iter().copied().collect())
+            .then(|| dropped.of_samples(&set))
     }
 
     /// The most holes of any reader before each drop that the release was made with.

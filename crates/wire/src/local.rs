@@ -144,7 +144,12 @@ pub struct JobSummary {
     /// If the job has readers: how many, and the most steps that an epoch has.
     pub readers: Option<(u32, u64)>,
     pub rounds: u32,
+    /// The step at which the last release begins.
+    pub first_step: u32,
 }
+
+/// In a [`Progress`], if trainers ask for one epoch from different checkpoints. They may act on these words.
+pub const TO_ASK_ALIKE: &str = "all trainers to resume from one checkpoint";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {

@@ -497,6 +497,7 @@ fn summary(state: &EpochState) -> JobSummary {
         members: job.roster.members.clone(),
         epoch: job.release.as_ref().and_then(|release| release.epoch.checked_sub(state.spec.epoch_offset())),
         has_slice: state.leased().is_some(),
+        first_step: job.release.as_ref().map_or(0, |release| release.portion().first_step()),
     }
 }
 

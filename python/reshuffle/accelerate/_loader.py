@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import closing
+from dataclasses import replace
 from functools import wraps
 from pathlib import Path
 from types import MethodType
@@ -12,7 +13,7 @@ from accelerate.data_loader import DataLoaderStateMixin
 from accelerate.utils import load, send_to_device
 from torch.utils.data import DataLoader
 
-from reshuffle import Error, StateMismatch
+from reshuffle import Error, PositionUnknown, StateMismatch
 from reshuffle._course import Pass, Reading
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
 from reshuffle._position import Position, Saved, Span, is_loader_state
@@ -98,7 +99,9 @@ class Slots:
                 "Prepare the same ones before load_state(). A loader's name is its job, unless you give one"
             )
         for name, loader in self.loaders.items():
-            loader.load_state_dict(states[name])
+            loader.load_state_dict(
+                loader.at_last_step(states[name]) if is_loader_state(state) else states[name]
+            )
 
     def watch_optimizers(self) -> None:
         for optimizer in self.accelerator._optimizers:
@@ -199,6 +202,25 @@ class PreparedLoader(FrameworkLoader):
         self._forget_batches()
         # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
         self._accelerator.step -= self._accelerator.step % self._accelerator.gradient_accumulation_steps
+
+    def at_last_step(self, old: dict[str, Any]) -> dict[str, Any]:
+        """0.1.0 saved all that had been read. Accelerate's count lacks how many batches a step then had."""
+        position = Position(**old)
+        waiting = self._accelerator.step % self._accelerator.gradient_accumulation_steps
+        if not (waiting and position.is_mid_epoch) or "at_step" in position.dataset_state:
+            return old
+        if self._untrained is None:
+            raise PositionUnknown(
+                "an earlier version saved this checkpoint after all batches that had been read. Say how many "
+                f"of those had had no step: {self._to_load}. With the same accumulation, k is {waiting}"
+            )
+        reader = self._reader
+        read, beyond = divmod(position.dataset_state["start"], reader.batch_size)
+        rounds, turn = divmod(
+            max(read * reader._machines + position.turn - self._untrained, 0), reader._machines
+        )
+        earlier = position.at_sample(rounds * reader.batch_size + beyond)
+        return Saved(replace(earlier, turn=turn, layout=reader.layout if turn else "")).as_dict()
 
     def through(self, *stages: Stage) -> Staged:
         return _PreparedStages(self, stages)

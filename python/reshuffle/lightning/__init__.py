@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from lightning.pytorch import Callback, LightningDataModule, Trainer
-from lightning.pytorch.loops import fit_loop
+from lightning.pytorch.loops import evaluation_loop, fit_loop
 from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
@@ -142,7 +142,17 @@ def _check_iterable(loader: object, source: Any, *arguments: Any) -> None:
         data_connector._check_dataloader_iterable(loader, source, *arguments)
 
 
+def _for_evaluation(trainer: Trainer, function: Any, stage: Any, loader: object) -> object:
+    """Outside a fit, the training loader's place is taken by one that does not move its position."""
+    if not isinstance(loader, TrainerLoader) or function == "fit":
+        return data_connector._process_dataloader(trainer, function, stage, loader)
+    whole = EpochLoader(loader._loader, dp_rank=_data_parallel_rank(trainer))
+    whole.set_epoch(loader._course.epoch)
+    return whole
+
+
 fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
+evaluation_loop._process_dataloader = _for_evaluation  # type: ignore[attr-defined, assignment]
 
 
 def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:

@@ -76,8 +76,8 @@ class TrainerLoader(FrameworkLoader):
     def batch_sampler(self) -> NoReturn:
         """Only an evaluation needs one. It would name epochs as training does, and move the position."""
         raise _OnlyForTraining(
-            "Lightning cannot validate, test or predict on the training loader, since that would move "
-            "training's position. To fix it, evaluate on a reshuffle.torch.ValidationDataset"
+            "Lightning cannot predict on the training loader, or validate on it in a fit, since that would "
+            "move training's position. To fix it, evaluate on a reshuffle.torch.ValidationDataset"
         )
 
     @staticmethod
@@ -238,6 +238,11 @@ class TrainerLoader(FrameworkLoader):
             self.set_epoch(epoch)
         if rest := self.next_pass_length():
             return rest
+        # Lightning steps these in an epoch's last batch. Old checkpoints from that one may have samples left.
+        loop = self.trainer.fit_loop.epoch_loop
+        was_last = self._count_at_commit is None and loop._num_ready_batches_reached()
+        if self._course.position.is_mid_epoch and not was_last:
+            loop.update_lr_schedulers("epoch", update_plateau_schedulers=False)
         # Give a peek the next epoch's batches.
         self.load_state_dict(Saved(Position.edge(self._job, epoch, is_over=True)).as_dict())
         self.next_pass_length()

@@ -33,7 +33,8 @@ from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
 from reshuffle.torch._replicas import Replica
-from reshuffle.torch._shared import Cursor, Shared, Text
+from reshuffle.torch._rest_or_whole import AskAgain, RestOrWhole
+from reshuffle.torch._shared import Cursor, Shared, SharedText
 from reshuffle.torch._skips import Skips
 from reshuffle.torch._view import GlobalBatchSampler, View, counted_in
 
@@ -96,7 +97,7 @@ class Dataset(WorkerDataset[T]):
         self._discards = Discards() if discard else None
         self._cursor = Shared(Cursor())
         # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
-        self._layout = Shared(Text())
+        self._layout = SharedText()
         self._changes, self._skips = ChangeWatch(), Skips()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
@@ -227,7 +228,8 @@ class Dataset(WorkerDataset[T]):
 
         Args:
             consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
-                so only the training loop knows. StatefulDataLoader keeps that count itself.
+                so only the training loop knows. StatefulDataLoader keeps that count itself. With a
+                `batch_size`, give steps times that, even if bad files have left some batches short.
             alone: Says that no other rank is saving, as on rank 0 only or on a signal. It then never waits.
         """
         if consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
@@ -358,16 +360,25 @@ class Dataset(WorkerDataset[T]):
         if members is not None:
             members, self._epoch_with_members = sorted(members), None if late else epoch
             ranks.check_membership(epoch, members)
-        checkpoint, state = self._resume_point(saved, epoch, members) if saved else (None, None)
-        start = int(state["start"]) if state else 0
-        if self._elastic and ranks.by_worker:
-            is_common = state and (self._batches or self._tail != "uneven") and not _state.is_by_rank(state)
-            check_ranks_agree((epoch, checkpoint, start if is_common else 0), self._group)
-        if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
-            ranks.check_equal(self._tail)
+        choice, part = RestOrWhole(self._worker(), epoch), None
 
-        on_wait = late.check_wait if late else None
-        part = self._ask(self._worker(), epoch, self._timeout, members, checkpoint, start, on_wait)
+        def on_wait(progress: Progress) -> None:
+            choice.check_wait(progress)
+            if late:
+                late.check_wait(progress)
+
+        while part is None:
+            checkpoint, state = self._resume_point(saved, epoch, members, choice) if saved else (None, None)
+            start = int(state["start"]) if state else 0
+            if self._elastic and ranks.by_worker:
+                is_common = (
+                    state and (self._batches or self._tail != "uneven") and not _state.is_by_rank(state)
+                )
+                check_ranks_agree((epoch, checkpoint, start if is_common else 0), self._group)
+            if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
+                ranks.check_equal(self._tail)
+            with suppress(AskAgain):
+                part = self._ask(self._worker(), epoch, self._timeout, members, checkpoint, start, on_wait)
         if late:
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
@@ -438,7 +449,7 @@ class Dataset(WorkerDataset[T]):
         )
 
     def _resume_point(
-        self, state: _state.State, epoch: int, members: list[str] | None
+        self, state: _state.State, epoch: int, members: list[str] | None, choice: RestOrWhole
     ) -> tuple[str | None, _state.State | None]:
         """The checkpoint whose rest to ask for, if any; and the state, if it is of that very slice."""
         job, ranks = self._job_in_time(), self._ranks
@@ -448,11 +459,11 @@ class Dataset(WorkerDataset[T]):
             here = _state.Division(job.id, epoch, state["checkpoint"], among, *counted)
             if here != _state.Division.saved_in(state).in_outline:
                 return _state.checkpoint_for(state, here, job.readers), None
-            # Spare the link the earlier rounds, if all ranks resume together and so ask for the same steps.
-            is_together = ranks.by_worker or (job.epoch != epoch and ranks.total(len(among)) == 1)
-            if job.rounds > 1 and is_together and here.tail != "uneven":
+            if job.rounds > 1 and here.tail != "uneven":  # spare the link the earlier rounds
                 with suppress(StateMismatch):
-                    return _state.checkpoint_for(state, here, job.readers), None
+                    rest = _state.checkpoint_for(state, here, job.readers)
+                    if ranks.by_worker or choice.is_rest(job, int(rest or 0)):
+                        return rest, None
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _resume(self, part: Slice, state: _state.State | None, *, is_same_slice: bool) -> None:
@@ -468,7 +479,8 @@ class Dataset(WorkerDataset[T]):
         if len(view.positions) and not (len(part) or part._table):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
         self._last_view, self._viewed_at = view, self._generation + 1
-        self._layout.set(Text(json.dumps(view.kept_layout).encode()))
+        self._layout.set(json.dumps(view.kept_layout).encode())
+        self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
         if self._discards:
@@ -497,10 +509,11 @@ class Dataset(WorkerDataset[T]):
         if view is None or self._viewed_at != cursor.generation:
             is_open = view and view.part.lease == cursor.lease
             part = view.part if view and is_open else Slice.reopen(self._socket, cursor.lease)
-            layout = json.loads(self._layout.get().padded.rstrip(b"\0"))
+            layout = json.loads(self._layout.get())
             kept = layout and Layout(*layout)
             view = View(part, cursor.start, self._ranks, self._tail, self._batches, kept, self._has_rounds)
             self._changes.note(part)
+            self._changes.list_drops(part, view.layout.listed)
             self._last_view, self._viewed_at = view, cursor.generation
         if (view.ranks, view.batches) != (self._ranks, self._batches):
             view = self._last_view = replace(view, ranks=self._ranks, batches=self._batches)

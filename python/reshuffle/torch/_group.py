@@ -11,7 +11,7 @@ from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 
-from reshuffle import Timeout
+from reshuffle import Error, Timeout
 
 A = TypeVar("A")
 
@@ -38,6 +38,10 @@ def collectives_begun() -> dict[str, int]:
     return counts
 
 
+class StoreLost(Error, dist.DistNetworkError):
+    """It is PyTorch's error too, for programs that catch that."""
+
+
 @dataclass(frozen=True)
 class TimedStore:
     """A store's calls have no timeout, and would wait for ever for a machine that is frozen or cut off."""
@@ -62,6 +66,11 @@ class TimedStore:
         thread.join(self.patience_s)
         if not answer.done():
             raise Timeout(f"the process group's store has not answered for {self.patience_s:.0f} s")
+        if isinstance(error := answer.exception(), dist.DistNetworkError):
+            raise StoreLost(
+                f"the process group's store has gone, as when rank 0 ends first ({error}); look at that "
+                "rank's log, and resume all ranks from the last checkpoint"
+            ) from error
         return answer.result()
 
 

@@ -5,13 +5,15 @@ See journal/what-a-count-means.md.
 
 import json
 import re
+from base64 import b64decode
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
 from reshuffle import Slice, StateMismatch
-from reshuffle._changes import Changes
+from reshuffle._changes import Changes, ListedDrops, listed_in
+from reshuffle._step_table import StepTable
 
 
 class Layout(NamedTuple):
@@ -24,6 +26,13 @@ class Layout(NamedTuple):
     legs: Sequence[Sequence[int]] = ()
     """Under "uneven", the way to where counts begin: after how many drops each rank took how many samples.
     A drop takes different numbers of samples from the ranks, so no single count would hold for all."""
+    listed: ListedDrops = ()
+    """A state's drops, which the job has repeated in other groups. They count as drops before the job's."""
+
+    def table_of(self, part: Slice) -> StepTable | None:
+        if not (part._table and self.listed):
+            return part._table
+        return part._table.led_by([part._native.holes_of(b64decode(code)) or () for _, code in self.listed])
 
 
 class Meaning(NamedTuple):
@@ -62,29 +71,34 @@ class Meaning(NamedTuple):
 
 def by_digests(layout: Layout, part: Slice) -> Layout:
     """The form in which a state has it, which holds even if the drops are repeated as one."""
-    digests = _digests(part)
+    digests = _digests(part, layout.listed)
     return Layout(digests[layout.drops], layout.filled_steps, [(digests[at], it) for at, it in layout.legs])
 
 
-def has_drops_of(meaning: Meaning, part: Slice) -> bool:
+def has_drops_of(meaning: Meaning, part: Slice, listed: ListedDrops = ()) -> bool:
     """Whether the slice can tell the drops that a state's count was made with from any others."""
     layout = meaning.layout
-    return not layout or {layout.drops, *(it for it, _ in layout.legs)} <= set(_digests(part))
+    return not layout or {layout.drops, *(it for it, _ in layout.legs)} <= set(_digests(part, listed))
 
 
 def saved_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
     """The layout that a state's count was made in."""
     if not meaning.layout:
         return _old_layout(meaning, stamp, part)
+    listed: ListedDrops = ()
     if not has_drops_of(meaning, part):
-        raise StateMismatch(
-            f"the state's count in epoch {part.epoch} depends on which samples had been dropped by then, and "
-            "this job has dropped those together with others. Launch with one of its earlier machines, or "
-            "on empty disks repeat each `reshuffle corpus drop` by itself, in their order. Or resume from a "
-            "state that was saved between epochs"
-        )
-    number, (drops, filled_steps, legs) = _digests(part).index, meaning.layout
-    return Layout(number(drops), filled_steps, [(number(digest), it) for digest, it in legs])
+        listed = listed_in(stamp)
+        lacks_some = any(part._native.holes_of(b64decode(code)) is None for _, code in listed)
+        if lacks_some or not has_drops_of(meaning, part, listed):
+            raise StateMismatch(
+                f"the state's count in epoch {part.epoch} depends on which samples had been dropped by then, "
+                "and this job has dropped those together with others. Launch with one of its earlier "
+                "machines, or on empty disks repeat each `reshuffle corpus drop` by itself, in their order. "
+                "Or resume from a state that was saved between epochs"
+            )
+    number = {digest: at for at, digest in enumerate(_digests(part, listed))}
+    drops, filled_steps, legs, _ = meaning.layout
+    return Layout(number[drops], filled_steps, [(number[digest], it) for digest, it in legs], listed)
 
 
 def _old_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
@@ -101,7 +115,8 @@ def _old_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
     return Layout(drops, [*native.most_holes_before, released.most_holes][drops] * (meaning.kind == "drop"))
 
 
-def _digests(part: Slice) -> list[int]:
-    """Of the dropped samples after none of the slice's drops, after the first, and so on."""
+def _digests(part: Slice, listed: ListedDrops = ()) -> list[int]:
+    """Of the dropped samples after none of the drops, after the first, and so on."""
     assert part._table, "only jobs with readers have layouts"
-    return [0, *(digest for _, digest in part._native.drops[: len(part._table.drops)])]
+    own = part._native.drops[: len(part._table.drops)]
+    return [0, *(digest for digest, _ in listed), *(digest for _, digest in own)]

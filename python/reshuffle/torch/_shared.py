@@ -1,7 +1,10 @@
 """A few numbers that a trainer shares with its loaders' processes, even those already running."""
 
 import ctypes
+import os
 import struct
+import weakref
+from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import torch
@@ -37,10 +40,12 @@ class Cursor(NamedTuple):
         return self[:3]
 
 
-class Text(NamedTuple):
-    """A few words, which the zeros after them bring to a fixed size."""
+class _Words(NamedTuple):
+    """A text, which the zeros after it bring to a fixed size; or the process and the file that have it."""
 
     padded: bytes = bytes(2**14)
+    process: int = 0
+    file: int = 0
 
 
 class Shared(Generic[Numbers]):
@@ -67,3 +72,21 @@ class Shared(Generic[Numbers]):
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
         self._bytes.share_memory_()
+
+
+class SharedText:
+    """The same for a text of any length. A long one lies in a file in memory, which its writer keeps open."""
+
+    def __init__(self) -> None:
+        self._words = Shared(_Words())
+
+    def get(self) -> bytes:
+        padded, process, file = self._words.get()
+        return Path(f"/proc/{process}/fd/{file}").read_bytes() if process else padded.rstrip(b"\0")
+
+    def set(self, text: bytes) -> None:
+        if len(text) <= len(_Words().padded):
+            return self._words.set(_Words(text))
+        weakref.finalize(self, os.close, file := os.memfd_create("reshuffle-text"))
+        Path(f"/proc/self/fd/{file}").write_bytes(text)
+        self._words.set(_Words(b"", os.getpid(), file))

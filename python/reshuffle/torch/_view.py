@@ -48,8 +48,8 @@ class View:
 
     @cached_property
     def positions(self) -> RankPositions | EqualShare | UnevenShare | BatchShare | FilledBatchShare:
-        part, table, ranks, length = self.part, self.part._table, self.ranks, None
-        drops, filled_steps, _ = self.layout
+        part, table, ranks, length = self.part, self.layout.table_of(self.part), self.ranks, None
+        drops, filled_steps, *_ = self.layout
         if table and self.batches and filled_steps:
             table = table.laid_out(drops, filled_steps)
             return FilledBatchShare(table, ranks, self.batches, self.start, has_rounds=self.has_rounds)
@@ -93,7 +93,7 @@ class View:
     @cached_property
     def origin(self) -> int:
         """The index from which a state counts: where the layout's legs have led this rank."""
-        table, index, earlier = self.part._table, 0, None
+        table, index, earlier = self.layout.table_of(self.part), 0, None
         if table and self.layout.legs:
             for drops, count in (*self.layout.legs, (self.layout.drops, 0)):
                 share = UnevenShare(table.as_of(drops), self.ranks)
@@ -152,10 +152,10 @@ class View:
             return replace(self, start=start, kept_layout=Layout(self.layout.drops))  # no drop moves a step
         layout = saved_layout(meaning, state["stamp"], self.part)
         view = replace(self, kept_layout=layout)
-        if moves_up and layout.drops < self.layout.drops:
+        if moves_up and layout.drops < (all_drops := len(layout.listed) + self.layout.drops):
             if not is_loaders_count:
                 legs = [*layout.legs, (layout.drops, start)]
-                view, start = replace(self, kept_layout=Layout(self.layout.drops, legs=legs)), 0
+                view, start = replace(self, kept_layout=layout._replace(drops=all_drops, legs=legs)), 0
             elif not state.get("may_shorten_batches"):
                 raise StateMismatch(
                     'samples have been dropped since the state was saved, and under tail="uneven" only the '

@@ -173,6 +173,10 @@ impl Director {
         };
         reasons.extend(self.members().find_map(problem));
         reasons.extend(self.obstacle.as_ref().map(|line| format!("an operator ({line})")));
+        let mut asks = self.members().filter_map(|(_, slot)| self.requested(slot));
+        if asks.next().is_some_and(|first| asks.any(|it| it.epoch == first.epoch && it.id() != first.id())) {
+            reasons.push(reshuffle_wire::local::TO_ASK_ALIKE.into());
+        }
 
         let goal = self.goal();
         let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {

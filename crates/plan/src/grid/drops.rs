@@ -5,17 +5,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Grid, Removal, StepTable};
+use super::{Grid, Removal, SampleSet, StepTable};
 use crate::{Epoch, JobSpec, SampleId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DroppedCells {
     /// For each removal that the release was made with, in order: the holes of the [`StepTable`] that it has made.
     pub released: Vec<Vec<u64>>,
-    /// For each removal since: the cells of the slice whose samples it has dropped.
+    /// For each removal since: the cells whose samples it has dropped, also those before the slice's first step.
     pub later: Vec<Vec<u64>>,
     /// What [`StepTable::most_holes`] was before each of the `released`.
     pub most_holes_before: Vec<u32>,
+    /// The sample of each of those cells, in their order.
+    samples: Vec<SampleId>,
 }
 
 impl DroppedCells {
@@ -25,55 +27,93 @@ impl DroppedCells {
         if removals.is_empty() {
             return Self::default();
         }
-        let (whole, width) = (Grid::new(&spec.as_of(0)), table.readers.len() as u64);
-        let order = whole.order(epoch);
-        let columns = order.of(&table.readers);
-        let with_sample =
-            |&cell: &u64| Some((cell, columns.draw((cell % width) as usize, (cell / width) as u32)?.sample));
+        let (whole, mut samples) = (Grid::new(&spec.as_of(0)), Vec::new());
+        let holes = dropped_among(&whole, epoch, table, removals, table.holes.iter().copied());
         Self {
-            released: by_removal(removals, table.holes.iter().filter_map(with_sample)),
+            released: by_removal(removals, holes.into_iter(), &mut samples),
             later: Vec::new(),
             most_holes_before: whole.most_holes_before(epoch, removals),
+            samples,
         }
     }
 
     /// With the removals that the job has had since that slice was planned.
-    pub fn up_to(&self, latest: &JobSpec, table: &StepTable, slice: &[SampleId]) -> Self {
-        let later = match latest.removals().get(self.released.len()..) {
-            None | Some([]) => Vec::new(),
-            Some(removals) => by_removal(removals, table.filled_cells().zip(slice.iter().copied())),
-        };
-        Self { later, ..self.clone() }
+    pub fn up_to(&self, latest: &JobSpec, epoch: Epoch, table: &StepTable, slice: &[SampleId]) -> Self {
+        let mut cells = self.clone();
+        if let Some(removals @ [_, ..]) = latest.removals().get(self.released.len()..) {
+            // A resumed epoch may have filled these with its last samples, if the job is repeating a lost drop.
+            let passed = match table.first_cell() {
+                0 => Vec::new(),
+                first => dropped_among(&Grid::new(&latest.as_of(0)), epoch, table, removals, 0..first),
+            };
+            let all = passed.into_iter().chain(table.filled_cells().zip(slice.iter().copied()));
+            cells.later = by_removal(removals, all, &mut cells.samples);
+        }
+        cells
+    }
+
+    /// Those that held any of these samples.
+    pub fn of_samples(&self, set: &SampleSet) -> Vec<u64> {
+        let cells = self.released.iter().chain(&self.later).flatten();
+        cells.zip(&self.samples).filter(|&(_, &sample)| set.has(sample)).map(|(&cell, _)| cell).collect()
     }
 
     /// The positions in the released slice that the later removals have emptied, in order.
     pub fn withdrawn_positions(&self, table: &StepTable) -> Vec<usize> {
-        let mut positions = Vec::from_iter(self.later.iter().flatten().map(|&cell| table.position_of(cell)));
+        let cells = self.later.iter().flatten().filter(|&&cell| cell >= table.first_cell());
+        let mut positions = Vec::from_iter(cells.map(|&cell| table.position_of(cell)));
         positions.sort_unstable();
         positions
     }
 }
 
-fn by_removal(removals: &[Removal], cells: impl Iterator<Item = (u64, SampleId)>) -> Vec<Vec<u64>> {
+/// Those of the cells that the removals have emptied, each with the sample that it has in the `whole` grid.
+fn dropped_among(
+    whole: &Grid,
+    epoch: Epoch,
+    table: &StepTable,
+    removals: &[Removal],
+    cells: impl Iterator<Item = u64>,
+) -> Vec<(u64, SampleId)> {
+    let (order, width) = (whole.order(epoch), table.readers.len() as u64);
+    let columns = order.of(&table.readers);
+    let with_sample =
+        |cell: u64| Some((cell, columns.draw((cell % width) as usize, (cell / width) as u32)?.sample));
+    cells
+        .filter_map(with_sample)
+        .filter(|&(_, sample)| removals.iter().any(|it| it.samples.has(sample)))
+        .collect()
+}
+
+/// Also adds their samples to `samples`.
+fn by_removal(
+    removals: &[Removal],
+    cells: impl Iterator<Item = (u64, SampleId)>,
+    samples: &mut Vec<SampleId>,
+) -> Vec<Vec<u64>> {
     let mut lists = vec![Vec::new(); removals.len()];
     for (cell, sample) in cells {
         if let Some(number) = removals.iter().position(|it| it.samples.has(sample)) {
-            lists[number].push(cell);
+            lists[number].push((cell, sample));
         }
     }
-    lists
+    samples.extend(lists.iter().flatten().map(|it| it.1));
+    lists.iter().map(|list| list.iter().map(|it| it.0).collect()).collect()
 }
 
 impl StepTable {
+    fn first_cell(&self) -> u64 {
+        u64::from(self.steps.start) * self.readers.len() as u64
+    }
+
     /// The cell of each position of the slice.
     fn filled_cells(&self) -> impl Iterator<Item = u64> {
-        let width = self.readers.len() as u64;
-        let cells = u64::from(self.steps.start) * width..u64::from(self.steps.end) * width;
+        let cells = self.first_cell()..u64::from(self.steps.end) * self.readers.len() as u64;
         cells.filter(|cell| self.holes.binary_search(cell).is_err())
     }
 
     fn position_of(&self, cell: u64) -> usize {
         let samples_before = |cell: u64| cell as usize - self.holes.partition_point(|&hole| hole < cell);
-        samples_before(cell) - samples_before(u64::from(self.steps.start) * self.readers.len() as u64)
+        samples_before(cell) - samples_before(self.first_cell())
     }
 }

@@ -37,7 +37,7 @@ impl SampleSet {
         if kept.len() == self.len() { self.clone() } else { Self::from_iter(kept) }
     }
 
-    pub(super) fn decode(code: &[u8]) -> Option<Self> {
+    pub fn decode(code: &[u8]) -> Option<Self> {
         let Some((&low_bits, bytes)) = code.split_first() else { return Some(Self::default()) };
         (low_bits < 64 && code.len() <= Self::MAX_CODE_BYTES).then_some(())?;
         let mut bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| u64::from(byte >> bit & 1)));

@@ -21,7 +21,7 @@ pub struct ChangeSummary {
     /// The epoch after the one in which each removal was made, as trainers count it.
     pub drop_epochs: Vec<u64>,
     /// Each removal's [`SampleSet::code`]. Decoding takes far more memory, so it waits until somebody asks.
-    codes: Vec<Vec<u8>>,
+    pub codes: Vec<Vec<u8>>,
 }
 
 impl ChangeSummary {
@@ -59,8 +59,9 @@ impl ChangeSummary {
         }
     }
 
-    pub fn has_dropped_all(&self, mut samples: Vec<SampleId>) -> bool {
-        for set in self.codes.iter().filter_map(|code| SampleSet::decode(code)) {
+    /// Whether the first so many removals have.
+    pub fn has_dropped_all(&self, removals: usize, mut samples: Vec<SampleId>) -> bool {
+        for set in self.codes.iter().take(removals).filter_map(|code| SampleSet::decode(code)) {
             samples.retain(|&it| !set.has(it));
         }
         samples.is_empty()

@@ -154,7 +154,10 @@ impl TrainerSessions {
                 if waiter.phase == LookupPhase::New && self.to_pin.is_empty() {
                     self.to_pin = 0..slice.len();
                 }
-                lookup.whole_slice(self.drops.of(lease, plan, state).withdrawn_positions(), &mut waiter.phase)
+                lookup.whole_slice(
+                    self.drops.of(lease, release.epoch, plan, state).withdrawn_positions(),
+                    &mut waiter.phase,
+                )
             }
         };
         is_fit.then(|| {
@@ -195,7 +198,7 @@ impl TrainerSessions {
             changes: self.drops.changes.of(state).summary.clone().into(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
-            dropped: self.drops.of(lease, plan, state).cells(),
+            dropped: self.drops.of(lease, release.epoch, plan, state).cells(),
             data_file: self.files.data.clone(),
             lease_file: self.files.lease.clone(),
         }

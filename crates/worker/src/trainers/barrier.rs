@@ -250,6 +250,13 @@ impl Barrier {
         self.asks.values().next().map(|word| &word.ask)
     }
 
+    /// Whether any rank wants this epoch from another checkpoint.
+    pub fn has_rival_of(&self, portion: &Portion) -> bool {
+        self.asks
+            .values()
+            .any(|Word { ask, .. }| ask.portion.epoch == portion.epoch && ask.portion != *portion)
+    }
+
     pub fn ranks_not_asking_for(&self, portion: &Portion) -> impl Iterator<Item = u16> {
         (0..self.local_ranks)
             .filter(move |rank| self.asks.get(rank).is_none_or(|word| word.ask.portion != *portion))

@@ -44,10 +44,10 @@ impl KnownChanges {
 
 impl KnownDrops {
     /// Brings it up to date for this slice.
-    pub fn of(&mut self, lease: Lease, plan: &SlicePlan, state: &EpochState) -> &Self {
+    pub fn of(&mut self, lease: Lease, epoch: Epoch, plan: &SlicePlan, state: &EpochState) -> &Self {
         let of = (lease, state.job.roster.version);
         if let Some(table) = plan.steps.as_ref().filter(|_| self.of.replace(of) != Some(of)) {
-            self.cells = plan.dropped.up_to(&state.spec, table, &plan.samples);
+            self.cells = plan.dropped.up_to(&state.spec, epoch, table, &plan.samples);
             self.withdrawn_positions = self.cells.withdrawn_positions(table);
         }
         self

@@ -434,6 +434,8 @@ impl TrainerSessions {
             Some(format!(
                 "{missed} to be redone, since it was released without {name}; ask for the next, or give members= on every member"
             ))
+        } else if self.barrier.has_rival_of(&first.portion) {
+            Some(format!("{} (the local ranks of {name} differ)", local::TO_ASK_ALIKE))
         } else if !silent_ranks.is_empty() {
             Some(format!("local rank {} of {name} to ask for {}", silent_ranks.join(", "), first.portion))
         } else if self.barrier.asking(state, &self.name).is_none() {

@@ -21,6 +21,7 @@ from reshuffle.torch._checks.shares import PEEK_SAMPLES, Peers, Suspicion, only_
 from reshuffle.torch._shared import Cursor, Shared
 
 _all_checks: "weakref.WeakSet[ReadChecks]" = weakref.WeakSet()
+_inherited: list[object] = []
 
 
 @dataclass(eq=False)
@@ -366,4 +367,9 @@ def _watch_forking_loader() -> None:
             checks.watch_processes(iterator)
 
 
-os.register_at_fork(before=_watch_forking_loader)
+def _keep_inherited_iterators() -> None:
+    """PyTorch leaves one that has raised in a reference cycle, and a fork that frees it can crash."""
+    _inherited.extend(iterator for checks in _all_checks for iterator in checks._readers)
+
+
+os.register_at_fork(before=_watch_forking_loader, after_in_child=_keep_inherited_iterators)

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
-from reshuffle.torch._group import TimedStore, default_store, from_all_ranks, has_process_group
+from reshuffle.torch._group import TimedStore, default_store, from_all_ranks, group_store, has_process_group
 from reshuffle.torch._ranks import Ranks
 
 T = TypeVar("T")
@@ -67,7 +67,7 @@ class Board:
         store = default_store()
         inner = getattr(store, "_underlying_non_prefix_store", None)
         is_shared = isinstance(inner, dist.TCPStore)  # type: ignore[attr-defined]
-        self._own_connection = store.clone() if is_shared and hasattr(store, "clone") else None
+        self._own_connection = group_store().clone() if is_shared and hasattr(store, "clone") else None
 
     def put(self, topic: str, note: object) -> None:
         """The first note on a topic stands."""

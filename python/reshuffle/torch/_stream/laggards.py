@@ -120,6 +120,8 @@ class Meetings:
         self._batches_apart = min(max(share_samples // SAMPLES_PER_BATCH_APART, 1), MOST_BATCHES_APART)
         self._told = self._heard = -1
         self._say_at = 0.0
+        self.needs_stand_in = False
+        """Whether this rank has been seen to hold up the others from within a collective call."""
         # (batches, epoch) for each rise of the leading epoch, since a new iterator repeats some meetings.
         self._leads = [(-1, 0)]
 

@@ -6,11 +6,13 @@ import uuid
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterator
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import torch
 from torch.utils.data import DataLoader
 
+from reshuffle._cuts import Cut
 from reshuffle._stream_mark import StreamMark
 from reshuffle.torch._stream.epochs import Epochs
 from reshuffle.torch._stream.share import Sample, Share
@@ -38,17 +40,23 @@ class Source:
         self._epochs, self._start = epochs, start
         self._owed = [(epoch, index) for epoch, indices in start.owed.items() for index in indices]
         self._runs: list[_Run] = []
+        self._cut: Cut | None = None
+        if start.cuts_merged_item:
+            epoch, index = self._owed[-1]
+            used = start.used_tokens.get(epoch, {}).get(index, 0)
+            self._cut = Cut(len(self._owed), start.cut_item_tokens, used, start.cut_place)
         epochs.pace.epoch, epochs.pace.batches = start.epoch, start.batches
 
     def pairs(self, transforms: "Transforms") -> Generator[tuple[Any, StreamMark], None, None]:
         draws = {place: draw for draw, place in enumerate(self._owed)}
         for epoch, indices in self._start.owed.items():
             share = self._epochs.share(epoch)
-            used_tokens = share.used_tokens | self._start.used_tokens.get(epoch, {})
             for index, key, item in transforms(self._epochs.chunks(share, share.not_done(indices))):
+                self._note_losses_before(draws[epoch, index])
                 self.drawn = draws[epoch, index] + 1
-                used, length = used_tokens.get(index, 0), self._start.cut_item_tokens
-                yield item, StreamMark(self.issuer, self.drawn, key, used, _item_tokens=length)
+                used = self._start.used_tokens.get(epoch, {}).get(index) or share.used_tokens.get(index, 0)
+                yield item, StreamMark(self.issuer, self.drawn, key, used, _resumed_cut=self._cut)
+        self._note_losses_before(len(self._owed))
         while True:
             share = self._epochs.share(self.epoch)
             yield from self._rest_of(share, transforms)
@@ -88,8 +96,14 @@ class Source:
             *counts,
             cuts_merged_item=is_merged,
             cut_item_tokens=mark._item_tokens,
+            cut_place=list(mark._cut_place),
         )
         return self._epochs.with_steps(position)
+
+    def _note_losses_before(self, draw: int) -> None:
+        """A count of a merged item's tokens does not hold once one of its samples has been dropped."""
+        if self._cut and self.drawn < draw:
+            self._cut.has_lost_samples, self._start = True, replace(self._start, used_tokens={})
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:
         run = _Run(max(self.drawn, len(self._owed)), share.epoch, self._index)
@@ -97,7 +111,8 @@ class Source:
         for index, key, item in transforms(self._epochs.chunks(share, share.indices_from(self._index))):
             self._index = index + 1
             self.drawn = run.draw + self._index - run.first_index
-            yield item, StreamMark(self.issuer, self.drawn, key, share.used_tokens.get(index, 0))
+            used = share.used_tokens.get(index, 0)
+            yield item, StreamMark(self.issuer, self.drawn, key, used, _resumed_cut=self._cut)
             if self.epoch != share.epoch:
                 return
 

@@ -36,6 +36,8 @@ class Position:
     """Whether `used_tokens` counts in an item that was made of several samples."""
     cut_item_tokens: int = 0
     """The length of the item that `pack` has cut, if that is known."""
+    cut_place: list[int] = field(default_factory=list)
+    """See `Cut.place`."""
 
     @property
     def first_epoch(self) -> int:

@@ -84,7 +84,7 @@ class Stream:
         """The batches as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
         if self.dataset._checks.is_on:
             _check_reader()
-        stages = noting_mergers(self._stages) if self.dataset._elastic else self._stages
+        stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
         source = Source(epochs, start)
         self._ledger.begin(source)
@@ -154,7 +154,7 @@ class Stream:
 
         Args:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
-                out was trained on.
+                out was trained on. 1 begins a merged item again, if a drop has hidden where `pack` cut it.
         """
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
@@ -174,7 +174,10 @@ class Stream:
             first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
             self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
         elif self._rank in saved.positions:
-            self._begin_at(saved.positions[self._rank], saved.rests, saved.drawn.get(self._rank))
+            own = saved.positions[self._rank]
+            if untrained and own.cuts_merged_item:
+                own = replace(own, used_tokens={}, cuts_merged_item=False)
+            self._begin_at(own, saved.rests, saved.drawn.get(self._rank))
             self._gathered = replace(saved, uncommitted=0)
         else:
             raise PositionUnknown(

@@ -1,0 +1,24 @@
+# Trainers' open bugs that have no page of their own
+
+[Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md) has most others.
+
+## Three mistakes that show only at the exit
+
+Each program's calls are the first calls of a right one. Only its exit sets it apart, and we fail it there.
+
+| the wrong program | the right one, which goes on |
+|---|---|
+| With no loader and no rank to compare with, it reads a shuffled half of its only epoch. | It reads the other half. |
+| It loads a state of 0.2.0 that owes batches, and reads `next_epoch`, which is its number of epochs. | It has one more epoch, whose pass has those batches first. The number of epochs is the program's. |
+| It reads a resumed pass through a progress bar, and does not commit the last batches. | It steps on them after the loop, or calls `end_epoch()`. |
+
+## A restarted trainer whose old process still waits
+
+One connection waits for the next epoch, a second asks for the present one as the same rank, and the next is released. If the second is a notebook, granting its wish takes the new slice from the trainer.
+If it is the restarted trainer, refusing is needless. The worker has had the same messages, and both processes live. To wait for the first to end would hang the notebook for the whole job. So it is refused, and may ask again.
+With the old process killed while the worker was paused through the release, three runs of three gave no `SliceExpired`.
+
+## A slow rank's rest outgrows its memory
+
+The fast rank needs the next epoch before the slow one can take another batch, and the release gives up the old slice. So the rest must be kept in memory, kept on disk beyond `--disk`, or left out.
+[Each breaks a promise](ranks-in-neighbouring-epochs.md), so all ranks raise, and name `spill_dir=`.

@@ -1,0 +1,106 @@
+"""A `Stream` resumes within an item that a stage has merged, also once some of its samples are dropped."""
+
+from functools import partial
+from itertools import chain, islice
+
+import pytest
+
+import reshuffle
+from reshuffle.torch import Dataset, Stream
+from test_stamps import drop, number_of, read, start
+
+SEPARATOR = -1
+
+
+def tokens_of(number):
+    return list(range(10 * number, 10 * number + 10))
+
+
+def open_stream(job, *stages, **options):
+    def transform(key, _):
+        return tokens_of(number_of(key))
+
+    return Stream(Dataset(job.socket("w0"), tail="uneven", transform=transform, **options), *stages)
+
+
+def by_count(pairs, before=(), after=(), step=1):
+    while True:
+        items, marks = zip(*islice(pairs, 3), strict=True)
+        yield [token for it in items[::step] for token in (*before, *it, *after)], marks[-1]
+
+
+def by_length(pairs):
+    held, last = next(pairs)
+    for item, mark in pairs:
+        if len(held) + len(item) > 30:
+            yield held, last
+            held = []
+        held += item
+        last = mark
+
+
+def in_place(pairs):
+    while True:
+        (first, _), (second, _), (last, mark) = islice(pairs, 3)
+        last[:0] = first + second
+        yield last, mark
+
+
+def state_after_a_batch(job, *stages, **options):
+    (stream := open_stream(job, *stages, **options)).commit(next(stream.marked())[1])
+    stream.close()
+    return stream.state_dict()
+
+
+def tokens_after(state, job, *stages, **options):
+    """Of four batches, with a resume before each."""
+    tokens = []
+    for _ in range(4):
+        (stream := open_stream(job, *stages)).load_state_dict(state, **options)
+        batch, mark = next(stream.marked())
+        stream.commit(mark)
+        stream.close()
+        tokens, state, options = tokens + batch[0].tolist(), stream.state_dict(), {}
+    return [it for it in tokens if it != SEPARATOR]
+
+
+@pytest.mark.parametrize("lost", [[0], [1], [2], [0, 2], [0, 1, 2]])
+def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_and_repeats_no_token(up, tmp_path, lost):
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=2)[0], reshuffle.pack(15, 1)
+    trained = {by_count: 15, by_length: 15, in_place: 15}
+    trained |= {partial(by_count, before=[SEPARATOR]): 13, partial(by_count, after=[SEPARATOR]): 14}
+    states = {merger: state_after_a_batch(job, merger, pack) for merger in trained}
+    drop(job, dropped := [order[it] for it in lost])
+    for merger, state in states.items():
+        owed = [it for it in [*chain(*map(tokens_of, order))][trained[merger] :] if it // 10 not in dropped]
+        assert tokens_after(state, job, merger, pack)[:50] == owed[:50], merger
+
+
+def test_a_cut_that_a_drop_has_hidden_raises_with_advice_that_loses_no_token(up, tmp_path):
+    order = read(job := start(up, tmp_path), "dataset", stop=1)[0]
+    stages = partial(by_count, step=-1), reshuffle.pack(15, 1)
+    state = state_after_a_batch(job, *stages)
+    drop(job, [order[2]])
+    with pytest.raises(reshuffle.PositionUnknown, match="untrained=1"):
+        tokens_after(state, job, *stages)
+    first_item = [*chain(*map(tokens_of, [order[3], order[1], order[0]]))]
+    assert tokens_after(state, job, *stages, untrained=1)[:30] == first_item
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_other_ranks_refuse_a_cut_in_an_item_that_was_merged_in_place(up, tmp_path, is_wrapped):
+    job, pack = start(up, tmp_path), reshuffle.pack(15, 1)
+    stages = in_place, partial(pack) if is_wrapped else pack
+    state = state_after_a_batch(job, *stages, elastic=True)
+    with pytest.raises(reshuffle.PositionUnknown, match="merged"):
+        open_stream(job, *stages, elastic=True, local=(0, 2)).load_state_dict(state)
+
+
+def test_other_ranks_refuse_a_cut_in_a_sample_that_a_merger_had_left_alone(up, tmp_path):
+    def merge_the_first(pairs):
+        return chain(islice(by_count(pairs), 1), pairs)
+
+    job, stages = start(up, tmp_path), (merge_the_first, reshuffle.pack(35, 1))
+    state = state_after_a_batch(job, *stages, elastic=True)
+    with pytest.raises(reshuffle.PositionUnknown, match="merged"):
+        open_stream(job, *stages, elastic=True, local=(0, 2)).load_state_dict(state)
