@@ -400,8 +400,9 @@ def test_a_script_with_no_worker_is_told_of_run(tmp_path, monkeypatch):
 
 
 def test_a_checkpoint_is_refused_in_another_epoch(up):
-    part = (job := up(1)).epoch(0)["w0"]
-    rest = job.epoch(0, checkpoint=(first := reshuffle.checkpoint(part.members, 10, job=part.job)))["w0"]
-    for saved in first, reshuffle.checkpoint(rest.members, 10, after=rest.checkpoint):
+    worker = up(1).connect("w0")
+    rest = worker.epoch(0, checkpoint=(saved := reshuffle.checkpoint(worker.epoch(0).members, 10)))
+    for stale in saved, rest.checkpoint:
         with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
-            job.epoch(1, checkpoint=saved)
+            worker.epoch(1, checkpoint=stale)
+    assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10))) == len(rest)

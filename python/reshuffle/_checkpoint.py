@@ -10,8 +10,6 @@ from reshuffle.errors import Error, StateMismatch, Unreachable
 
 MAX_COUNT = 2**32 - 1
 JOB_VARIABLE = "RESHUFFLE_JOB_ID"
-# Follows the jobs that a checkpoint names. Earlier versions take it for one more of those.
-IN_EPOCH = ",epoch="
 
 # Counts of samples mean nothing in another shuffle, so a checkpoint names its job. Names do not tell that, so
 # it is the job that this process trains in. These are its slices, and the sockets of its workers, each with
@@ -39,14 +37,9 @@ def check_workers_job(text: str | None, socket: str, job: str) -> None:
         raise
 
 
-def _slice_with(members: Iterable[str]) -> Any:
-    """The slice whose own list this is, or None."""
-    return next((part for part in list(_slices) if vars(part).get("members") is members), None)
-
-
 def _job_of(members: Iterable[str]) -> str:
     """For a process that trains in several, all of them with commas, unless `members` is a slice's own."""
-    if (owner := _slice_with(members)) is not None:
+    if owner := next((part for part in list(_slices) if vars(part).get("members") is members), None):
         return str(owner.job)
     running = {_job_at(socket, last) for socket, last in _jobs.copy().items()}
     return ",".join(sorted((running | {os.environ.get(JOB_VARIABLE, "")}) - {""}))
@@ -79,7 +72,7 @@ def checkpoint(
     """A short text to save, and to pass to `Worker.epoch` for the rest of the epoch.
 
     Args:
-        members: The slice's `members`. Unless you give a copy, any other epoch refuses the checkpoint.
+        members: The slice's `members`.
         trained: On how many samples each of them has trained, from the start of its slice. One number
             stands for all. A count beyond the end of a slice means all of it.
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
@@ -92,8 +85,6 @@ def checkpoint(
     if job:
         check_job(after, job)
     job = job or earlier_job or _job_of(members)
-    if (owner := _slice_with(members)) is not None and IN_EPOCH not in job:
-        job += f"{IN_EPOCH}{owner.epoch}"
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
     stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
     return f"{stages}@{job}" if job else stages
@@ -117,12 +108,4 @@ def check_job(text: str | None, job: str) -> None:
         raise StateMismatch(
             f"the checkpoint is of job {saved_in}, and this is job {job}, which shuffles differently; start "
             "it with the same corpus, --seed, --scheme and --spare, or redo the epoch without the checkpoint"
-        )
-
-
-def check_epoch(text: str | None, epoch: int) -> None:
-    if (saved_in := (split(text)[1] or "").partition(IN_EPOCH)[2]) and saved_in != str(epoch):
-        raise StateMismatch(
-            f"the checkpoint is of epoch {saved_in}, so in epoch {epoch} it would leave out samples that "
-            f"were never trained on; pass it only for epoch {saved_in}"
         )

@@ -7,10 +7,11 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._checkpoint import at_step, check_epoch, check_workers_job, remember_worker, split
+from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
+from reshuffle.errors import StateMismatch
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
@@ -57,6 +58,8 @@ class Worker:
         self._rank = local_rank, local_ranks
         self._closed = False
         self._explains_stalls = True
+        # The epoch last resumed, and its checkpoint's very objects: an equal text may be a later epoch's own.
+        self._resumed: tuple[int, object, object] | None = None
 
     def epoch(
         self,
@@ -122,7 +125,11 @@ class Worker:
         names = None if members is None else list(members)
         early_from = first_position if early_start else None
         stages, saved_in = split(checkpoint)
-        check_epoch(checkpoint, epoch)
+        if (last := self._resumed) and last[0] != epoch and any(checkpoint is it for it in last[1:]):
+            raise StateMismatch(
+                f"this checkpoint has just resumed epoch {last[0]}, so in epoch {epoch} it would leave out "
+                f"samples that were never trained on; pass it only for epoch {last[0]}"
+            )
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
             check_workers_job(checkpoint, self.socket, job.id)
@@ -132,7 +139,9 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        return Slice(self.socket, native, saved_in)
+        part = Slice(self.socket, native, saved_in)
+        self._resumed = (epoch, checkpoint, part.checkpoint) if saved_in and part.checkpoint else None
+        return part
 
     def validation(
         self, timeout: float | None = None, *, members: Iterable[str] | None = None

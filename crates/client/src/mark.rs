@@ -16,6 +16,7 @@ use std::{
 };
 
 use reshuffle_wire::local::LocalRank;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 /// Each socket has so many bytes of a folder: one for every possible rank.
 const SOCKET_BYTES: i64 = 1 << 32;
@@ -28,7 +29,12 @@ pub(crate) struct Mark(Vec<(Arc<File>, i64)>);
 
 impl Mark {
     pub(crate) fn set(socket: &Path, rank: LocalRank, open: &mut OpenFolders) -> Self {
-        Self(in_each_folder(socket, |folder, first| {
+        // A wipe may delete the worker's own folder, so none of it is kept open, unless it is all that a container shares.
+        let is_mount = |folder| {
+            statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
+                .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        };
+        Self(in_each_folder(socket, socket.parent().is_some_and(is_mount), |folder, first| {
             let known = open.entry(folder.metadata().map(|it| (it.dev(), it.ino())).ok()?).or_default();
             let (folder, byte) = (known.upgrade().unwrap_or_else(|| folder.into()), first + byte_of(rank));
             *known = Arc::downgrade(&folder);
@@ -49,7 +55,7 @@ impl Mark {
 /// Whether a process lives that a worker at `socket` has handed a slice, as this rank or else as any.
 pub fn is_marked(socket: &Path, rank: Option<LocalRank>) -> bool {
     let (offset, bytes) = rank.map_or((0, SOCKET_BYTES), |rank| (byte_of(rank), 1));
-    let found = in_each_folder(socket, |folder, first| {
+    let found = in_each_folder(socket, true, |folder, first| {
         lock(&folder, libc::F_OFD_GETLK, libc::F_WRLCK, first + offset, bytes)
     });
     // Where no folder takes locks, nothing shows that all trainers have gone.
@@ -57,14 +63,18 @@ pub fn is_marked(socket: &Path, rank: Option<LocalRank>) -> bool {
 }
 
 /// Gives each folder with the socket's first byte there. That goes by the path below it, which is the same in any mount.
-fn in_each_folder<T>(socket: &Path, mut visit: impl FnMut(File, i64) -> Option<T>) -> Vec<T> {
+fn in_each_folder<T>(
+    socket: &Path,
+    with_its_own: bool,
+    mut visit: impl FnMut(File, i64) -> Option<T>,
+) -> Vec<T> {
     let socket = socket.canonicalize().unwrap_or_else(|_| socket.into());
     let visit_at = |folder: &Path| {
         let hash = blake3::hash(socket.strip_prefix(folder).ok()?.as_os_str().as_bytes());
         let number = u32::from_le_bytes(*hash.as_bytes().first_chunk()?) >> 2;
         visit(File::open(folder).ok()?, i64::from(number) * SOCKET_BYTES)
     };
-    socket.ancestors().skip(1).filter_map(visit_at).collect()
+    socket.ancestors().skip(if with_its_own { 1 } else { 2 }).filter_map(visit_at).collect()
 }
 
 fn byte_of(LocalRank { index, of }: LocalRank) -> i64 {
