@@ -47,7 +47,7 @@ pub enum Quorum {
     Warm,
     /// Every name and every ledger is there, and either half of the folders or all ledgers have lasted.
     Cold,
-    /// Every ledger has lasted, and enough voters have their folders to vouch for the rest.
+    /// Every ledger has lasted, and enough voters are there to vouch for the rest.
     Late,
     ByWord,
 }
@@ -81,14 +81,15 @@ impl Count {
     }
 
     /// A master's folder may have been put back along with that of the worker on its machine. So without etcd, the
-    /// folders less one must still share a voter with every majority.
+    /// folders less one must still share a voter with every majority. Etcd vouches for new folders too, as all ledgers do
+    /// in a cold quorum, if the names leave that margin.
     fn is_late(self, grounds: Grounds) -> bool {
-        let outlasts_a_machine = grounds.has_etcd || 2 * (self.folders - 1) >= self.voters;
-        grounds.is_late
-            && grounds.has_every_ledger
-            && !grounds.has_blank_ledger
-            && self.has_most_folders()
-            && outlasts_a_machine
+        let outlast_a_machine = |present: isize| 2 * (present - 1) >= self.voters;
+        let are_enough = match grounds.has_etcd {
+            true => self.has_most_folders() || outlast_a_machine(self.names),
+            false => outlast_a_machine(self.folders),
+        };
+        grounds.is_late && grounds.has_every_ledger && !grounds.has_blank_ledger && are_enough
     }
 
     fn quorum(self, grounds: Grounds) -> Option<Quorum> {

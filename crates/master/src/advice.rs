@@ -67,7 +67,8 @@ impl Master {
         if self.is_idle_standby() {
             status.stragglers.clear();
         }
-        status.in_trainers_epochs()
+        let status = status.in_trainers_epochs();
+        if self.council.has_saved_a_record() { status } else { Status { epoch: self.saved_epoch, ..status } }
     }
 
     /// Everything that stands between now and the next release, most alarming first.

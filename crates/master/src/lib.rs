@@ -35,7 +35,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals, machine::ms};
-use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership};
 use reshuffle_wire::{
     ballot::Standing,
     control::{FromMaster, Order, ToMaster},
@@ -89,6 +89,8 @@ pub struct Master {
     is_listed_first: bool,
     /// The record that it started with was made under another version of the protocol, or other credentials.
     began_with_an_upgrade: bool,
+    /// What `status` gives as the epoch while the ledger is blank. A restart would not lose it.
+    saved_epoch: Option<Epoch>,
     was_leading: bool,
     /// As of the last decision. Every node of another master may ask for it.
     standing: Standing,
@@ -129,6 +131,7 @@ impl Master {
             proposed: None,
             is_listed_first: false,
             began_with_an_upgrade,
+            saved_epoch: None,
             was_leading: false,
             standing: Standing::default(),
             is_deposed: false,
@@ -142,6 +145,7 @@ impl Master {
         for spec in mem::take(&mut master.config.expected.changed) {
             master.council.take_kept_changes(master.config.job.clone(), spec).map_err(Exit::Fatal)?;
         }
+        master.saved_epoch = master.director.logbook().found_epoch;
         master.exchange_news(now, &mut Outbox::default());
         master.standing = master.work_out_standing(now);
         Ok(master)
@@ -151,6 +155,8 @@ impl Master {
     /// quorum. But the job is not begun again, and an operator can go on from it if the workers have lost theirs too.
     pub fn recall(&mut self, now: Time, record: JobRecord) {
         self.council.recall(record);
+        self.note_found_epoch(now);
+        self.saved_epoch = self.director.logbook().found_epoch;
         self.exchange_news(now, &mut Outbox::default());
     }
 
@@ -267,7 +273,10 @@ impl Master {
         (self.decided_at, self.has_news) = (now, false);
         if self.has_named_record() {
             self.director.set_has_init(false);
+        } else if self.council.has_a_ledger_with_the_name() {
+            self.director.set_has_init(true);
         }
+        self.note_found_epoch(now);
         if self.has_quorum(now) || self.director.hears_most_members(now) && !self.awaits_init() {
             self.heard_most_members_at = now;
         }
@@ -319,6 +328,19 @@ impl Master {
                     out.actions.push(Action::Exit(Exit::Deposed(cause)));
                 }
             }
+        }
+        if !self.is_deposed && self.council.has_saved_all() {
+            self.saved_epoch = self.director.logbook().found_epoch;
+        }
+    }
+
+    /// A ledger stays blank until a ballot, so the logbook keeps the epoch meanwhile. That is void if all members come
+    /// without a record.
+    fn note_found_epoch(&mut self, now: Time) {
+        let found = self.council.current().map(|record| &record.payload);
+        if found.is_some() || self.director.has_had_all_members_for(now, HEARTBEAT_EVERY) {
+            let epoch = found.and_then(|it| it.release.as_ref()?.epoch.checked_sub(it.spec.epoch_offset()));
+            self.director.set_found_epoch(epoch.filter(|_| !self.council.has_saved_a_record()));
         }
     }
 

@@ -1,6 +1,7 @@
 //! All that a master keeps in its ledger. It grows with workers, never with samples.
 
 use reshuffle_node::Time;
+use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     control::{Course, JobState, LinkSettings, Release, Term},
     record::JobHolder,
@@ -41,6 +42,9 @@ pub struct Logbook {
     pub has_init: bool,
     /// The version of the nodes' protocol under which the ledger took its record. Absent up to 0.3.0.
     pub protocol: Option<u8>,
+    /// While the ledger is blank: the last released epoch in the record that others have shown, as trainers count.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub found_epoch: Option<Epoch>,
     pub course: Course,
     /// The addresses that the last worker with several has listed. Only commands go by them.
     pub masters: Vec<String>,
@@ -117,6 +121,7 @@ impl Logbook {
             has_etcd: false,
             leads: false,
             members: state.roster.members.clone(),
+            is_as_founded: state.roster.version == 1,
             released_members: release.map(|release| release.members.clone()),
             evicted: state.roster.evicted.clone(),
             // An epoch that started early has no figures to show until its slices are whole.

@@ -196,11 +196,20 @@ fn under_etcd_the_next_master_gives_the_last_ones_advice_until_a_missing_worker_
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped() {
     let mut job = Job::under_etcd(5);
     job.route(&[4], None);
     job.wipe(&[2, 3]);
     job.run_for(2 * EVICT_AFTER_S);
     assert_eq!(job.members(0).len(), 4);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn under_etcd_one_of_three_is_evicted_though_another_was_wiped() {
+    let mut job = Job::under_etcd(3);
+    job.route(&[2], None);
+    job.wipe(&[1]);
+    job.run_for(2 * EVICT_AFTER_S);
+    assert_eq!(job.members(0).len(), 2);
 }

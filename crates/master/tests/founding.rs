@@ -402,3 +402,31 @@ fn masters_whose_workers_have_two_runs_name_each_other() {
     job.route(&[0], Some(1));
     assert!(job.releases(0));
 }
+
+#[test]
+fn one_init_is_enough_though_a_forced_record_with_no_name_comes_back() {
+    let mut job = Job::running(1, 2);
+    let mut record = job.workers[0].holder.record().unwrap().clone();
+    (record.payload.name, record.number.generation.0) = (None, 1);
+    job.workers[0].holder = JobHolder::new(record.number, record);
+    job.wipe_master(0);
+    job.restart(&[0]);
+    assert!(job.leads(0) && job.releases(1), "{}", job.advice(0));
+    assert_eq!(job.status(0).job, job.config.job);
+}
+
+#[test]
+fn the_epoch_that_a_blank_master_has_shown_outlasts_its_restart() {
+    let mut job = Job::running(3, 1);
+    assert!(job.releases(1));
+    job.route(&[1, 2], None);
+    job.wipe_master(0);
+    assert!(job.run_until(5, |job| job.status(0).epoch == Some(1)));
+    job.route(&[0], None);
+    job.restart_master(0);
+    assert_eq!((job.status(0).run, job.status(0).epoch), (None, Some(1)));
+
+    job.wipe(&[0, 1, 2]);
+    job.route(&[0, 1, 2], Some(0));
+    assert!(job.run_until(5, |job| job.status(0).epoch.is_none()));
+}

@@ -114,15 +114,18 @@ impl JobSpec {
     /// validation split. With readers, that is four standard deviations and the largest sample above the mean.
     pub fn ample_disk(&self, workers: u32) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
-        let (mut samples, mut bytes, mut squares) = (f64::MIN_POSITIVE, 0.0, 0.0);
-        for (drawn, size) in self.drawn_sizes() {
-            (samples, bytes, squares) =
-                (samples + drawn, bytes + drawn * size, squares + drawn * size * size);
+        let (mut count, mut bytes, mut variance) = (0.0, 0.0, 0.0);
+        for (lot, steps) in grid.most_steps_by_lot(&self.sizes) {
+            let drawn = steps.div_ceil(grid.rounds.into()) as f64 * f64::from(grid.readers.div_ceil(workers));
+            let (mut mean, mut square) = (0.0, 0.0);
+            for (run, size) in self.sizes.runs(lot.clone()) {
+                let share = (run.end - run.start) as f64 / (lot.end - lot.start) as f64;
+                (mean, square) = (mean + share * size, square + share * size * size);
+            }
+            (count, bytes) = (count + drawn, bytes + drawn * mean);
+            variance += drawn * f64::max(square - mean * mean, 0.0);
         }
-        let steps = grid.most_steps(&self.sizes).div_ceil(grid.rounds.into());
-        let (count, mean) = (steps as f64 * f64::from(grid.readers.div_ceil(workers)), bytes / samples);
-        let deviation = (count * (squares / samples - mean * mean).max(0.0)).sqrt();
-        let likely = (mean * (count - 1.0) + 4.0 * deviation).round() as u64;
+        let likely = (bytes - bytes / f64::max(count, 1.0) + 4.0 * f64::sqrt(variance)).round() as u64;
         let heaviest = self.sizes.largest().saturating_mul(count as u64);
         let slice = likely.saturating_add(self.sizes.largest()).min(heaviest);
         slice.saturating_add(self.sizes.ample_validation_part(workers)).max(self.least_disk(workers))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::WorkerIx;
+use crate::{RandomKey, WorkerIx};
 
 /// A non-empty set of worker names. Kept sorted, so the order in which they joined leaves no trace.
 #[derive(Clone, Debug, Eq, Deserialize)]
@@ -71,6 +71,11 @@ impl Membership {
 
     pub fn names(&self) -> &[String] {
         &self.0
+    }
+
+    /// Tells memberships apart where there is no room for their names. It is exact as a number in JSON.
+    pub fn digest(&self) -> u64 {
+        RandomKey::new(0, &self.names().join(",")).draw(0) >> 11
     }
 
     pub fn count(&self) -> u32 {

@@ -322,3 +322,17 @@ fn the_shapes_store_what_they_always_have() {
          braid6.5 73 61, braid7.2 110 96, braid8 108 94, braid10 126 110, braid12 125 115, braid19 309 293"
     );
 }
+
+/// Each source's share of a round is rounded up by itself.
+#[test]
+fn an_ample_disk_holds_the_heaviest_round_of_several_sources() {
+    for (rounds, sources) in
+        [(2, &[(81, "1"), (81, "1.0")][..]), (8, &[(5, "1"), (5, "2"), (5, "3"), (45, "1.0")])]
+    {
+        let mut spec = job(5, rounds, 0.5, sources);
+        spec.sizes = SizeProfile::of(spec.sizes.samples(), |_| 10);
+        let drawn = epoch(&Grid::new(&spec), 0);
+        let in_round = |round| drawn.iter().filter(|it| (it.reader, it.round) == (0, round)).count() as u64;
+        assert_eq!(Some(spec.ample_disk(5)), (0..rounds).map(|round| 10 * in_round(round)).max());
+    }
+}

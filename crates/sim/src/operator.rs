@@ -65,19 +65,20 @@ impl World {
             .any(|it| it.logbook.has_init || it.holder.record().is_some_and(|it| it.payload.name.is_some()));
         self.has_given_init |= is_known;
         let is_needed = self.scenario.job.is_some() && self.scenario.launches.members.is_empty();
-        if !is_needed || self.has_given_init && !self.injection.is_over {
+        if !is_needed || is_known || self.has_given_init && !self.injection.is_over {
             return;
         }
-        // A record from before an upgrade outranks the named ones if it was forced. That takes the first limit.
-        if self.injection.was_upgraded && self.judge.forgetting.has_reached_the_first_limit() {
-            let advice = self.statuses().filter_map(|(master, status)| Some((master, status.next?.blocked?)));
-            let asking = { advice }.find(|(_, line)| line.contains("has no name yet"));
-            if let Some((master, _)) = asking {
-                return self.request(master, ToMaster::Init);
-            }
-        }
         let mut held = self.folders.iter().filter_map(|folder| WorkerRecord::read(&folder.disk).ok()?);
-        if is_known || held.any(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some())) {
+        // A record from before an upgrade outranks the named ones if it was forced. That takes the first limit.
+        let asks_for_a_name = || {
+            let mut advice = self.statuses().filter_map(|(_, status)| status.next?.blocked);
+            self.injection.was_upgraded
+                && self.judge.forgetting.has_reached_the_first_limit()
+                && advice.any(|line| line.contains("has no name yet"))
+        };
+        if held.any(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some()))
+            && !asks_for_a_name()
+        {
             return;
         }
         let chosen = Host::Master(self.scenario.spec.seed as usize % self.scenario.masters);

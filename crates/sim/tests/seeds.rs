@@ -580,3 +580,8 @@ fn a_worker_with_rounds_lists_only_intact_samples_on_a_disk_that_is_often_damage
 fn a_master_gives_no_order_to_a_sender_whose_term_it_has_yet_to_reach() {
     assert_eq!(run(7_390_800_110).err(), None);
 }
+
+#[test]
+fn one_init_is_enough_though_an_old_disk_brings_a_forced_record_with_no_name() {
+    assert_eq!(run(13_890_800_640).err(), None);
+}

@@ -74,6 +74,16 @@ impl OldMasterRecord {
         self.term == Term(0) && self.decides_nothing()
     }
 
+    /// Whether its release names a worker that its roster has never had. Without a checksum, that shows damage.
+    pub fn contradicts_itself(&self) -> bool {
+        /// So many former members were always remembered, however long their names.
+        const REMEMBERED: usize = 512;
+        let OldState { roster, release: Some(release), .. } = &self.state else { return false };
+        let is_known = |name: &String| roster.members.contains(name) || roster.removed.contains(name);
+        let lists_all = release.serial > roster.launch.after_serial && roster.removed.len() < REMEMBERED;
+        lists_all && !release.members.names().iter().all(is_known)
+    }
+
     pub fn decides_nothing(&self) -> bool {
         self.state.release.is_none() && self.state.roster.version == 1
     }

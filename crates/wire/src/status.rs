@@ -42,6 +42,9 @@ pub struct Status {
     pub leads: bool,
     /// The membership of epochs not yet released.
     pub members: Membership,
+    /// Neither the members nor the settings have changed since the job was founded.
+    #[serde(default)]
+    pub is_as_founded: bool,
     /// The membership of the last epoch released.
     pub released_members: Option<Membership>,
     /// Former members that were removed for their silence, and not by an operator.
@@ -163,6 +166,9 @@ pub struct EpochFigures {
     #[serde(default)]
     pub is_rest: bool,
     pub workers: u32,
+    /// [`Membership::digest`] of those. Absent up to 0.3.0.
+    #[serde(default)]
+    pub members_digest: Option<u64>,
     /// All that went towards the workers, control included.
     pub link_bytes: u64,
     pub payload_bytes: u64,
@@ -304,15 +310,6 @@ pub struct JobEvent {
     #[serde(default)]
     pub kind: EventKind,
     pub text: String,
-}
-
-impl JobEvent {
-    /// The text of the one event of the kind [`EventKind::Membership`] that is not about members.
-    pub const OTHER_SETTINGS: &str = "the corpus or its order has changed";
-
-    pub fn changes_the_members(&self) -> bool {
-        self.kind == EventKind::Membership && self.text != Self::OTHER_SETTINGS
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -575,8 +575,8 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         self.pool.set_time(now);
-        if !self.finish_turning(now, out) {
-            return now + TICK;
+        if let Some(due) = self.finish_turning(now, out) {
+            return due;
         }
         let role = || {
             RoleInfo::Worker(WorkerInfo {

@@ -1,11 +1,11 @@
 //! The steps of a ballot. The model carries the messages and makes the master's free choices. Whether a step is
 //! allowed is for the real code to say.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use reshuffle_agreement::{
-    Ballot, BallotNumber, Circumstances, FolderMark, Holder, MasterId, Numbering, Party, ProcessMark, Seat,
-    Term, Word,
+    Ballot, BallotNumber, Circumstances, FolderMark, Holder, MasterId, Numbering, Party, ProcessMark, Record,
+    Seat, Term, Word,
 };
 
 use crate::{
@@ -150,8 +150,21 @@ impl Case {
         let word = self.is_forced.then(|| Word::Keep { names: names() });
         let has_foreign_ledger = motion.has_foreign_ledger;
         let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
-        let lacks_standby =
-            self.has_copies && !attempt.has_heard_standby && !self.is_weak(Weakness::StandbysAreNotAsked);
+        let has_come =
+            |listed: &Seat| attempt.answers.iter().flatten().any(|(it, _)| it.folder == listed.folder);
+        let needs_no_standby = self.is_weak(Weakness::StandbysAreNotAsked)
+            || self.is_weak(Weakness::AllFoldersStandForAStandby)
+                && !attempt.saw_blank_ledger
+                && base.open_lists().all(|list| list.values().all(has_come));
+        let lacks_standby = self.has_copies && !attempt.has_heard_standby && !needs_no_standby;
+        if self.is_weak(Weakness::MostNamesAreEnough) && !attempt.saw_blank_ledger {
+            for (name, answers) in NAMES.iter().zip(attempt.answers.chunks(2)) {
+                let listed = Arc::make_mut(&mut base.voters).get_mut(*name);
+                if let Some((listed, (seat, _))) = listed.zip(answers[0]) {
+                    listed.folder = seat.folder;
+                }
+            }
+        }
         if attempt.latest_copy > Some(base.number) {
             return None;
         }
@@ -173,6 +186,19 @@ impl Case {
         attempt.answers[self.own_ledger(master)].as_mut()?.1 = Phase::Offered;
         Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
         self.save(&next, master, self.own_ledger(master))
+    }
+
+    /// Whether these holders, none of which has a record, let the master found the job a second time.
+    pub fn founds_again(&self, state: &State, master: usize, asked: u16) -> bool {
+        let has_heard_the_other = asked >> self.own_ledger(master + 1) & 1 == 1;
+        let begun = self.begin(state, master, asked).pop();
+        let Some(mut state) = begun.and_then(|it| self.ask_all(it, master, asked)) else { return false };
+        let members = Vec::from_iter(NAMES[..self.workers].iter().map(|&name| name.to_owned()));
+        let word = Word::Begin { names: members.iter().cloned().collect() };
+        let circumstances = Circumstances { word: Some(&word), ..Circumstances::default() };
+        let ballot = &mut state.attempt_mut(master).ballot;
+        (has_heard_the_other || self.is_weak(Weakness::AnOldInitFounds))
+            && ballot.propose(&Record::origin(RUN, 0), &members, 0, circumstances).is_some()
     }
 
     /// The proposal reaches a holder, unless its link has broken, and the master hears of the save.

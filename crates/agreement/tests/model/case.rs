@@ -42,6 +42,16 @@ pub enum Weakness {
     StandbysAreNotAsked,
     FoldersVouchAsEtcdDoes,
     FailedSavesCount,
+    /// Under etcd, a majority of names goes on without the rest.
+    MostNamesAreEnough,
+    /// Under etcd, a silent standby is passed over if every voter is there with its folder.
+    AllFoldersStandForAStandby,
+    /// A master that was once given `init` founds the job though the other is silent.
+    AnOldInitFounds,
+    /// An upgrade takes the vote of the third worker, which the old version had evicted and still counted.
+    TheEvictedLoseTheirVote,
+    /// A worker gives its record up when the master of another run misses its name.
+    WorkersYieldToAnotherRun,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +77,8 @@ pub struct Case {
     pub least_voters: usize,
     /// An operator adds `--force`. Without it, one may still remove whoever has not answered a ballot.
     pub is_forced: bool,
+    /// Both masters were given `init` before the job was founded.
+    pub has_old_inits: bool,
     pub weakness: Option<Weakness>,
 }
 
@@ -84,6 +96,7 @@ impl Case {
             has_copies: false,
             least_voters: 1,
             is_forced: false,
+            has_old_inits: false,
             weakness: None,
         }
     }

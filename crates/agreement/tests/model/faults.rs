@@ -65,6 +65,8 @@ impl Case {
             Fault::Restart if self.is_weak(Weakness::FailedSavesCount) => {
                 each(held.map_or(0, |index| state.records[index].line)).map(as_of).collect()
             }
+            // To this run, a worker that has been in another is a wiped one.
+            Fault::Restart if self.is_weak(Weakness::WorkersYieldToAnotherRun) => vec![Node::blank(id)],
             Fault::Restart => vec![Node { seat, ..node.clone() }],
             Fault::Replacement if state.nodes[place ^ 1].is_some() => Vec::new(),
             Fault::Wipe | Fault::LedgerWipe | Fault::Replacement => vec![Node::blank(id)],

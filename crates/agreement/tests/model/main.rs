@@ -75,6 +75,7 @@ fn survivable() -> Vec<(Case, bool)> {
         (one_machine(One, Wipe), false),
         (one_machine(One, OldDisk), false),
         (one_machine(One, Replacement), false),
+        (one_machine(Etcd, Wipe), false),
         (one_machine(Two, Wipe), false),
         (one_machine(Two, OldDisk), false),
         (one_machine(Two, Replacement), false),
@@ -174,4 +175,34 @@ fn each_rule_is_needed() {
         Case { weakness: Some(Weakness::FailedSavesCount), least_voters: 2, ..Case::new(One, &WIPES) },
         Case { interleaves: true, ..without(Weakness::LatecomersAreAsked, &[(OldDisk, 2)]) },
     ]);
+}
+
+/// Four is the smallest job in which workers that were wiped help to go on without another.
+#[test]
+fn under_etcd_wiped_workers_may_go_on_without_one_of_four() {
+    let cases = [one_machine(Etcd, Wipe), Case::new(Etcd, &WIPES), with_copies(&ALL_PUT_BACK)];
+    cases.into_par_iter().for_each(|case| {
+        let outcome =
+            search(&Case { workers: 4, least_voters: 3, ballots: 2, most_faults: 2, ..case.clone() });
+        assert!(outcome.fork.is_none(), "{outcome:?} in {case:?}");
+    });
+}
+
+/// Each would end a wait that is listed as a known issue. See `journal/waits-that-keep-a-record-safe.md`.
+#[test]
+fn each_shortcut_forks_a_job_that_is_safe_without_it() {
+    let of_three = |case| Case { least_voters: 2, ballots: 2, ..case };
+    let shortcuts = [
+        (Weakness::AnOldInitFounds, Case { has_old_inits: true, ..Case::new(Two, &[(Wipe, 3)]) }),
+        (Weakness::WorkersYieldToAnotherRun, Case::new(One, &[(Restart, 2), (OldLedger, 1)])),
+        (Weakness::AllFoldersStandForAStandby, with_copies(&[(OldDisk, 2), (OldLedger, 1)])),
+        (Weakness::TheEvictedLoseTheirVote, Case::new(One, &[(OldDisk, 1), (OldLedger, 1)])),
+        (Weakness::MostNamesAreEnough, Case::new(Etcd, &[(Wipe, 1), (OldLedger, 1)])),
+    ];
+    shortcuts.into_par_iter().for_each(|(weakness, case)| {
+        let [without, with] =
+            [None, Some(weakness)].map(|weakness| search(&Case { weakness, ..of_three(case.clone()) }));
+        println!("{weakness:?}: {without:?} without, and with it {with:?}");
+        assert!(without.fork.is_none() && with.fork.is_some(), "{weakness:?}");
+    });
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use crate::{
     ballots::Motion,
-    case::{Case, Fault, Masters},
+    case::{Case, Fault, Masters, Weakness},
     fingerprint::fingerprint,
     state::{FIRST_LEDGER, Place, RecordIx, STANDBY, State, each, subsets},
 };
@@ -19,6 +19,7 @@ pub enum Move {
     Save { master: usize, place: Place },
     GiveUp { master: usize },
     Strike { fault: Fault, place: Place },
+    FoundAgain { master: usize, asked: u16 },
     PassWhole { master: usize, asked: u16, base: RecordIx },
 }
 
@@ -118,6 +119,16 @@ impl Search<'_> {
     /// The last ballot is tried whole, and only on bases that lack a committed record. Nothing follows it, so its
     /// states need not be kept.
     fn try_to_fork(&mut self, state: &State, master: usize) -> Result<(), Forked> {
+        if self.case.has_old_inits {
+            let asked = self.case.others(state, master) & state.places(|_, it| it.holder.record().is_none());
+            if self.case.founds_again(state, master, asked) {
+                self.path.push(Move::FoundAgain { master, asked });
+                return Err(Forked);
+            }
+        }
+        let upgraded =
+            self.case.is_weak(Weakness::TheEvictedLoseTheirVote).then(|| state.without_the_third_vote());
+        let state = upgraded.as_ref().unwrap_or(state);
         let committed = state.committed();
         let stale = (0..state.records.len()).filter(|&base| committed & !state.records[base].line != 0);
         for base in stale {

@@ -131,6 +131,14 @@ impl State {
         state
     }
 
+    /// The same, but that the founding record no longer lists the third worker.
+    pub fn without_the_third_vote(&self) -> Self {
+        let (mut state, mut record) = (self.clone(), self.records[0].record.clone());
+        Arc::make_mut(&mut record.voters).remove(NAMES[2]);
+        Rc::make_mut(&mut state.records)[0] = Proposed::new(record, 1);
+        state
+    }
+
     pub fn keep_a_copy(&mut self, master: usize) {
         Rc::make_mut(&mut self.copies)[master] = self.node(FIRST_LEDGER).holder.clone();
     }

@@ -6,7 +6,7 @@ use reshuffle_plan::{
     grid::{Dealing, Grid},
 };
 use reshuffle_program::{flags, job_corpus::JobManifests, pinning::ManifestPlace};
-use reshuffle_wire::status::{JobEvent, Status};
+use reshuffle_wire::status::Status;
 
 use crate::{keys, run_argument::RunArgument};
 
@@ -83,7 +83,7 @@ pub fn run(args: Args) -> Result<()> {
             || is_released
             || !is_whole
             || !args.epoch.is_some_and(|it| had_other_members(&status, it)),
-        "the members have changed since that epoch; give --members, as `reshuffle status --all` shows them"
+        "the members may have changed since that epoch; give --members, as `reshuffle status --all` shows them"
     );
     let released = status.released_members.clone().filter(|_| is_released);
     let members = args.members.or(released).unwrap_or(status.members.clone());
@@ -123,11 +123,14 @@ pub fn run(args: Args) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Whether the epoch has been read, and may have had other members than the job has now.
+/// Whether the epoch may have been read by other members than the job has now.
 fn had_other_members(status: &Status, epoch: Epoch) -> bool {
-    let Some(figures) = status.epochs.iter().rfind(|it| it.epoch == epoch) else { return false };
-    let mut since = status.events.iter().filter(|it| it.serial > figures.serial);
-    figures.workers != status.members.count() || since.any(JobEvent::changes_the_members)
+    let figures =
+        status.epochs.iter().filter(|it| it.epoch == epoch).max_by_key(|it| (!it.is_rest, it.serial));
+    match figures.and_then(|it| it.members_digest) {
+        Some(digest) => digest != status.members.digest(),
+        None => (figures.is_some() || Some(epoch) < status.epoch) && !status.is_as_founded,
+    }
 }
 
 /// `reshuffle.checkpoint` ends its text with `@` and the job's id, or those that it may be, if it knows any.

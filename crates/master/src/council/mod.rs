@@ -168,6 +168,10 @@ impl Council {
         self.ledger.record().is_some()
     }
 
+    pub fn has_saved_a_record(&self) -> bool {
+        self.ledger.durable().record().is_some()
+    }
+
     /// Whether its ledger has taken a proposal since this master started.
     pub fn has_accepted(&self) -> bool {
         self.ledger.has_accepted()

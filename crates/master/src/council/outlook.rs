@@ -40,6 +40,19 @@ impl Council {
         peers.chain([self.ledger.record().is_some_and(|record| record.run == run)])
     }
 
+    /// Whether a ledger shows that `init` has given this run the master's `--job`. A record from before that can still
+    /// outrank the named ones, if it was forced.
+    pub fn has_a_ledger_with_the_name(&self) -> bool {
+        let Some((job, latest)) = self.config.job.as_ref().zip(self.latest()) else { return false };
+        let others =
+            self.remotes.values().filter(|it| it.is_ledger()).filter_map(|it| it.summary.record.as_ref());
+        let own = self.ledger.record().map(|it| (it.run, &it.payload.name));
+        others
+            .map(|it| (it.run, &it.name))
+            .chain(own)
+            .any(|(run, name)| run == latest.run && name.as_ref() == Some(job))
+    }
+
     pub fn has_blank_ledger(&self) -> bool {
         self.other_ledgers().is_some_and(Peers::has_foreign) || !self.ledgers_with_record().all(|it| it)
     }

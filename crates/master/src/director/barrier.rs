@@ -102,6 +102,7 @@ impl Director {
             epoch,
             is_rest: checkpoint.is_some(),
             workers: members.count(),
+            members_digest: Some(members.digest()),
             period_s: (elapsed_s - filling_s).max(0.0),
             wait_s: (now - asked_at.max().unwrap_or(now)).as_secs_f64().min(elapsed_s),
             released_unix_s: now.as_secs_f64(),

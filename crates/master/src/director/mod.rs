@@ -39,7 +39,7 @@ mod waits;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, JobState, Order, RelayAddress, Roster, Term, WorkerInfo},
     frame::Incarnation,
@@ -180,6 +180,10 @@ impl Director {
     /// Senders whose work was taken back must be told the goal again at once.
     pub fn take_need_for_another_turn(&mut self) -> bool {
         mem::take(&mut self.has_taken_work_back)
+    }
+
+    pub fn set_found_epoch(&mut self, epoch: Option<Epoch>) {
+        self.is_log_to_be_saved |= mem::replace(&mut self.log.found_epoch, epoch) != epoch;
     }
 
     pub fn set_has_init(&mut self, has_init: bool) {

@@ -44,7 +44,7 @@ impl Director {
                 &self.state,
                 EventKind::Membership,
                 now,
-                reshuffle_wire::status::JobEvent::OTHER_SETTINGS.into(),
+                "the corpus or its order has changed".into(),
             );
         }
         if old_spec.is_none_or(|old| old.order_id() != spec.order_id()) {
@@ -107,6 +107,7 @@ impl Director {
     /// Goes back to knowing of no job.
     pub fn forget_record(&mut self, now: Time, first_members: Membership, out: &mut Outbox) {
         self.job = None;
+        self.set_found_epoch(None);
         self.start_from(now, JobState::new(Roster::first(first_members), None), out);
     }
 

@@ -152,6 +152,11 @@ impl GridSpec {
 
     /// No epoch has more steps. One has fewer, by up to three for each lot, if a weight's share of its rows is not whole.
     pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
+        self.most_steps_by_lot(sizes).iter().map(|(_, steps)| steps).sum()
+    }
+
+    /// Each lot's ids, with its part of those.
+    pub(crate) fn most_steps_by_lot(&self, sizes: &SizeProfile) -> Vec<(Range<u64>, u64)> {
         let steps = |weight: Weight, lot: Range<u64>| {
             let (samples, readers, one) = (lot.end - lot.start, self.readers.into(), Weight::ONE.0.into());
             let millionths = samples.div_ceil(readers) * u64::from(weight.0);
@@ -159,7 +164,9 @@ impl GridSpec {
             millionths.div_ceil(one) + u64::from(makes_up_for_holes)
         };
         let sources = self.sources_of(sizes).into_iter();
-        sources.flat_map(|(it, ids)| cut_into_lots(ids).map(move |lot| steps(it.weight, lot))).sum()
+        sources
+            .flat_map(|(it, ids)| cut_into_lots(ids).map(move |lot| (lot.clone(), steps(it.weight, lot))))
+            .collect()
     }
 
     /// Each source with its ids. There is at least one.

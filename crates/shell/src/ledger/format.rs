@@ -40,6 +40,9 @@ impl Decoded {
             Self::Old { old, is_of_0_1_0 } if old.is_blank() || is_of_0_1_0 && old.decides_nothing() => {
                 Saved::default()
             }
+            Self::Old { old, is_of_0_1_0: true } if old.contradicts_itself() => {
+                return Err(RecordError::Damaged("it contradicts itself".into()));
+            }
             Self::Old { old, .. } => {
                 let OldMasterRecord { term, state, masters, link, corpus, epochs, events, .. } = *old;
                 let (holder, course) = state.convert(term);

@@ -37,10 +37,10 @@ impl Judge {
 
     /// Every holder's record has been put in another form, on disks that were rewritten for that.
     pub fn convert(&mut self, convert: impl Fn(&JobRecord) -> Option<JobRecord>) {
-        self.forgetting.convert(|saved| {
-            Some(convert(&self.records.line(saved).find(|entry| entry.is_committed)?.record)?.number)
+        let originals = self.records.convert(convert);
+        self.forgetting.convert(originals, |saved| {
+            Some(self.records.line(saved).find(|entry| entry.is_committed)?.record.number)
         });
-        self.records.convert(convert);
         self.workers.iter_mut().for_each(|worker| worker.disk_swapped());
     }
 

@@ -240,11 +240,6 @@ impl DiskWatch {
         self.inherited_damage.contains(&sample)
     }
 
-    pub fn has_a_flipped_copy(&self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> bool {
-        self.check_bytes(sample, extents, content).is_ok()
-            && self.disk.read_extents(extents).is_some_and(|bytes| bytes != content)
-    }
-
     pub fn check_bytes(&self, sample: SampleId, extents: &[(u64, u64)], content: &[u8]) -> Verdict {
         let offsets = extents.iter().flat_map(|&(offset, len)| offset..offset + len);
         let is_right_but_for_flips = |bytes: Vec<u8>| {

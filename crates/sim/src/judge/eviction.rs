@@ -3,17 +3,20 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use reshuffle_node::Time;
+use reshuffle_plan::{Epoch, Portion, grid::Weight, validation_part};
 use reshuffle_wire::{
     control::{RoleInfo, ToMaster},
-    record::JobRecord,
+    record::{Decisions, JobRecord},
 };
 
-use super::{Verdict, ensure};
+use super::{Verdict, ensure, slices::Slices};
 use crate::{
+    corpus::MemoryCorpus,
     network::{End, Host},
     scenario::Scenario,
 };
@@ -27,6 +30,8 @@ const TOLERANCE: Duration = Duration::from_millis(250);
 /// Which workers one master process has heard.
 pub struct SilenceWatch {
     evict_after: Duration,
+    corpus: Arc<MemoryCorpus>,
+    first_epoch: Epoch,
     workers: BTreeMap<String, Heard>,
     /// The open connections on which a worker has said hello, with its name.
     greeted: BTreeMap<End, String>,
@@ -52,7 +57,14 @@ impl SilenceWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
         let (greeted, last_turn) = Default::default();
-        Self { evict_after: scenario.evict_after, workers: workers.collect(), greeted, last_turn }
+        Self {
+            evict_after: scenario.evict_after,
+            corpus: scenario.corpus.clone(),
+            first_epoch: scenario.first_epoch,
+            workers: workers.collect(),
+            greeted,
+            last_turn,
+        }
     }
 
     pub fn takes_a_turn(&mut self, now: Time, latest: Option<&JobRecord>) {
@@ -152,19 +164,30 @@ impl SilenceWatch {
             "eviction: {master} evicts {evicted:?}, and leaves a minority of {:?}",
             base.voters.keys()
         );
-        let spec = &proposal.payload.spec;
-        // With readers, a worker holds one round of each reader that it has.
-        let mean_slice = spec.grid.as_ref().map_or(spec.sizes.bytes() / u64::from(members.count()), |grid| {
-            let of_a_reader = spec.epoch_bytes() / u64::from(grid.readers) / u64::from(grid.rounds);
-            of_a_reader * u64::from(grid.readers.div_ceil(members.count()))
-        });
-        for name in members.names() {
+        for (name, needed) in members.names().iter().zip(self.disks_needed(&proposal.payload)?) {
+            let disk = self.workers[name].disk_bytes;
             ensure!(
-                self.workers[name].disk_bytes.is_none_or(|disk| disk >= mean_slice),
-                "eviction: {master} evicts {evicted:?}, and the disk of {name} cannot hold a slice"
+                disk.is_none_or(|disk| disk >= needed),
+                "eviction: {master} evicts {evicted:?}, and the disk of {name}, {disk:?}, cannot hold {needed} bytes"
             );
         }
         Ok(())
+    }
+
+    /// For each member, the true bytes of the samples that it must hold at once in the next epoch. None of the master's
+    /// estimates is used. Where every sample is on some disk throughout, that is also at least an even share of the corpus.
+    fn disks_needed(&self, Decisions { spec, roster, release, .. }: &Decisions) -> Result<Vec<u64>, String> {
+        let (members, mut slices) = (&roster.members, Slices::of_spec(spec.clone(), self.corpus.clone()));
+        let epoch = release.as_ref().map_or(self.first_epoch, |it| it.epoch + 1);
+        let holds_all = spec.grid.as_ref().is_none_or(|grid| {
+            grid.rounds == 1 && grid.sources.iter().all(|source| source.weight >= Weight::ONE)
+        });
+        let share = if holds_all { spec.sizes.bytes() / u64::from(members.count()) } else { 0 };
+        let needed = |name: &String| {
+            let in_hand = slices.bytes_in_hand(&Portion { epoch, checkpoint: None }, members, name)?;
+            Ok(share.max(in_hand + self.corpus.bytes_of(&validation_part(spec, members, name))))
+        };
+        members.names().iter().map(needed).collect()
     }
 }
 

@@ -23,8 +23,7 @@ pub enum LossKind {
 #[derive(Clone, Copy, Debug)]
 pub struct Loss {
     pub kind: LossKind,
-    /// The latest ballot that the holder had answered. Absent for a replaced process, which knows nothing of its successor,
-    /// and for a folder that had answered none since its record was converted.
+    /// The latest ballot that the holder had answered. Absent for a replaced process, which knows nothing of its successor.
     latest: Option<BallotNumber>,
 }
 
@@ -53,6 +52,8 @@ pub struct Forgetting {
     tampered_with: BTreeSet<Host>,
     /// etcd goes by the first master's name.
     losses: Vec<(Host, Loss)>,
+    /// The number that each converted record had before. Only those can be compared with other ballots'.
+    originals: BTreeMap<BallotNumber, BallotNumber>,
 }
 
 impl Forgetting {
@@ -67,8 +68,7 @@ impl Forgetting {
     /// `after` is absent if the ledger was wiped.
     pub fn ledger_went_back(&mut self, ledger: Host, before: HolderSummary, after: Option<HolderSummary>) {
         let kind = if after.is_some() { LossKind::OldLedger } else { LossKind::WipedLedger };
-        let [before, after] =
-            [before, after.unwrap_or_default()].map(|it| (it.promised, it.record.map(|label| label.number)));
+        let [before, after] = [before, after.unwrap_or_default()].map(|it| self.shown_by(&it));
         let earlier = self.earlier_loss(ledger, after).filter(|_| after.1.is_some());
         if let Some(latest) = latest_forgotten(before, after).max(earlier) {
             self.losses.push((ledger, Loss { kind, latest: Some(latest) }));
@@ -80,10 +80,20 @@ impl Forgetting {
     }
 
     /// All records have been converted. No promise has outlasted that, and of each record only what `kept` gives.
-    pub fn convert(&mut self, kept: impl Fn(BallotNumber) -> Option<BallotNumber>) {
+    pub fn convert(
+        &mut self,
+        originals: BTreeMap<BallotNumber, BallotNumber>,
+        kept: impl Fn(BallotNumber) -> Option<BallotNumber>,
+    ) {
+        self.originals = originals;
         for vouched in self.vouched.values_mut() {
             *vouched = (BallotNumber::default(), vouched.1.and_then(&kept));
         }
+    }
+
+    fn shown_by(&self, holder: &HolderSummary) -> Vouched {
+        let original = |number| self.originals.get(&number).copied().unwrap_or(number);
+        (holder.promised, holder.record.as_ref().map(|label| original(label.number)))
     }
 
     /// A launch has a history of its own, in which no earlier loss counts.
@@ -115,7 +125,7 @@ impl Forgetting {
             (ToMaster::Hello { role, .. }, last) => {
                 let RoleInfo::Worker(info) = &**role else { return Ok(()) };
                 self.folders.insert(worker, info.folder_secret);
-                let shown = (info.holder.promised, info.holder.record.as_ref().map(|label| label.number));
+                let shown = self.shown_by(&info.holder);
                 return last.map_or(Ok(()), |last| self.greets(worker, [last, info.folder_secret], shown));
             }
             (ToMaster::Vote(FromHolder::Promised { ballot, .. }), Some(folder)) => {
@@ -131,28 +141,23 @@ impl Forgetting {
 
     fn greets(&mut self, worker: Host, [last, folder]: [u64; 2], shown: Vouched) -> Verdict {
         let [of_last, of_this] = [last, folder].map(|it| self.vouched.get(&it).copied());
-        // Converted records are ranked by other rules, so a later one may have the lower number.
-        let has_voted = |(promised, _): &Vouched| *promised != BallotNumber::default();
         ensure!(
-            of_last
-                .filter(has_voted)
-                .is_none_or(|(_, record)| record <= shown.1 && (record.is_none() || last == folder))
+            of_last.is_none_or(|(_, record)| record <= shown.1 && (record.is_none() || last == folder))
                 || self.tampered_with.contains(&worker),
             "promise 4: {worker} has forgotten {of_last:?}, though nothing has happened to its disk"
         );
         let in_this = of_this.and_then(|vouched| latest_forgotten(vouched, shown));
-        let in_last = of_last.filter(|_| last != folder).map(|(promised, _)| promised);
+        let in_last = of_last.filter(|_| last != folder).map(latest_in);
         // A folder from before the launch has vouched for nothing since, and shows its age only by its record.
         let is_back = last != folder && (of_this.is_some() || shown.1.is_some());
         let kinds = [
             in_last.map(|_| LossKind::WipedWorker),
             (is_back || in_this.is_some()).then_some(LossKind::OutdatedWorker),
         ];
-        let is_converted = in_last == Some(BallotNumber::default());
-        let latest = (!is_converted).then(|| in_this.max(in_last).unwrap_or_default());
+        let latest = Some(in_this.max(in_last).unwrap_or_default());
         let earlier = self.earlier_loss(worker, shown);
         let loss = |kind| match kind {
-            LossKind::OutdatedWorker => Loss { kind, latest: latest.and(latest.max(earlier)) },
+            LossKind::OutdatedWorker => Loss { kind, latest: latest.max(earlier) },
             _ => Loss { kind, latest },
         };
         self.losses.extend(kinds.into_iter().flatten().map(|kind| (worker, loss(kind))));
@@ -167,6 +172,10 @@ impl Forgetting {
     }
 }
 
+fn latest_in((promised, record): Vouched) -> BallotNumber {
+    promised.max(record.unwrap_or_default())
+}
+
 fn latest_forgotten(before: Vouched, after: Vouched) -> Option<BallotNumber> {
-    if after.0 < before.0 { Some(before.0) } else { before.1.filter(|_| after.1 < before.1) }
+    if after.0 < before.0 { Some(latest_in(before)) } else { before.1.filter(|_| after.1 < before.1) }
 }

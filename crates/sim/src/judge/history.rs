@@ -7,7 +7,7 @@
 //! it found.
 
 use reshuffle_wire::{
-    control::{BallotNumber, LaunchId},
+    control::{BallotNumber, LaunchId, Term},
     record::JobRecord,
 };
 
@@ -53,13 +53,7 @@ impl History {
             let [lost, gained] =
                 [(head, new), (new, head)].map(|(one, other)| Vec::from_iter(records.only_in(one, other)));
             if !lost.is_empty() && !gained.is_empty() {
-                // A converted record has a lower number than its original.
-                let firsts = [&lost, &gained].map(|line| line[line.len() - 1]);
-                let parted_at = firsts[0]
-                    .base
-                    .unwrap_or_default()
-                    .min(firsts[0].record.number)
-                    .min(firsts[1].record.number);
+                let parted_at = parting_of([&lost, &gained], records);
                 let ballots = [lost.as_slice(), &gained].concat();
                 ensure!(
                     may_fork(&ballots, parted_at, records),
@@ -77,6 +71,15 @@ impl History {
         self.heads.extend(Some(new).filter(|_| is_head));
         check_releases(new, records)
     }
+}
+
+/// The last record that two lines share, or an earlier number if a master that had forgotten it has used one. A converted
+/// record ranks below every ballot, and so is passed over.
+fn parting_of(lines: [&[&Entry]; 2], records: &Records) -> BallotNumber {
+    let of_a_ballot = |entry: &Entry| Some(entry.record.number).filter(|it| it.term > Term(0));
+    let base = lines[0].last().and_then(|first| first.base);
+    let shared = base.and_then(|base| records.line(base).find_map(of_a_ballot)).unwrap_or_default();
+    lines.iter().filter_map(|line| line.iter().rev().copied().find_map(of_a_ballot)).fold(shared, Ord::min)
 }
 
 /// Within one line nothing is excused: serials never fall, and each stands for one release.

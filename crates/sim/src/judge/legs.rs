@@ -1,11 +1,7 @@
 //! What a job with rounds or weights may send, if it has no faults. Its epochs have several legs, and unequal bytes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use reshuffle_node::Time;
 use reshuffle_plan::{
     Epoch, Leg, Membership, Needs, Route, SEGMENTS, SampleId, SendingOrder, StorageMap, bits, grid::Weight,
 };
@@ -16,8 +12,6 @@ use super::{Verdict, ensure, slices::Slices};
 /// A disk that a heavy round fills gives up a few records, and a rank that runs ahead fetches a few samples.
 const FETCHED_DIVISOR: u64 = 20;
 
-const STANDS_STILL_AFTER: Duration = Duration::from_millis(1400);
-
 #[derive(Default)]
 pub struct LegWatch {
     /// The packets' bytes of each leg that senders were given, if every worker wants them all.
@@ -26,20 +20,9 @@ pub struct LegWatch {
     read: BTreeSet<SampleId>,
     /// Of those draws, the ones that no peer need have had.
     unkept_bytes: u64,
-    /// The link's count of bytes, and when it will have stood still, unless that has been counted.
-    progress: (u64, Option<Time>),
-    standstills: u64,
 }
 
 impl LegWatch {
-    /// Each time that the stream stands still while trainers read it, they may fetch the two rounds in hand.
-    pub fn follow(&mut self, now: Time, sent_bytes: u64, is_being_read: bool) {
-        if sent_bytes != self.progress.0 || !is_being_read {
-            self.progress = (sent_bytes, Some(now + STANDS_STILL_AFTER));
-        }
-        self.standstills += u64::from(self.progress.1.take_if(|at| now >= *at).is_some());
-    }
-
     pub fn began(&mut self, Goal { stream, epoch, leg, .. }: Goal, members: &Membership, slices: &Slices) {
         self.planned.entry((epoch, leg)).or_insert_with(|| {
             let mut map = StorageMap::new(members.count(), slices.spec.sizes.clone());
@@ -84,9 +67,7 @@ impl LegWatch {
 
         let least_bytes = corpus.bytes_of(&self.read) + spec.sizes.validation_bytes();
         let due_bytes = if has_peers { self.unkept_bytes } else { self.planned.values().sum() };
-        let ahead_bytes = self.standstills * 2 * spec.epoch_bytes() / u64::from(grid.rounds);
-        let most_bytes =
-            due_bytes + due_bytes / FETCHED_DIVISOR + ahead_bytes + spec.sizes.validation_bytes();
+        let most_bytes = due_bytes + due_bytes / FETCHED_DIVISOR + spec.sizes.validation_bytes();
         ensure!(
             (least_bytes..=most_bytes).contains(&sent_bytes),
             "legs: up to epoch {epoch} senders sent {sent_bytes} bytes of packets, not {least_bytes} to {most_bytes}"

@@ -81,9 +81,6 @@ impl LinkWatch {
 
     /// A burst counts once, as it leaves its sender.
     pub fn sent(&mut self, now: Time, from: End, body: &[u8]) -> Verdict {
-        if let Some(legs) = &mut self.legs {
-            legs.follow(now, self.payload_bytes, self.open.is_some());
-        }
         let counts = match (from.host, from.peer) {
             (Host::Master(_), Host::Worker(_)) => true,
             (Host::Relay(_), Host::Worker(_)) => {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | warm | F > n/2, and P ≥ n/2 |
 //! | cold | every ledger has answered; N = n; and F ≥ n/2 or no ledger is blank |
-//! | late | every ledger has answered, and none is blank; F > n/2, and without etcd F - 1 ≥ n/2; each silent member that stays has been so for `--evict-after` |
+//! | late | every ledger has answered, and none is blank; F - 1 ≥ n/2, or with etcd F > n/2 or N - 1 ≥ n/2; each silent member that stays has been so for `--evict-after` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,10 +71,11 @@ impl Turnout {
     }
 
     fn is_late(&self, voters: &[Voter]) -> bool {
+        let names = voters.len() - self.absent(voters).count();
         let least_folders = 1 + if self.has_etcd { voters.len() / 2 } else { voters.len().div_ceil(2) };
         self.has_every_ledger
             && !self.has_blank_ledger
-            && self.folders(voters) >= least_folders
+            && (self.folders(voters) >= least_folders || self.has_etcd && names > voters.len().div_ceil(2))
             && !self.absent(voters).any(|name| self.awaited.contains(name))
     }
 

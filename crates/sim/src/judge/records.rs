@@ -36,12 +36,19 @@ impl Records {
         self.0.entry(number).and_modify(|entry| (entry.is_committed, entry.basis) = (true, basis));
     }
 
-    /// Adds each committed record in another form, as a successor of itself that decides nothing.
-    pub fn convert(&mut self, convert: impl Fn(&JobRecord) -> Option<JobRecord>) {
+    /// Adds each committed record in another form, as a successor of itself that decides nothing. Returns the old number of
+    /// each new one.
+    pub fn convert(
+        &mut self,
+        convert: impl Fn(&JobRecord) -> Option<JobRecord>,
+    ) -> BTreeMap<BallotNumber, BallotNumber> {
         let committed = self.0.values().filter(|entry| entry.is_committed).map(|entry| &entry.record);
+        let mut originals = BTreeMap::new();
         for (old, new) in Vec::from_iter(committed.filter_map(|old| Some((old.number, convert(old)?)))) {
+            originals.insert(new.number, old);
             self.add(new, Some(old), Basis::Quorum, Vec::new());
         }
+        originals
     }
 
     /// The record and then its ancestors, the latest first.

@@ -33,12 +33,11 @@ pub struct Slices {
 
 impl Slices {
     pub fn new(scenario: &Scenario) -> Self {
-        Self {
-            spec: scenario.spec.clone(),
-            corpus: scenario.corpus.clone(),
-            known: BTreeMap::new(),
-            planner: None,
-        }
+        Self::of_spec(scenario.spec.clone(), scenario.corpus.clone())
+    }
+
+    pub fn of_spec(spec: JobSpec, corpus: Arc<MemoryCorpus>) -> Self {
+        Self { spec, corpus, known: BTreeMap::new(), planner: None }
     }
 
     /// Turns to the settings that a release has, by a worker's latest. They differ only once the corpus has changed.

@@ -592,23 +592,9 @@ impl WorkerWatch {
             (Response::Waiting(_), _) => {}
             (Response::Slice(header), _) => {
                 self.check_header(header, &request, slices)?;
-                // The list is read only after the worker's turn, whose last step may have found a flipped byte.
-                let as_handed_over = |position| {
-                    if self.may_have_started_early() {
-                        return listed(position);
-                    }
-                    let (entry, sample) = (listed(position)?, *self.process.served.1.get(position)?);
-                    let place = || list.as_ref()?.with_entry(position, |it| it.extents);
-                    let extents = entry.extents.or_else(|| {
-                        place().filter(|it| {
-                            self.disk.has_a_flipped_copy(sample, it, slices.corpus.content(sample))
-                        })
-                    });
-                    Some(Entry { extents, ..entry })
-                };
                 self.check_entries(
                     0,
-                    &Vec::from_iter((0..header.count as usize).map(as_handed_over)),
+                    &Vec::from_iter((0..header.count as usize).map(listed)),
                     &request,
                     slices,
                 )?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_wire::control::ToMaster;
 
-use super::Worker;
+use super::{TICK, Worker};
 use crate::{
     epoch::EpochState,
     storage::Storage,
@@ -34,8 +34,10 @@ impl Worker {
         }
     }
 
-    /// Returns whether the loop has its cache.
-    pub(super) fn finish_turning(&mut self, now: Time, out: &mut Outbox) -> bool {
+    /// Returns when to poll again, if this turn must end here: the loop still lacks its cache, or has just handed a slice
+    /// over, which is to leave before anything changes its list.
+    pub(super) fn finish_turning(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        let earlier_actions = out.actions.len();
         while let Some(put_off) = &mut self.turning {
             match self.pool.finished() {
                 Some(Done::Turn(turned)) => self.catch_up(now, *turned, out),
@@ -46,7 +48,9 @@ impl Worker {
         if self.turning.is_some() && self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Worker(self.last_report.clone()), out);
         }
-        self.turning.is_none()
+        let has_handed_over =
+            out.actions[earlier_actions..].iter().any(|it| matches!(it, Action::Attach { .. }));
+        if self.turning.is_some() { Some(now + TICK) } else { has_handed_over.then_some(now) }
     }
 
     fn catch_up(&mut self, now: Time, turned: TurnTask, out: &mut Outbox) {
