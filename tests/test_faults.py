@@ -144,7 +144,7 @@ def honest_record():
         {"kind": "record lost", "t": 24},
         status(24.5, epoch=None, term=1, leads=False, reporting=[]),
         status(24.7, epoch=2, leads=False, reporting=[]),
-        status(24.9, epoch=None, term=0, leads=False, reporting=[]),
+        status(24.9, epoch=2, term=0, leads=False, reporting=[]),
         status(26, epoch=2),
         {"kind": "empty", "began": 25, "t": 29, "worker": "w1"},
         {"kind": "no senders", "began": 27, "t": 29},
@@ -297,6 +297,9 @@ DOCTORED = {
     "then a master was at epoch 1": lambda lines: lines.append(status(30, epoch=1)),
     "then a master was at epoch None": lambda lines: lines.remove(first(lines, "record lost")),
     "and then a master was at epoch None": lambda lines: lines.append(status(30, epoch=None, leads=False)),
+    "released, and then a master was at epoch None": lambda lines: lines.append(
+        status(24.8, epoch=None, leads=False, reporting=[])
+    ),
     "and then a master was at epoch 1": lambda lines: lines.append(status(25.5, epoch=1)),
     "obeyed term 1 after term 2": lambda lines: lines.append(status(30, epoch=2, term=1)),
     "went back from epoch 2 to 1": lambda lines: again(lines, "told", epoch=1),

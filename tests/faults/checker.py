@@ -414,16 +414,7 @@ class Checker:
         for before, after in _successive(self.lines["status"]):
             was_lost = any(before["began"] < line["t"] < after["t"] for line in self.lines["record lost"])
             if _order(after["epoch"]) < _order(before["epoch"]) and not was_lost:
-                at = self._epoch_once_it_leads(after)
-                if _order(at) < _order(before["epoch"]):
-                    yield f"epoch {before['epoch']} was released, and then a master was at epoch {at}"
-
-    def _epoch_once_it_leads(self, status):
-        """A lost record stays lost until a master leads. One that is blank till then is judged later."""
-        losses = [line["t"] for line in self.lines["record lost"] if line["t"] < status["t"]]
-        leading = [it for it in self.lines["status"] if it["leads"] and losses and it["began"] > losses[-1]]
-        is_still_lost = status["epoch"] is None and leading and leading[0]["t"] > status["t"]
-        return (leading[0] if is_still_lost else status)["epoch"]
+                yield f"epoch {before['epoch']} was released, and then a master was at epoch {after['epoch']}"
 
     def check_terms(self):
         """Nodes refuse older terms, so a master that was replaced takes nobody back to its own time."""

@@ -338,7 +338,7 @@ impl Master {
     /// without a record.
     fn note_found_epoch(&mut self, now: Time) {
         let found = self.council.current().map(|record| &record.payload);
-        if found.is_some() || self.director.has_had_all_members_for(now, HEARTBEAT_EVERY) {
+        if found.is_some() || self.hears_all_it_was_given(now) {
             let epoch = found.and_then(|it| it.release.as_ref()?.epoch.checked_sub(it.spec.epoch_offset()));
             self.director.set_found_epoch(epoch.filter(|_| !self.council.has_saved_a_record()));
         }

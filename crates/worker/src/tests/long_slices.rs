@@ -66,3 +66,28 @@ fn a_flood_of_discards_takes_several_turns_and_none_is_lost() {
     stage.wait(0);
     assert_eq!(unread(&stage), 0);
 }
+
+#[test]
+fn a_slice_leaves_with_every_place_though_damage_was_found_while_the_cache_was_lent() {
+    let disk = disk_with_the_corpus();
+    let mut stage = Stage::start(&disk, |task| matches!(task, Task::Check(..))).unwrap();
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage.ask_for(8);
+    disk.flip_byte(File::Data, 0);
+    stage.is_stuck = |task| matches!(task, Task::Check(..) | Task::Turn(_));
+    let goal = to_epoch_8().map(|goal| Goal { id: GoalId(2), epoch: 9, ..goal });
+    stage.direct(None, Some((2, 8.into(), None)), goal);
+    stage.is_stuck = |task| matches!(task, Task::Turn(_));
+    stage.wait(0);
+    assert_eq!(stage.first_answer(TRAINER), None);
+
+    let turned = stage.pool.0.borrow_mut().0.pop().expect("the cache is lent").run(&disk);
+    stage.pool.0.borrow_mut().1.push_back(turned);
+    stage.worker.poll(stage.now, &mut stage.out);
+    let attached = |it: &Action| if let Action::Attach { list, .. } = it { Some(list.clone()) } else { None };
+    let list = stage.out.actions.iter().find_map(attached).expect("the slice is handed over");
+    assert!(
+        (0..SAMPLES as usize).all(|position| list.with_entry(position, |it| it.is_readable) == Some(true))
+    );
+}

@@ -437,3 +437,37 @@ fn warn_of_private_list(error: &io::Error) {
 pub fn is_servable(sample: SampleId, cache: &SampleCache) -> bool {
     cache.store().is_durable(sample) && !cache.is_in_doubt(sample)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        cache::tests::{Rig, disk_with, sample},
+        tasks::Done,
+        trainers::lookup::{Lookup, LookupPhase},
+    };
+
+    #[test]
+    fn a_full_list_is_handed_over_only_with_every_place() {
+        let Rig { mut cache, disk, .. } = Rig::new(disk_with(0..3, 10), 3, 10);
+        let (slice, cache) = (Arc::from_iter((0..3).map(SampleId)), &mut cache);
+        let positions = Positions::in_slice(&slice).into();
+        let listing = &mut Listing::new(slice.clone(), positions, |len| Ok(List::private(len)), cache);
+        let labels = [0, 1, 2].map(|id| (sample(id, 10).0, 10));
+        listing.name(labels.iter().enumerate(), cache);
+        listing.spare_records = 0;
+
+        let (discards, phase) = (&mut Default::default(), &mut LookupPhase::New);
+        let is_handed_over = (0..5).any(|_| {
+            let mut tasks: Vec<Task> = Vec::new();
+            listing.begin_reads(cache, &mut tasks);
+            for task in tasks {
+                let Done::List(listed) = task.run(&disk) else { panic!("a listing has no other tasks") };
+                listing.finish_read(listed, cache);
+            }
+            Lookup { slice: &slice, listing, discards, cache }.whole_slice(&[], phase)
+        });
+        assert!(is_handed_over);
+        assert!((0..3).all(|position| listing.list.with_entry(position, |it| it.is_readable) == Some(true)));
+    }
+}
