@@ -7,6 +7,7 @@ use std::time::Duration;
 use common::{EVICT_AFTER_S, Job, change, named};
 use reshuffle_master::{MasterConfig, Sealer};
 use reshuffle_plan::{DiskLimit, JobSpec, SchemeKind, SizeProfile, grid::GridSpec};
+use reshuffle_wire::control::DataFile;
 
 #[test]
 fn an_eviction_waits_for_votes_since_heartbeats_may_be_old() {
@@ -212,4 +213,22 @@ fn under_etcd_one_of_three_is_evicted_though_another_was_wiped() {
     job.wipe(&[1]);
     job.run_for(2 * EVICT_AFTER_S);
     assert_eq!(job.members(0).len(), 2);
+}
+
+#[test]
+fn workers_on_one_file_system_count_its_free_room_once() {
+    for (is_shared, free_bytes, members) in [(true, 299, 4), (true, 300, 3), (false, 100, 3)] {
+        let mut job = Job::new(named(4), 1);
+        job.spec = JobSpec::of_sizes(SchemeKind::Ring, 0.0, SizeProfile::of(120, |_| 10));
+        job.restart_master(0);
+        for (number, worker) in (0..).zip(&mut job.workers) {
+            worker.disk.data_file =
+                Some(DataFile { file_system: if is_shared { 0 } else { number }, bytes: 300 });
+            worker.disk.disk_capacity_bytes = Some(300 + free_bytes);
+        }
+        let mut job = job.begun();
+        job.route(&[3], None);
+        job.run_for(EVICT_AFTER_S + 1);
+        assert_eq!(job.members(0).len(), members, "{free_bytes} bytes are free");
+    }
 }

@@ -119,7 +119,8 @@ impl JobSpec {
             let drawn = steps.div_ceil(grid.rounds.into()) as f64 * f64::from(grid.readers.div_ceil(workers));
             let (mut mean, mut square) = (0.0, 0.0);
             for (run, size) in self.sizes.runs(lot.clone()) {
-                let share = (run.end - run.start) as f64 / (lot.end - lot.start) as f64;
+                let share = (run.end - run.start).saturating_sub(grid.dropped_among(&run)) as f64
+                    / (lot.end - lot.start) as f64;
                 (mean, square) = (mean + share * size, square + share * size * size);
             }
             (count, bytes) = (count + drawn, bytes + drawn * mean);
@@ -128,7 +129,7 @@ impl JobSpec {
         let likely = (bytes - bytes / f64::max(count, 1.0) + 4.0 * f64::sqrt(variance)).round() as u64;
         let heaviest = self.sizes.largest().saturating_mul(count as u64);
         let slice = likely.saturating_add(self.sizes.largest()).min(heaviest);
-        slice.saturating_add(self.sizes.ample_validation_part(workers)).max(self.least_disk(workers))
+        slice.saturating_add(self.sizes.ample_validation_part(workers))
     }
 
     /// How often an epoch reads samples of each size.

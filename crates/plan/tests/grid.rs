@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
     JobSpec, Membership, RandomKey, SEGMENTS, SampleId, SchemeKind, SizeProfile,
-    grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
+    grid::{CorpusChange, Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
 
 /// Sources of so many samples and such a weight, whose sizes spread over a factor of about four.
@@ -335,4 +335,12 @@ fn an_ample_disk_holds_the_heaviest_round_of_several_sources() {
         let in_round = |round| drawn.iter().filter(|it| (it.reader, it.round) == (0, round)).count() as u64;
         assert_eq!(Some(spec.ample_disk(5)), (0..rounds).map(|round| 10 * in_round(round)).max());
     }
+}
+
+#[test]
+fn an_ample_disk_needs_no_room_for_dropped_samples() {
+    let mut spec = job(4, 1, 0.5, &[(40, "1"), (40, "1.0")]);
+    spec.sizes = SizeProfile::of(80, |_| 10);
+    let after = spec.changed(&CorpusChange::Drop((40..80).map(SampleId).collect()), None).unwrap();
+    assert_eq!([spec, after].map(|it| it.ample_disk(4)), [200, 105]);
 }

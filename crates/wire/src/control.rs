@@ -221,6 +221,13 @@ pub struct WorkerInfo {
     pub was_turned_away: bool,
 }
 
+/// The part of a worker's disk capacity that is its own. It shares the rest with all on that file system.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataFile {
+    pub file_system: u64,
+    pub bytes: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerReport {
     /// The release and the roster that `asking` was worked out under.
@@ -247,6 +254,8 @@ pub struct WorkerReport {
     pub disk_used_bytes: u64,
     /// The length of its data file plus what its file system has free, once it has looked, if that keeps count.
     pub disk_capacity_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_file: Option<DataFile>,
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
     #[serde(default)]
     pub disk_tasks: u64,

@@ -2,10 +2,10 @@ use std::io::{BufWriter, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_plan::{
-    Checkpoint, Epoch, JobId, Membership, Rest,
+    Checkpoint, Epoch, JobId, JobSpec, Membership, Rest,
     grid::{Dealing, Grid},
 };
-use reshuffle_program::{flags, job_corpus::JobManifests, pinning::ManifestPlace};
+use reshuffle_program::{flags, job_corpus::JobManifests, kept_changes::KeptChanges, pinning::ManifestPlace};
 use reshuffle_wire::status::Status;
 
 use crate::{keys, run_argument::RunArgument};
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         .spec
         .clone()
         .context("this master has never led, and knows of no job yet; give the leader")?;
-    let manifest = args.run.manifest(&status, spec, args.manifest)?;
+    let manifest = args.run.manifest(&status, spec, args.manifest.clone())?;
 
     let is_settled = args.members.is_some() && spec.grid.is_none();
     let status = if is_settled { status } else { args.run.latest_after(status) };
@@ -72,6 +72,15 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
+    let place = args.manifest.or_else(|| ManifestPlace::pinned_in(&status.corpus));
+    ensure!(
+        spec.grid.is_none() || !status.corpus.pinned.is_empty() || !args.run.may_be_outdated(&status),
+        "no leader answers, and another of the job's masters may have added or dropped samples; start the job"
+    );
+    let spec = &match place.filter(|_| spec.grid.is_some() && !status.leads) {
+        Some(place) => with_kept_changes(spec, &status, &place)?,
+        None => spec.clone(),
+    };
     // The epoch that is being read keeps the members that it was released to.
     let is_released = args.epoch.is_some()
         && args.epoch == status.epoch
@@ -121,6 +130,12 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;
     }
     Ok(out.flush()?)
+}
+
+/// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.
+fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> Result<JobSpec> {
+    let kept = KeptChanges::beside(place).look_up(status.job.as_ref(), spec)?;
+    Ok(kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept)))
 }
 
 /// Whether the epoch may have been read by other members than the job has now.

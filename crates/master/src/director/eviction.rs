@@ -2,7 +2,7 @@
 //!
 //! A master cannot tell silent workers from its own loss of the network. So silence counts only while it has a quorum.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
@@ -158,19 +158,44 @@ impl Director {
     /// If the rest could not go on anyway, the overdue had better stay members: then their return is enough.
     fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;
-        let mut rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
+        let rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
         let needed = self.spec().ample_disk(rest.clone().count() as u32);
-        let (name, what, bytes) = rest.find_map(|(name, slot)| {
+        let of_one = rest.clone().find_map(|(name, slot)| {
             let capacity = slot.report.as_ref().and_then(|report| report.disk_capacity_bytes);
             match (slot.disk.fixed_bytes(), capacity) {
                 (Some(bytes), _) if bytes < needed => Some((name, "--disk", bytes)),
                 (_, Some(bytes)) if bytes < needed => Some((name, "room on the file system", bytes)),
                 _ => None,
             }
+        });
+        let (name, what, bytes) = of_one.or_else(|| {
+            let (name, bytes) = shares_of_file_systems(rest).find(|&(_, bytes)| bytes < needed)?;
+            Some((name, "share of the file system", bytes))
         })?;
         Some(format!(
             "slices may need {needed} bytes, and the {what} of {name} is {bytes}; \
              bring back what is lost, add workers, or give them more"
         ))
     }
+}
+
+/// For each file system, one of its workers, and what each could have of their files and the free room together.
+fn shares_of_file_systems<'a>(
+    workers: impl Iterator<Item = (&'a String, &'a WorkerSlot)>,
+) -> impl Iterator<Item = (&'a String, u64)> {
+    let mut sharing = BTreeMap::<_, Vec<_>>::new();
+    for (name, report) in workers.filter_map(|(name, slot)| Some((name, slot.report.as_ref()?))) {
+        if let Some((file, capacity)) = report.data_file.zip(report.disk_capacity_bytes) {
+            sharing.entry(file.file_system).or_default().push((
+                name,
+                file.bytes,
+                capacity.saturating_sub(file.bytes),
+            ));
+        }
+    }
+    sharing.into_values().map(|workers| {
+        let free = workers.iter().map(|&(_, _, free)| free).max().unwrap_or(0);
+        let all = workers.iter().map(|&(_, own, _)| own).fold(free, u64::saturating_add);
+        (workers[0].0, all / workers.len() as u64)
+    })
 }

@@ -23,6 +23,8 @@ pub struct Worker {
     /// The master that it calls. It is down, or cut off from all, if there is none.
     pub master: Option<usize>,
     /// It keeps its link, and neither reads nor sends.
+    /// What it reports of its disk.
+    pub disk: WorkerReport,
     pub is_paused: bool,
     /// It pauses as the next proposal reaches it.
     pub pauses_at_a_proposal: bool,
@@ -115,7 +117,7 @@ impl Worker {
             roster_version,
             asking,
             progress,
-            ..Default::default()
+            ..self.disk.clone()
         })
     }
 

@@ -60,6 +60,11 @@ impl GridSpec {
         self.removals.iter().flat_map(|removal| removal.samples.iter().copied())
     }
 
+    pub(crate) fn dropped_among(&self, ids: &std::ops::Range<u64>) -> u64 {
+        let before = |removal: &Removal, id| removal.samples.partition_point(|it| it.0 < id) as u64;
+        self.removals.iter().map(|it| before(it, ids.end) - before(it, ids.start)).sum()
+    }
+
     pub fn dropped_count(&self) -> u64 {
         self.removals.iter().map(|removal| removal.samples.len() as u64).sum()
     }

@@ -182,7 +182,9 @@ impl SilenceWatch {
         let holds_all = spec.grid.as_ref().is_none_or(|grid| {
             grid.rounds == 1 && grid.sources.iter().all(|source| source.weight >= Weight::ONE)
         });
-        let share = if holds_all { spec.sizes.bytes() / u64::from(members.count()) } else { 0 };
+        let dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
+        let corpus_bytes = spec.sizes.bytes() - self.corpus.bytes_of(&dropped);
+        let share = if holds_all { corpus_bytes / u64::from(members.count()) } else { 0 };
         let needed = |name: &String| {
             let in_hand = slices.bytes_in_hand(&Portion { epoch, checkpoint: None }, members, name)?;
             Ok(share.max(in_hand + self.corpus.bytes_of(&validation_part(spec, members, name))))

@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
-        Mutex, PoisonError,
+        LazyLock, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -202,6 +202,13 @@ impl Disk for FolderDisk {
 
     fn drop_cached(&self, file: File) {
         hints::drop_cached(self.handle(file), 0..self.len(file).unwrap_or(0));
+    }
+
+    fn file_system(&self) -> Option<u64> {
+        static BOOT: LazyLock<Option<Vec<u8>>> =
+            LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok());
+        let device = self.handle(File::Data).metadata().ok()?.dev();
+        Some(twox_hash::XxHash3_64::oneshot_with_seed(device, BOOT.as_ref()?))
     }
 
     fn free_bytes(&self) -> Option<u64> {

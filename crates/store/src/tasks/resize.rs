@@ -29,12 +29,19 @@ pub struct Grown {
     pub refusal: Option<io::Error>,
     /// What the file system has left, if it keeps count.
     pub free_bytes: Option<u64>,
+    /// As [`Disk::file_system`].
+    pub file_system: Option<u64>,
 }
 
 impl GrowTask {
     pub fn run(self, disk: &dyn Disk) -> Grown {
         let refusal = self.grow(disk).err();
-        Grown { data_bytes: disk.len(File::Data).ok(), refusal, free_bytes: disk.free_bytes() }
+        Grown {
+            data_bytes: disk.len(File::Data).ok(),
+            refusal,
+            free_bytes: disk.free_bytes(),
+            file_system: disk.file_system(),
+        }
     }
 
     fn grow(&self, disk: &dyn Disk) -> io::Result<()> {

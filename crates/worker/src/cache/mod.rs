@@ -516,6 +516,10 @@ impl SampleCache {
         self.reservation.disk_capacity_bytes
     }
 
+    pub fn data_file(&self) -> Option<reshuffle_wire::control::DataFile> {
+        self.reservation.data_file
+    }
+
     /// A spare that would do, if the index cannot keep to its allowance with the present one.
     pub fn lacking_spare_bytes(&self) -> Option<u64> {
         allowance::lacking_spare_bytes(&self.contents)

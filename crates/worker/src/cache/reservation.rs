@@ -21,6 +21,7 @@ use reshuffle_store::{
     DiskError, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
+use reshuffle_wire::control::DataFile;
 
 use super::{
     allowance::{
@@ -58,6 +59,7 @@ pub struct Reservation {
     margin_bytes: u64,
     /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
+    pub data_file: Option<DataFile>,
     repacking: Repacking,
     /// As foreseen when the plan began.
     may_need_a_repack: bool,
@@ -100,6 +102,7 @@ impl Reservation {
             index_growth: IndexGrowth::Allowed,
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
+            data_file: None,
             repacking: Repacking::Over,
             may_need_a_repack: false,
             yields_room: false,
@@ -203,6 +206,7 @@ impl Reservation {
         contents.store.finish_grow(&grown);
         let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
         self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
+        self.data_file = grown.file_system.map(|file_system| DataFile { file_system, bytes: capacity });
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
             if self.ceiling_bytes.is_none() {
