@@ -91,8 +91,14 @@ impl Master {
         }
     }
 
+    /// Whether the worker is a member, or was one before a change that was cut short.
+    pub(crate) fn needs(&self, worker: &str) -> bool {
+        let mut lists = self.council.latest().into_iter().flat_map(|record| record.open_lists());
+        self.director.roster().members.contains(worker) || lists.any(|list| list.contains_key(worker))
+    }
+
     pub(crate) fn note_turned_away(&mut self, now: Time, worker: String, line: &str) {
-        if self.director.roster().members.contains(&worker) {
+        if self.needs(&worker) {
             self.turned_away.note(now, worker, line.into());
         }
     }

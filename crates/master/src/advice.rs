@@ -136,8 +136,7 @@ impl Master {
         if self.council.is_launch_pending() {
             return None;
         }
-        let is_missed =
-            |name: &str| self.director.roster().members.contains(name) && !self.director.hears(now, name);
+        let is_missed = |name: &str| self.needs(name) && !self.director.hears(now, name);
         match (self.turned_away.advice(now, is_missed), self.obstacle_to_deciding(now)) {
             (Some(turned_away), Some(other)) => Some(format!("{turned_away}; meanwhile {other}")),
             (turned_away, other) => turned_away.or(other),

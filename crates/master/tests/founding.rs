@@ -430,3 +430,22 @@ fn the_epoch_that_a_blank_master_has_shown_outlasts_its_restart() {
     job.route(&[0, 1, 2], Some(0));
     assert!(job.run_until(5, |job| job.status(0).epoch.is_none()));
 }
+
+#[test]
+fn status_says_why_it_turns_away_a_worker_whose_removal_was_cut_short() {
+    let mut job = Job::running(3, 1);
+    let before = job.workers[2].holder.record().unwrap().clone();
+    assert!(job.confirms(0, change(&[], &["w2"], false)));
+    let removal = job.workers[0].holder.record().unwrap().clone();
+    let removal = JobRecord { is_committed: false, earlier_voters: vec![before.voters.clone()], ..removal };
+    let of_another_run = JobRecord { run: RunId(!before.run.0), ..before };
+    job.route(&[0, 1, 2], None);
+    job.wipe_master(0);
+    for (worker, record) in job.workers.iter_mut().zip([removal.clone(), removal, of_another_run]) {
+        worker.holder = JobHolder::new(record.number, record);
+    }
+    job.restart(&[0, 1, 2]);
+    job.route(&[0, 1, 2], Some(0));
+    job.run_for(5);
+    assert!(job.advice(0).contains("the folder of worker w2 belongs to another run"), "{}", job.advice(0));
+}

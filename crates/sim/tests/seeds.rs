@@ -585,3 +585,8 @@ fn a_master_gives_no_order_to_a_sender_whose_term_it_has_yet_to_reach() {
 fn one_init_is_enough_though_an_old_disk_brings_a_forced_record_with_no_name() {
     assert_eq!(run(13_890_800_640).err(), None);
 }
+
+#[test]
+fn status_names_the_other_run_of_a_worker_whose_removal_was_cut_short() {
+    assert_eq!(run(13_428_007_081).err(), None);
+}

@@ -26,6 +26,7 @@ pub mod legacy;
 pub mod local;
 pub mod message;
 pub mod multicast;
+pub mod old_hello;
 pub mod patch;
 pub mod peer;
 pub mod pool;

@@ -2,7 +2,7 @@
 
 mod search;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
@@ -10,6 +10,7 @@ use reshuffle_wire::{
     cadence::{Cadence, HEARTBEAT},
     control::{FromMaster, LaunchId, Order, RoleInfo, RunId, Term, ToMaster},
     message::{self, DecodeError},
+    old_hello,
     record::JobName,
 };
 
@@ -54,6 +55,8 @@ pub struct MasterLink {
     run: Option<(RunId, LaunchId)>,
     /// What was last found in place of the job's master, since that one was last heard.
     wrong_job: Option<String>,
+    /// By address, the version of a master that has just turned the node away. It is sent an [`old_hello`] next.
+    other_versions: BTreeMap<usize, u8>,
 }
 
 /// One link to one master.
@@ -83,6 +86,7 @@ impl MasterLink {
             term,
             job: None,
             wrong_job: None,
+            other_versions: BTreeMap::new(),
         }
     }
 
@@ -162,7 +166,9 @@ impl MasterLink {
         let Identity { name, incarnation } = self.identity.clone();
         let (job, term_seen) = (self.name.clone(), self.term);
         let is_of_a_worker = matches!(role, RoleInfo::Worker(_));
-        out.send(link, &ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() });
+        let hello = ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() };
+        let old = self.other_versions.remove(&address).and_then(|version| old_hello::encode(version, &hello));
+        out.send_parts(link, old.unwrap_or_else(|| message::encode(&hello)), []);
         self.session = Some(Session { link, address, is_of_a_worker, is_welcomed: false });
         (self.deadline, self.reported_at) = (now + self.cadence.give_up_after(self.unanswered_calls), None);
     }
@@ -180,6 +186,7 @@ impl MasterLink {
         let FromMaster { term, order } = match message {
             Ok(message) => message,
             Err(DecodeError::OtherVersion(other)) => {
+                self.other_versions.extend(self.session.as_ref().map(|it| it.address).zip(other.theirs));
                 FromMaster { term: Term(0), order: Order::WrongJob(other.to_string()) }
             }
             Err(DecodeError::Malformed(_)) => {
@@ -368,6 +375,26 @@ mod tests {
             })
         });
         assert_eq!(dialled.map(Option::unwrap), ["paused", "standby", "standby", "standby", "paused"]);
+    }
+
+    #[test]
+    fn a_worker_greets_an_older_master_in_its_version_for_as_long_as_that_answers() {
+        let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
+        let (mut link, mut out) =
+            (MasterLink::new(identity, None, vec!["m0".into()], Term(0)), Outbox::default());
+        for (call, answer) in (1..).map(LinkId).zip([Some(17), Some(20), Some(22), None, Some(200), None]) {
+            link.poll(link.deadline, &mut out, || RoleInfo::Worker(Default::default()));
+            match answer {
+                Some(version) => assert_eq!(link.receive(link.deadline, call, &[0, version], &mut out), None),
+                None => link.closed(link.deadline, call),
+            }
+        }
+        let version = |action: &Action| match action {
+            Action::Send { head, .. } => Some(head[message::LENGTH_BYTES + 1]),
+            _ => None,
+        };
+        let ours = reshuffle_wire::version::NODES.version;
+        assert_eq!(Vec::from_iter(out.actions.iter().filter_map(version)), [ours, 17, 20, 22, ours, ours]);
     }
 
     #[test]
