@@ -449,3 +449,20 @@ fn status_says_why_it_turns_away_a_worker_whose_removal_was_cut_short() {
     job.run_for(5);
     assert!(job.advice(0).contains("the folder of worker w2 belongs to another run"), "{}", job.advice(0));
 }
+
+/// Each is also what a new job with no name looks like. See `journal/a-new-job-with-no-name.md`.
+#[test]
+fn an_unnamed_job_outlives_its_head_or_its_master_or_all_its_workers_disks_with_no_operator() {
+    let goes_on = [(true, &[0][..]), (true, &[]), (false, &[0, 1])].map(|(loses_its_master, wiped)| {
+        let mut job = Job::new(config(2), 1).begun();
+        assert!(job.releases(1));
+        let run = job.status(0).run;
+        if loses_its_master {
+            job.wipe_master(0);
+        }
+        job.restart(&[0, 1]);
+        job.wipe(wiped);
+        job.leads(0) && job.releases(2) && job.status(0).run == run
+    });
+    assert_eq!(goes_on, [true; 3]);
+}
