@@ -400,6 +400,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
@@ -463,6 +464,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
+- [An old master evicted upgraded workers](bug-an-old-master-evicted-upgraded-workers.md)
 - [An unconfirmed `members add` stopped the job for good](bug-an-unconfirmed-add-stopped-the-job.md)
 - [A list that could not be parsed counted as none](bug-an-unreadable-list-counted-as-none.md)
 - [An upgrade evicted live workers](bug-an-upgrade-evicted-live-workers.md)
@@ -526,6 +528,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
+- [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](bug-status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](bug-status-named-the-wrong-epoch.md)

@@ -14,3 +14,8 @@ Its successor showed no epoch for 0.6 s, until a worker called. Neither led in t
 An answer is passed over only if it has no epoch, and no master has led since the loss. The first answer of a master that leads is then judged in its place, and if there is none, the breach stands.
 
 In the same run a drill asked etcd for the leader at an instant when there was none. It now waits for one. Why the lease had lapsed was not traced.
+
+## The excuse is gone
+
+A reviewer held that it hid a flaw: `status` could go back. A blank master now saves the fetched epoch in its logbook, which no ballot reads, and shows it only once that is on the disk. It forgets it if all members come with no record.
+The checker is again as it was before. The test is `the_epoch_that_a_blank_master_has_shown_outlasts_its_restart`. It costs one save.

@@ -9,3 +9,13 @@ Found by a tester of the masters. Cases: `an_eviction_makes_slices_outgrow_the_d
 **Fix.** `JobSpec::ample_disk` measures what a worker does: one round of its readers' samples, by their weights, with a margin for uneven sizes.
 
 **Test.** `an_eviction_is_made_if_and_only_if_the_rest_have_the_disk_for_their_readers_and_rounds` in `crates/master/tests/evictions.rs`.
+
+## Three more mistakes in that sum
+
+| found by | how it showed | fix | test |
+|---|---|---|---|
+| the simulation, once it [judged by true bytes](a-sweep-after-the-new-evictions.md) | A round of two sources was a row longer than reckoned, and did not fit. | Each source's share is rounded up by itself, and weighed by its own sizes. | `an_ample_disk_holds_the_heaviest_round_of_several_sources` |
+| a tester of the record | After a large drop, a dead worker stayed for lack of disk. | Dropped samples weigh nothing. | `an_ample_disk_needs_no_room_for_dropped_samples` |
+| the same | Under `up`, each worker counted the disk's free room as its own, and the job stuck after the eviction. | Workers report their file system and their file's length. Its room counts once. | `workers_on_one_file_system_count_its_free_room_once` |
+
+A file system is known by the machine's boot id and the device. So one that several machines mount still counts for each. Each report is about 40 bytes longer.

@@ -26,7 +26,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_a_sender_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-a-mistyped-store-was-waited-for.md), which a job's new sender must outlast. |
 | `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
-| `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. For the second, a new kind of quorum is left to try. |
+| `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_one_of_three_is_evicted_though_another_was_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. |
 | `test_a_job_with_no_spare_takes_short_rows_under_a_long_path` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. No fix has been tried. |
 | `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
 | `test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it` | Each process takes `NODE_RANK` for its machine's rank, so several try to listen on the head's port. |

@@ -1,17 +1,32 @@
 # Waits that keep a record safe
 
-**The problem.** Testers have reported several states in which a job waits for an operator, though nothing was lost. Each has a twin in which going on would lose a confirmed change or release an epoch twice.
-These are arguments, and only the first two rows have been put through the model. We chose to wait in all, and `status` gives the command.
+**The problem.** Testers have reported several states in which a job waits for an operator, though nothing was lost. In each, `status` gives the command.
 
-| the job waits | the harmful twin | why no rule was changed |
+## What was tried
+
+For each wait we wrote the rule that would end it, and put that through [the exhaustive model](../crates/agreement/tests/model), which drives the real ballots. Each rule forks a job of three under faults that it survives today.
+`each_shortcut_forks_a_job_that_is_safe_without_it` runs the first five with the rule and without, and prints the fork. `each_rule_is_needed` has the last.
+
+| the job waits | the rule | the fork that the model finds |
 |---|---|---|
-| One of three workers is dead, and another has restarted. | The dead one and the restarted one confirmed a change, and that disk and the master's came from backups. | The model forks under `FoldersVouchAsEtcdDoes`. |
-| With etcd, a listed master does not survive a power cut. | Etcd and most workers were put back, and that master has the later record behind a cut. | The model forks under `StandbysAreNotAsked`, and [a real job did](one-kind-of-ballot.md). |
-| With etcd, one of five workers is dead and two are wiped. | Those three confirmed a change, and etcd and the master's folder came from a backup. | See below. |
-| Two workers that are left of three are upgraded in the epoch of the eviction. | Under 0.2.0 the evicted one came back, and released an epoch with the head while the other was down. The head was then restored. | Both hold the same bytes in either history, and the loss of one machine must be survived. |
-| `init` was given earlier, and a listed master is silent when the last worker comes. | That master has founded the job meanwhile, and the workers were wiped since. | A real job [was founded twice](runs-of-the-promise-check.md) that way. |
-| A member's folder has another run of the job. | That run is the one with the changes that are wanted. | [Only the operator knows](a-job-founded-twice.md#what-we-did-not-do). |
+| `init` was given earlier, and a listed master is silent when the last worker comes. | `AnOldInitFounds` | The other master has founded the job meanwhile, and the workers were wiped since. No ledger has lost anything. A real job [was founded twice](runs-of-the-promise-check.md) that way. |
+| A member's folder has another run of the job. | `WorkersYieldToAnotherRun`: it joins as a wiped worker. | Two workers confirm a change, restart, and reach another run's master, which takes their records. Their own master is then restored from a backup, and the change is gone. |
+| With etcd, a listed master does not survive a power cut. | `AllFoldersStandForAStandby`: go on if etcd has its record and every worker its folder. | That master has committed a change, and etcd and two workers were put back. Its copy is the only one. [A real job forked](one-kind-of-ballot.md) under the wider `StandbysAreNotAsked`. |
+| Two workers that are left of three are upgraded in the epoch of the eviction. | `TheEvictedLoseTheirVote` | The evicted one still voted under 0.2.0, and confirmed a change with the head. The head alone was then restored. |
+| With etcd, one of three is dead and another is wiped. | `MostNamesAreEnough` | Those two confirmed a change, and etcd came from a backup. |
+| With no etcd, one of three is dead and another has restarted. | `FoldersVouchAsEtcdDoes` | Those two confirmed a change, and the head alone was restored. |
 
-## What is left to try
+No narrower rule can help. In each row the master has the same ledger and gets the same answers as in the harmless case, so it must do the same in both.
+The model has one run, so for the second row it shows only what the worker's own run suffers. Which of two runs is the lost one, [only the operator knows](a-job-founded-twice.md#what-we-did-not-do).
 
-In the third row, a master that has itself committed the last record and has kept running could vouch for etcd. That is a new kind of quorum, which the model and the simulation's judge would both have to learn. It has not been tried.
+## The wait that ended
+
+With etcd, a dead worker of five was not evicted if two others had been wiped. The fault run found it.
+
+A cold quorum already takes new folders when no ledger is blank. A late one under etcd now does too, if the names less one are half of the voters: 3 of 4, 4 of 5, 4 of 6. A job of three gains nothing.
+That margin is what `MostNamesAreEnough` lacks. With it, a restored etcd and one wiped worker cannot fork a job, which is a new case of the model. Its other cases pass as before.
+
+**Cost.** If etcd is restored, every master's copy is lost, and two or more workers are wiped while another is dead, the job may now go on from the old record where it used to wait.
+That lies beyond [the first limit](../docs/promises.md#where-that-ends), and the job did the same if the dead one came back wiped.
+
+**Tests.** `under_etcd_a_dead_worker_is_evicted_though_half_of_the_rest_were_wiped`, and `under_etcd_wiped_workers_may_go_on_without_one_of_four` in the model.

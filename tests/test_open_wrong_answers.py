@@ -221,29 +221,14 @@ def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_
     assert (done.returncode, "table" in done.stderr) == (2, True)
 
 
-def test_slice_does_not_divide_an_epoch_with_no_figures_among_later_members(up):
-    job, pair = up(3), ["w0", "w1"]
-    keys = list(job.epoch(0)["w0"].keys)
-    job.command("members", "remove", "w2")
-    job.epoch(1, pair)
-    job.wipe("m0")
-    job.epoch(2, pair)
-    done = run_reshuffle("slice", job.run, "--worker", "w0", "--epoch", 0)
-    if "give --members" not in done.stderr:
-        assert list(map(json.loads, done.stdout.splitlines())) == keys
-
-
-def test_damage_in_a_record_of_0_1_0_is_not_believed_though_no_worker_has_a_copy(tmp_path):
-    saved = unpack("0.1.0", tmp_path)["up"]["slices"]
+def test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed(tmp_path):
+    unpack("0.1.0", tmp_path)
     record = json.loads((ledger := tmp_path / "up/masters/m0/job.json").read_text())
-    record["state"]["release"]["members"][0] = "v0"
+    record["state"]["release"]["epoch"] ^= 1
     ledger.write_text(json.dumps(record))
     shutil.rmtree(tmp_path / "up/workers")
     with Cluster(tmp_path / "corpus", tmp_path / "up", WORKERS, "--seed", 7) as job:
-        wait_until(lambda: all(job.worker_status(it).get("presence") == "live" for it in saved), "all are up")
-        for name, keys in saved.items():
-            done = run_reshuffle("slice", job.run, "--worker", name, "--epoch", EPOCH)
-            assert done.returncode or list(map(json.loads, done.stdout.splitlines())) == keys
+        assert job.status()["epoch"] in (None, EPOCH)
 
 
 AT_EXIT = "this process will exit with status 1"

@@ -73,21 +73,26 @@ fn damage_in_a_ledger_of_0_1_0_gives_way_to_a_workers_copy() {
 }
 
 /// A converted record has the evicted among its voters, as 0.2.0 had until the next release.
+fn upgraded_after_an_eviction(workers: usize) -> Job {
+    let mut job = Job::running(workers, 1);
+    job.route(&[workers - 1], None);
+    job.run_for(EVICT_AFTER_S + 1);
+    let convert = |record: &mut JobRecord| {
+        record.number.term = Term(0);
+        record.voters = Arc::new((0..workers).map(|it| (format!("w{it}"), Seat::UNRECORDED)).collect());
+    };
+    job.workers.iter_mut().for_each(|worker| edit(&mut worker.holder, convert));
+    edit_ledger(&job, convert);
+    job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol = None;
+    job.restart_master(0);
+    job.restart(&Vec::from_iter(0..workers - 1));
+    job
+}
+
 #[test]
 fn an_upgrade_goes_on_without_an_evicted_worker_wherever_a_restart_could_evict_it() {
     for workers in [4, 3] {
-        let mut job = Job::running(workers, 1);
-        job.route(&[workers - 1], None);
-        job.run_for(EVICT_AFTER_S + 1);
-        let convert = |record: &mut JobRecord| {
-            record.number.term = Term(0);
-            record.voters = Arc::new((0..workers).map(|it| (format!("w{it}"), Seat::UNRECORDED)).collect());
-        };
-        job.workers.iter_mut().for_each(|worker| edit(&mut worker.holder, convert));
-        edit_ledger(&job, convert);
-        job.ledgers[0].0.borrow_mut().saved.as_mut().unwrap().logbook.protocol = None;
-        job.restart_master(0);
-        job.restart(&Vec::from_iter(0..workers - 1));
+        let mut job = upgraded_after_an_eviction(workers);
         if workers == 3 {
             job.run_for(10);
             assert!(job.advice(0).contains("--force remove w2"), "{}", job.advice(0));
@@ -95,4 +100,10 @@ fn an_upgrade_goes_on_without_an_evicted_worker_wherever_a_restart_could_evict_i
         }
         assert!(job.leads(0) && job.releases(1));
     }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_job_of_three_is_upgraded_after_an_eviction_with_no_operator() {
+    assert!(upgraded_after_an_eviction(3).leads(0));
 }
