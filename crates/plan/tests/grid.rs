@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
     JobSpec, Membership, RandomKey, SEGMENTS, SampleId, SchemeKind, SizeProfile,
-    grid::{Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
+    grid::{CorpusChange, Dealing, Drawn, Grid, GridError, GridSpec, Shape, Source, Weight},
 };
 
 /// Sources of so many samples and such a weight, whose sizes spread over a factor of about four.
@@ -321,4 +321,26 @@ fn the_shapes_store_what_they_always_have() {
         "plain24 300 276, ring3 9 6, ring6 33 27, ring8 88 72, braid2.5 6 5, braid4 22 17, braid5 23 19, \
          braid6.5 73 61, braid7.2 110 96, braid8 108 94, braid10 126 110, braid12 125 115, braid19 309 293"
     );
+}
+
+/// Each source's share of a round is rounded up by itself.
+#[test]
+fn an_ample_disk_holds_the_heaviest_round_of_several_sources() {
+    for (rounds, sources) in
+        [(2, &[(81, "1"), (81, "1.0")][..]), (8, &[(5, "1"), (5, "2"), (5, "3"), (45, "1.0")])]
+    {
+        let mut spec = job(5, rounds, 0.5, sources);
+        spec.sizes = SizeProfile::of(spec.sizes.samples(), |_| 10);
+        let drawn = epoch(&Grid::new(&spec), 0);
+        let in_round = |round| drawn.iter().filter(|it| (it.reader, it.round) == (0, round)).count() as u64;
+        assert_eq!(Some(spec.ample_disk(5)), (0..rounds).map(|round| 10 * in_round(round)).max());
+    }
+}
+
+#[test]
+fn an_ample_disk_needs_no_room_for_dropped_samples() {
+    let mut spec = job(4, 1, 0.5, &[(40, "1"), (40, "1.0")]);
+    spec.sizes = SizeProfile::of(80, |_| 10);
+    let after = spec.changed(&CorpusChange::Drop((40..80).map(SampleId).collect()), None).unwrap();
+    assert_eq!([spec, after].map(|it| it.ample_disk(4)), [200, 105]);
 }
