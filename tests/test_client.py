@@ -397,3 +397,12 @@ def test_a_script_with_no_worker_is_told_of_run(tmp_path, monkeypatch):
             ValueError, match=re.escape(f"`reshuffle run --job NAME --corpus {data or 'DATA'} --")
         ):
             reshuffle.connect(data, timeout=0)
+
+
+def test_a_checkpoint_is_refused_in_another_epoch(up):
+    worker = up(1).connect("w0")
+    rest = worker.epoch(0, checkpoint=(saved := reshuffle.checkpoint(worker.epoch(0).members, 10)))
+    for stale in saved, rest.checkpoint:
+        with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
+            worker.epoch(1, checkpoint=stale)
+    assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10))) == len(rest)

@@ -402,3 +402,67 @@ fn masters_whose_workers_have_two_runs_name_each_other() {
     job.route(&[0], Some(1));
     assert!(job.releases(0));
 }
+
+#[test]
+fn one_init_is_enough_though_a_forced_record_with_no_name_comes_back() {
+    let mut job = Job::running(1, 2);
+    let mut record = job.workers[0].holder.record().unwrap().clone();
+    (record.payload.name, record.number.generation.0) = (None, 1);
+    job.workers[0].holder = JobHolder::new(record.number, record);
+    job.wipe_master(0);
+    job.restart(&[0]);
+    assert!(job.leads(0) && job.releases(1), "{}", job.advice(0));
+    assert_eq!(job.status(0).job, job.config.job);
+}
+
+#[test]
+fn the_epoch_that_a_blank_master_has_shown_outlasts_its_restart() {
+    let mut job = Job::running(3, 1);
+    assert!(job.releases(1));
+    job.route(&[1, 2], None);
+    job.wipe_master(0);
+    assert!(job.run_until(5, |job| job.status(0).epoch == Some(1)));
+    job.route(&[0], None);
+    job.restart_master(0);
+    assert_eq!((job.status(0).run, job.status(0).epoch), (None, Some(1)));
+
+    job.wipe(&[0, 1, 2]);
+    job.route(&[0, 1, 2], Some(0));
+    assert!(job.run_until(5, |job| job.status(0).epoch.is_none()));
+}
+
+#[test]
+fn status_says_why_it_turns_away_a_worker_whose_removal_was_cut_short() {
+    let mut job = Job::running(3, 1);
+    let before = job.workers[2].holder.record().unwrap().clone();
+    assert!(job.confirms(0, change(&[], &["w2"], false)));
+    let removal = job.workers[0].holder.record().unwrap().clone();
+    let removal = JobRecord { is_committed: false, earlier_voters: vec![before.voters.clone()], ..removal };
+    let of_another_run = JobRecord { run: RunId(!before.run.0), ..before };
+    job.route(&[0, 1, 2], None);
+    job.wipe_master(0);
+    for (worker, record) in job.workers.iter_mut().zip([removal.clone(), removal, of_another_run]) {
+        worker.holder = JobHolder::new(record.number, record);
+    }
+    job.restart(&[0, 1, 2]);
+    job.route(&[0, 1, 2], Some(0));
+    job.run_for(5);
+    assert!(job.advice(0).contains("the folder of worker w2 belongs to another run"), "{}", job.advice(0));
+}
+
+/// Each is also what a new job with no name looks like. See `journal/a-new-job-with-no-name.md`.
+#[test]
+fn an_unnamed_job_outlives_its_head_or_its_master_or_all_its_workers_disks_with_no_operator() {
+    let goes_on = [(true, &[0][..]), (true, &[]), (false, &[0, 1])].map(|(loses_its_master, wiped)| {
+        let mut job = Job::new(config(2), 1).begun();
+        assert!(job.releases(1));
+        let run = job.status(0).run;
+        if loses_its_master {
+            job.wipe_master(0);
+        }
+        job.restart(&[0, 1]);
+        job.wipe(wiped);
+        job.leads(0) && job.releases(2) && job.status(0).run == run
+    });
+    assert_eq!(goes_on, [true; 3]);
+}

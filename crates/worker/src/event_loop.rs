@@ -497,6 +497,7 @@ fn summary(state: &EpochState) -> JobSummary {
         members: job.roster.members.clone(),
         epoch: job.release.as_ref().and_then(|release| release.epoch.checked_sub(state.spec.epoch_offset())),
         has_slice: state.leased().is_some(),
+        first_step: job.release.as_ref().map_or(0, |release| release.portion().first_step()),
     }
 }
 
@@ -575,8 +576,8 @@ impl Machine for Worker {
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
         self.pool.set_time(now);
-        if !self.finish_turning(now, out) {
-            return now + TICK;
+        if let Some(due) = self.finish_turning(now, out) {
+            return due;
         }
         let role = || {
             RoleInfo::Worker(WorkerInfo {
