@@ -11,3 +11,5 @@ A command that `run` itself stopped, since the head had left, was not paused eit
 **Cost.** That wait. If the masters die instead, a machine that cannot read etcd has 12 s to save.
 
 **Tests.** In `tests/test_launch_fence.py`, `test_a_command_that_outlasts_its_head_behind_a_cut_never_saves_after_its_successor` shows both forms with no race, and `test_a_master_stays_for_the_last_checkpoint_of_another_machine` the wait.
+
+**A second race,** also from CI: a launch that lost the job ended in the fence's words or in its master's, whichever heard first, so `test_with_etcd_a_launch_on_new_machines_takes_the_job_from_one_that_still_runs` could fail. Both now say the same.

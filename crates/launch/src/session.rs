@@ -234,7 +234,11 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
-        ensure!(!self.fence.as_mut().is_some_and(Fence::has_a_successor), REPLACED);
+        // In the words of a master, which may hear of it first.
+        ensure!(
+            !self.fence.as_mut().is_some_and(Fence::has_a_successor),
+            "a later launch has taken the job over"
+        );
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
