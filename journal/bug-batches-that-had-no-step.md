@@ -7,5 +7,6 @@
 **Cause.** The position was that of the last batch read.
 
 **Fix.** A batch with no backward pass waits for a later one's step, so one that was only skipped comes again. Old positions are held to the framework's own counts. Lightning's show the last step. The Trainer's cannot tell a prefetcher from a filter, so it asks for `untrained`.
+So does Accelerate, whose count lacks the accumulation that it was made under. States of 0.2.0 that note a step are not asked.
 
 **Test.** `test_unstepped_batches.py`.

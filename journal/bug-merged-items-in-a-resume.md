@@ -28,12 +28,15 @@ With none in sight, a cut item now counts as merged if several samples went into
 
 ## Other batches after `bucket`: still open
 
-A resume gives the stages all waiting samples in one run, so a merger by length joins some that were no neighbours. Each sample still comes once. Three designs were worked out and none was built, since each trades that for worse:
+A resume gives the stages all waiting samples in one run, so a merger by length joins some that were no neighbours. Each sample still comes once. Each of three designs trades that for worse:
 
 | design | what breaks |
 |---|---|
 | Run the stages on each waiting item alone. | A stream has no end, so a right merger need never yield what it holds. Those samples would be lost. |
 | Replay all since the oldest waiting sample, and leave out the items that are done. | After a drop or a skip, or with a merger that counts, one item has both done and waiting samples. |
 | Try that replay first, and fall back. | A stage that remembers what it has seen, as one against duplicates does, drops the waiting samples in the second run. |
+
+The second was then built as a prototype, and resumed at three points in 2,000 documents. A merger by length gave all of the next 100 batches exactly.
+But after a drop it repeated 2, 4 and 0 documents, and a merger of two, three and four in turn repeated 28, 15 and 20 with no drop. So it was left out.
 
 Saving the waiting items themselves would be exact, but puts the program's own objects, and dropped samples' bytes, into every state.

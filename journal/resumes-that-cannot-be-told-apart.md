@@ -18,3 +18,11 @@ A tester of the known limits reproduced the first two. For each, a right program
 | Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
 
 A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.
+
+## Why the sum of lengths and the state of 0.3.0 do not raise
+
+The guides promise that their twins resume: steps times batch size behind a prefetcher, and any state after a drop. Neither loses a sample.
+0.3.0 miscounts that sum in the same way: 216 for 220, in the same test.
+
+For the state of 0.3.0 we tried the rule that 0.3.0 has in effect: if its epoch is the released one, the state is of that release. That mended the epoch that was begun anew.
+But a resume releases the epoch itself. So a second resume of the twin, as after a crash before the next save, lost 24 of its 120 samples. The rule was left out.

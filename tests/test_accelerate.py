@@ -445,3 +445,9 @@ def test_loaders_of_one_job_keep_their_positions_only_under_names(open_dataset, 
         numbers_in(replaced)
     with pytest.raises(reshuffle.StateMismatch, match="'other'"):
         unnamed.load_state(tmp_path / "saved")
+
+
+def test_skip_first_batches_is_refused_with_advice(open_dataset):
+    accelerator, loader = prepared(open_dataset())
+    with pytest.raises(reshuffle.Error, match="remove that call"):
+        accelerator.skip_first_batches(loader, 0)

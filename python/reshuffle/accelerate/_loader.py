@@ -3,10 +3,10 @@
 from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import closing
 from dataclasses import replace
-from functools import wraps
+from functools import cached_property, wraps
 from pathlib import Path
 from types import MethodType
-from typing import Any
+from typing import Any, NoReturn
 
 from accelerate import Accelerator, DistributedType
 from accelerate.data_loader import DataLoaderStateMixin
@@ -24,6 +24,10 @@ from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients, lo
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
     # Keeps the mixin from counting padding that `gather_for_metrics` would cut off: there is none.
     _drop_last = True
+
+
+class _NeedsNoSkip(Error, AttributeError):
+    """An `AttributeError`, so that `getattr` with a default still finds nothing."""
 
 
 def announced(
@@ -182,6 +186,13 @@ class PreparedLoader(FrameworkLoader):
         self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
         self._forget_batches()
+
+    @cached_property  # which a program may set
+    def batch_sampler(self) -> NoReturn:
+        raise _NeedsNoSkip(
+            "this loader has no batch_sampler. If you call skip_first_batches(), remove that call, since "
+            "load_state() has already moved the loader to the saved batch"
+        )
 
     def _forget_batches(self) -> None:
         # Training's iterator, and its count and mark at the last backward pass.
