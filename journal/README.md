@@ -481,6 +481,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A card's default came twice](bug-configurations-that-share-rows.md)
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
 - [Mirrors and old shares filled the disk](bug-copies-filled-the-disk.md)
+- [Costly jumps were not foretold](bug-costly-jumps-were-not-foretold.md)
 - [Senders that lost the master overran the rate](bug-cut-off-senders-overran-the-rate.md)
 - [Damage in a record of 0.1.0 was believed](bug-damage-in-a-record-of-0-1-0.md)
 - [Under `drop_last` a finished epoch came again](bug-drop-last-repeated-an-epochs-end.md)

@@ -151,3 +151,8 @@ def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
         train(machines, epoch, corpus)
     last = machines[0].status()["epochs"][-1]
     assert last["repair_bytes"] < last["payload_bytes"] / 2
+
+
+def test_the_master_warns_by_the_mtu_that_senders_use():
+    command = [sys.executable, FABRIC_JOB, *JOB, "--link", "40Mbit", "--epochs", "1", "--mtu", "1500"]
+    assert "a jump costs" in subprocess.run(command, capture_output=True, check=True, text=True).stderr

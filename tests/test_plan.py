@@ -367,3 +367,9 @@ def test_plan_holds_under_the_grid(job):
 def test_plan_holds_for_the_first_epoch_of_a_repeated_source():
     job = "--workers 8 --readers 16 --source a=synthetic:samples=2000,size=8000 --repeat a=3 --spare 0.5"
     assert ask(f"plan {job}")["first_epoch"]["payload_bytes"] == pytest.approx(2000 * 8000, rel=0.02)
+
+
+def test_plan_foretells_a_costly_jump_in_rounds():
+    job = "plan --workers 24 --readers 24 --samples 6000 --sample-size 8KB --spare 1 --rounds"
+    said = [done.stdout + done.stderr for done in (run(f"{job} 1"), run(f"{job} 8"))]
+    assert ["a jump costs up to about 1.3" in " ".join(it.split()) for it in said] == [False, True]

@@ -28,6 +28,12 @@ pub enum Warning {
     )]
     CostlyJumps { passes: f64 },
     #[error(
+        "later rounds come on top of a filled layout, so the first epoch or a jump costs up to about {:.2} passes, \
+         not {MOST_JUMP_PASSES}; fewer --rounds would cost less",
+        (passes * 100.0).ceil() / 100.0
+    )]
+    CostlyRounds { passes: f64 },
+    #[error(
         "with slices this short, ring gives a sample the same worker, or the same company, again {}% more often \
          than chance; if that matters, use --scheme lookahead",
         (excess * 100.0).ceil()
@@ -71,12 +77,14 @@ pub fn warnings(
         None => caveat(spec, key_bytes, members.count(), disk, transport),
     };
     let (spec, passes) = (&job.spec, jump_passes(&job));
+    let in_rounds = readers::jump_passes_in_rounds(&job).filter(|&it| it > 1.0).map(|it| it * passes);
     let Excess { returns, meetings } = excess(spec, members);
     let excess = returns.max(meetings);
     let all = [
         caveat.map(Warning::OverHalf),
         // A corpus of empty files has no pass to measure by.
         (passes > MOST_JUMP_PASSES && passes.is_finite()).then_some(Warning::CostlyJumps { passes }),
+        in_rounds.filter(|&it| it > MOST_JUMP_PASSES).map(|passes| Warning::CostlyRounds { passes }),
         (excess > MOST_EXCESS).then_some(Warning::ShortSlices { excess }),
         readers::weak_shuffle(spec),
     ];

@@ -185,6 +185,11 @@ impl Master {
         self.director.member_disks()
     }
 
+    /// The least that a sender multicasts with.
+    pub fn senders_mtu(&self) -> Option<u16> {
+        self.director.senders_mtu()
+    }
+
     /// Whether it should leave etcd's lease to another master, which the workers may be able to reach.
     pub fn should_yield(&self, now: Time) -> bool {
         now >= self.heard_most_members_at + YIELD_AFTER && self.requests.is_empty()

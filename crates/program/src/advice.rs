@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
 use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_wire::multicast::MIN_MTU;
 
 use crate::flags::{JobFlags, check_spec};
 
@@ -52,8 +53,8 @@ fn key_bytes_of(manifest: Option<&Manifest>) -> KeyBytes {
     KeyBytes::of(&manifest.and_then(|manifest| manifest.some_keys().ok()).unwrap_or_default())
 }
 
-/// A job's settings, its members, and their disks.
-type Job = (JobSpec, Membership, Vec<DiskLimit>);
+/// A job's settings, its members, their disks, and its senders' MTU.
+type Job = (JobSpec, Membership, Vec<DiskLimit>, Option<u16>);
 
 /// Logs the warnings of a running job. They take a short forecast, which a master should not wait for.
 pub struct Advice {
@@ -64,12 +65,15 @@ pub struct Advice {
 impl Advice {
     /// The manifest is read only if it is there, and is the job's.
     pub fn start(flags: &JobFlags, manifest_path: Option<PathBuf>) -> Result<Self> {
-        let (transport, span) = (flags.transport_to_forecast()?, tracing::Span::current());
+        let (mut transport, span) = (flags.transport_to_forecast()?, tracing::Span::current());
         let (changes, changed) = mpsc::channel::<Job>();
         thread::spawn(move || {
             let (_entered, mut said) = (span.enter(), Vec::new());
             while let Ok(change) = changed.recv() {
-                let (spec, members, disks) = changed.try_iter().last().unwrap_or(change);
+                let (spec, members, disks, mtu) = changed.try_iter().last().unwrap_or(change);
+                if let (Transport::Multicast(multicast), Some(mtu)) = (&mut transport, mtu) {
+                    multicast.mtu = mtu.max(MIN_MTU);
+                }
                 let manifest = manifest_path.as_ref().and_then(|path| Manifest::open(path).ok());
                 let key_bytes = key_bytes_of(manifest.as_ref().filter(|it| it.digest() == spec.corpus));
                 let warnings = warnings(&spec, key_bytes, &members, &disks, transport);
@@ -82,8 +86,8 @@ impl Advice {
         Ok(Self { changes, last: None })
     }
 
-    pub fn update(&mut self, spec: &JobSpec, members: Membership, disks: Vec<DiskLimit>) {
-        let job = (spec.clone(), members, disks);
+    pub fn update(&mut self, spec: &JobSpec, members: Membership, disks: Vec<DiskLimit>, mtu: Option<u16>) {
+        let job = (spec.clone(), members, disks, mtu);
         if self.last.as_ref() != Some(&job) {
             _ = self.changes.send(self.last.insert(job).clone());
         }

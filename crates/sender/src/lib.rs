@@ -427,6 +427,7 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
+            mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),
         };

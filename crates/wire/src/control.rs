@@ -360,6 +360,9 @@ pub struct SenderReport {
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
+    /// Of its datagrams.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu: Option<u16>,
     /// Present once it knows that one is due.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erasure: Option<ErasureReport>,

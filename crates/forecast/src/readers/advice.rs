@@ -47,8 +47,7 @@ pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
     {
         return None;
     }
-    // The global pool would leave a thread for each core behind, in processes that run for months.
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    let pool = one_thread();
     let worst_on = |disk| {
         let epochs = pool.install(|| plan_epochs(&Job { disk, ..job.clone() }, EPOCHS)).ok()?.later;
         epochs.into_iter().min_by(|one, other| one.gain().total_cmp(&other.gain()))
@@ -74,6 +73,25 @@ pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
         },
         _ => Caveat::ManyReaders { steps },
     })
+}
+
+/// With rounds, what a jump or the first epoch costs in passes, headers aside. The first round fills the whole layout,
+/// and the others send their coded steps on top.
+pub(crate) fn jump_passes_in_rounds(job: &Job) -> Option<f64> {
+    let (spec, rounds) = (&job.spec, f64::from(job.spec.rounds()));
+    if rounds == 1.0 || spec.scheme != SchemeKind::Grid || matches!(job.transport, Transport::Peers) {
+        return None;
+    }
+    let epochs = one_thread().install(|| plan_epochs(job, 1)).ok()?;
+    let passes = |bytes: u64| bytes as f64 / spec.sizes.bytes() as f64;
+    let filled = f64::min(1.0, (spec.spare + 0.5 / rounds) * passes(spec.epoch_bytes()));
+    let jump = filled + passes(epochs.later[0].payload_bytes) * (1.0 - 1.0 / rounds);
+    Some(jump.max(passes(epochs.first.payload_bytes)))
+}
+
+/// The global pool would leave a thread for each core behind, in processes that run for months.
+fn one_thread() -> rayon::ThreadPool {
+    rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started")
 }
 
 pub(crate) fn weak_shuffle(spec: &JobSpec) -> Option<Warning> {

@@ -16,7 +16,7 @@ use reshuffle_plan::{
 };
 
 pub use self::advice::ring_link_bytes;
-pub(crate) use self::advice::{caveat, weak_shuffle};
+pub(crate) use self::advice::{caveat, jump_passes_in_rounds, weak_shuffle};
 use self::{keeping::Supply, room::Room};
 use crate::{
     figures::{DiskTooSmall, Figures},

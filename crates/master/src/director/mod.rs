@@ -240,6 +240,10 @@ impl Director {
         Some((self.state.roster.members.clone(), disks.collect::<Option<_>>()?))
     }
 
+    pub fn senders_mtu(&self) -> Option<u16> {
+        self.nodes.values().filter_map(|node| node.kind.report()?.mtu).min()
+    }
+
     fn spec(&self) -> Arc<JobSpec> {
         self.job.as_ref().expect("only a job that has a record is directed").spec.clone()
     }

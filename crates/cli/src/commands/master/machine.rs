@@ -106,7 +106,7 @@ impl Machine for Running<'_> {
             if let Some((spec, (members, disks))) = self.master.spec().zip(self.master.member_disks()) {
                 // To collect the disks takes a pass over all workers.
                 self.advise_at = now + Cadence::from(members.count()).repeat_every();
-                self.advice.update(spec, members, disks);
+                self.advice.update(spec, members, disks, self.master.senders_mtu());
             }
         }
         poll_at.min(self.advise_at)
