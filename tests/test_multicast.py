@@ -154,5 +154,5 @@ def test_multicast_goes_on_after_the_senders_mtu_is_lowered(network, corpus):
 
 
 def test_the_master_warns_by_the_mtu_that_senders_use():
-    command = [sys.executable, FABRIC_JOB, *JOB, "--link", "40Mbit", "--epochs", "1", "--mtu", "1500"]
+    command = [sys.executable, FABRIC_JOB, *JOB, "--link", "40Mbit", "--epochs", "3", "--mtu", "1500"]
     assert "a jump costs" in subprocess.run(command, capture_output=True, check=True, text=True).stderr
