@@ -40,7 +40,16 @@ Both are guesses, but can neither lose a sample nor bring dropped bytes back. Th
 So a manifest now keeps 8 bytes of the hash before compression. They are sealed by themselves in what was a slot's padding, so the digest and the format's version stay. The offered samples are sorted in memory, 16 million or 400 MB at a time, and the job's manifests are read past them.
 With a manifest of 0.3.0 or earlier, the job's files of compressed rows are read again. If one is gone, a row with the same number and both the same sizes counts as equal, which errs towards asking.
 
-**What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a byte-for-byte copy of a shard that gives other rows only by its folder or the flags: it is read as the job's own was.
+**What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a shard that gives other rows only by its folder or the flags: it is also read as those of the job's are that have its size, lie in its partition, or lie in none and have dropped rows.
+
+**What a tester of the rule found.**
+
+| how it showed | fix |
+|---|---|
+| A grown shard brought dropped rows back, if it was added by its partition's folder or without the job's `--columns`. | Not only a shard of the same size is read as the job's are. That costs such an addition a second read. |
+| One label that was added from a subfolder counted as a whole source. | It counts only with the sources around it, and a file's own path in `--as-new` overrules any copy. |
+| After a drop, a subfolder passed for a copy of its source, so its manifest could not be made again. | A source around the place is not known to have been there. |
+| With a manifest of 0.3.0, `--as-copy` left out new rows that had the sizes of deleted ones. | Sizes raise the question, and settle nothing. |
 
 **Tests.** `tests/test_added_copies.py`. It replaces thirteen tests of the old guesses. Where those expected a copy to be left out, or a label that the job has once to be taken, with no flag, these expect the refusal, and then the same samples with the flag.
 

@@ -14,8 +14,8 @@ from test_bad_files import tar_of
 from test_corpus_changes import change
 from test_corpus_lists import write
 
-EQUAL, PARTLY_EQUAL = "has only bytes that the job has", "has samples that the job has already"
-DROPPED, PARTLY_DROPPED = "has bytes that the job has dropped", "has samples that the job has dropped"
+EQUAL, PARTLY_EQUAL = "has only bytes that the job has", "seems to have samples that the job has already"
+DROPPED, PARTLY_DROPPED = "has bytes that the job has dropped", "have samples that the job has dropped"
 
 
 def rows(numbers):
@@ -149,7 +149,11 @@ def test_rows_are_known_in_any_shard_and_order(up, folder, is_of_0_3_0):
     job.epoch(1), job.epoch(2)
     (folder / "a/y.jsonl").unlink()
     assert PARTLY_DROPPED in refused(job, *offer(range(8, 17)))
-    assert ids(job, change(job, "add", *offer(range(8, 16), "--as-copy", "*"))) == [*range(1, 8), 30]
+    flags = ["--as-copy", "*"]
+    if is_of_0_3_0:  # Sizes alone do not show that a file has nothing new.
+        assert PARTLY_DROPPED in refused(job, *offer(range(8, 16), *flags))
+        flags = ["--exclude", "z.*"]
+    assert ids(job, change(job, "add", *offer(range(8, 16), *flags))) == [*range(1, 8), 30]
 
 
 @pytest.mark.parametrize(("place", "flags"), [("day=1", []), ("day1", ["--columns", "id"])])
@@ -216,3 +220,36 @@ def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder, first, la
     write(folder, later)
     command("corpus", job.run, "add", f"a={folder}")
     assert [it for it in samples(job, 1) if it in before] == before
+
+
+@pytest.mark.parametrize(("place", "flags"), [("lang=en", []), ("en", ["--columns", "id"])])
+def test_a_grown_shard_is_known_though_it_would_give_other_rows(up, folder, place, flags):
+    def save(name, count):
+        pytest.importorskip("pandas").DataFrame({"id": range(count), "x": 1}).to_parquet(
+            folder / place / name
+        )
+
+    (folder / place).mkdir()
+    save("old.parquet", 4)
+    job = up(1, "--readers", 1, "--source", f"a={folder}", *flags)
+    drop(job, f"a/{place}/old.parquet#1")
+    save("grown.parquet", 6)
+    assert PARTLY_DROPPED in refused(job, f"b={folder / place}", "--format", "b=parquet")
+
+
+def test_an_addition_of_one_label_from_a_subfolder_proves_no_copy(up, folder):
+    write(folder, {"one/clip": b"1"})
+    job = up(1, "--readers", 1, corpus=folder)
+    write(folder, {"one/task": b"pick", "two/clip": b"2", "two/task": b"pick"})
+    change(job, "add", f"fix={folder}/one")
+    assert f"task {EQUAL}" in refused(job, f"more={folder}/two")
+
+
+def test_a_subfolder_does_not_become_a_copy_of_its_source_by_a_drop(up, folder):
+    write(folder, {"clip": b"1", "task": b"pick"})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, {"new/other": b"2", "new/task": b"pick"})
+    change(job, "add", f"more={folder}/new", "--as-new", "t*")
+    drop(job, "a/clip")
+    forget_added_manifests(job)
+    assert samples(job, 0) == [b"2", b"pick", b"pick"]

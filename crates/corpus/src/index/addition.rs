@@ -169,7 +169,8 @@ impl Adding<'_> {
         let (mut new, mut overlaps, mut pairs) = (training_files(offer)?, Vec::new(), Vec::new());
         for (number, source) in self.sources.iter().enumerate() {
             let Some(pair) = Pair::of(source, offer)? else { continue };
-            let it = pair.overlap(&pairs)?;
+            let (mut it, wanted) = (pair.overlap(&pairs)?, self.verdicts.paths_of_new()?);
+            it.copies.retain(|path| !wanted.contains(&path[..]));
             it.known.iter().chain(&it.copies).chain(&it.held_out).for_each(|path| _ = new.remove(path));
             overlaps.push((number, it));
             pairs.push(pair);

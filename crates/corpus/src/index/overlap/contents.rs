@@ -7,10 +7,10 @@ use rayon::prelude::*;
 use reshuffle_plan::SampleId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Offer, Pair};
+use super::{Offer, Pair, root_of};
 use crate::{
     CorpusError, Manifest,
-    file_kind::{file_name, split_compression},
+    file_kind::{file_name, folder_of, split_compression},
     formats::{Extent, Input},
     hashing::{ByPath, IndexedFile},
     manifest::{Files, scan},
@@ -26,6 +26,8 @@ const SAMPLES_AT_ONCE: u64 = 1 << 24;
 #[derive(Clone, Copy, Default)]
 pub struct Shared {
     pub samples: u64,
+    /// With those that only look so, or may have been counted twice. They are no reason to leave a file out.
+    pub suspected: u64,
     /// Those of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
     /// Whether it has all samples of one of the job's shards, or the name of one with which it shares any.
@@ -81,6 +83,7 @@ pub fn shared<'a>(
             .zip(&mut unread)
             .try_for_each(|(side, unread)| side.contents(each).map(|it| *unread = it))
     })?;
+    found.iter_mut().for_each(|it| it.1.samples = it.1.suspected);
     if unread.iter().any(|it| !it.is_empty()) {
         found.extend(count(files, &|each| offered.outlines(|_| true, each), &mut |each| {
             sides
@@ -89,18 +92,22 @@ pub fn shared<'a>(
                 .try_for_each(|(side, unread)| side.outlines(|it| unread.contains(it), each))
         })?);
     }
-    let otherwise =
-        count(files, &|each| pairs.iter().try_for_each(|it| it.read_as_its_own(files, each)), &mut |each| {
-            sides.iter().try_for_each(|it| it.contents(each).map(drop))
-        })?;
-    for (path, shared) in otherwise {
-        let samples = files[path].samples.count;
-        found.extend((shared.samples >= samples).then_some((path, Shared { samples, ..shared })));
+    for by_size in [true, false] {
+        let otherwise = count(
+            files,
+            &|each| pairs.iter().try_for_each(|it| it.read_as_its_own(files, by_size, each)),
+            &mut |each| sides.iter().try_for_each(|it| it.contents(each).map(drop)),
+        )?;
+        found.extend(otherwise.into_iter().filter_map(|(path, it)| match files[path].samples.count {
+            samples if by_size => (it.suspected >= samples).then_some((path, Shared { samples, ..it })),
+            _ => Some((path, it)),
+        }));
     }
     let mut most = BTreeMap::<_, Shared>::new();
     for (path, more) in found {
         let it = most.entry(path).or_default();
         (it.samples, it.dropped) = (it.samples.max(more.samples), it.dropped.max(more.dropped));
+        it.suspected = it.suspected.max(more.suspected);
         it.succeeds_a_shard |= more.succeeds_a_shard;
         it.has_unique |= more.has_unique;
     }
@@ -152,7 +159,7 @@ fn count<'a>(
             let (.., Some(usage), is_repeated) = alike[0] else { continue };
             for &(_, file, ..) in alike {
                 let shared = &mut counts[file as usize].1;
-                shared.samples += 1;
+                shared.suspected += 1;
                 shared.dropped += u64::from(usage == Use::Dropped);
                 shared.has_unique |= !is_repeated;
             }
@@ -239,13 +246,14 @@ impl Side<'_> {
 }
 
 impl Pair<'_> {
-    /// A shard's rows also depend on its folder, its neighbours and the flags. So one with the size of one of the job's
-    /// is read as that was.
-    fn read_as_its_own(&self, files: &ByPath, each: EachSample) -> Result<(), CorpusError> {
+    /// A shard's rows also depend on its folder, its neighbours and the flags. So it is read as the job's own are:
+    /// those of its size, or else those of its partition and those of none that have dropped rows.
+    fn read_as_its_own(&self, files: &ByPath, by_size: bool, each: EachSample) -> Result<(), CorpusError> {
+        let root = root_of(self.offer.source.location()).unwrap_or_default();
         let (ours, theirs) = (self.indexed.partitioning(), self.offer.indexed.partitioning());
         let [own_flags, flags] =
             [self.indexed, self.offer.indexed].map(|it| (it.selection.within_a_file(), it.encoding));
-        let shape = |it: &IndexedFile| (it.file.stamp.bytes, it.samples.count);
+        let shape = |it: &IndexedFile| by_size.then_some((it.file.stamp.bytes, it.samples.count));
         // For each way of reading, one of the files, and whether any has dropped samples.
         let mut readings = FxHashMap::<_, BTreeMap<_, _>>::default();
         for (path, own) in self.files.iter().filter(|it| it.1.copy.is_some()) {
@@ -253,7 +261,8 @@ impl Pair<'_> {
             let alike = readings.entry(shape(own)).or_default().entry(reading).or_insert((path, false));
             alike.1 |= self.dropped.contains_key(path);
         }
-        for (path, offered) in files {
+        for (path, offered) in files.iter().filter(|it| it.1.copy.is_some() || by_size) {
+            let full_path = [&root[..], path].concat();
             let values = theirs.values(path);
             let reading = (seal(&values, 0), offered.note.conversion);
             for (own_reading, &(own_path, has_dropped)) in readings.get(&shape(offered)).into_iter().flatten()
@@ -266,8 +275,17 @@ impl Pair<'_> {
                 {
                     continue;
                 }
+                let mut partitions =
+                    folder_of(own_path).split(|&it| it == b'/').filter(|it| it.contains(&b'='));
+                let is_related = (has_dropped || !own_values.is_empty())
+                    && partitions.all(|own| full_path.split(|&it| it == b'/').any(|it| it == own));
+                if !by_size && !is_related {
+                    continue;
+                }
                 let source = Renamed { source: self.offer.source, file: &offered.file };
-                let file = File { path: own_path.clone(), ..offered.file.clone() };
+                // Its own name says how it is compressed, but a conversion goes by the other's.
+                let name = file_name(if by_size || own_reading.1 != 0 { own_path } else { path });
+                let file = File { path: [folder_of(own_path), name].concat(), ..offered.file.clone() };
                 let (meter, context) = (ProgressMeter::new(&|_| {}), self.indexed.context(&ours));
                 let read = IndexedFile::read(Input::new(&source, &file, &meter), context, None, &mut |it| {
                     each(offered, (it.content(), it.uncompressed_size), Use::Trained);

@@ -81,7 +81,7 @@ impl<'a> Pair<'a> {
         Ok(Some(Self { offer, own, indexed, files, dropped: own.manifest.count_by_file(&own.dropped)? }))
     }
 
-    /// An addition may be a single label, so a copy of it counts only with the `earlier` sources of its place.
+    /// An addition may be a single label, so a copy of it counts only with the `earlier` sources that hold its place.
     pub fn overlap(&self, earlier: &[Self]) -> Result<Overlap, CorpusError> {
         let (mut overlap, place) = (Overlap::default(), &self.own.location);
         let roots = place.as_ref().and_then(root_of).zip(root_of(self.offer.source.location()));
@@ -93,13 +93,14 @@ impl<'a> Pair<'a> {
         }
         // The offer may be the copy itself, or one of its folders.
         let root = root_of(self.offer.source.location()).unwrap_or_default();
+        let own_root = place.as_ref().and_then(root_of).unwrap_or_default();
+        let holds_it = |it: &&Self| {
+            it.own.location.as_ref().and_then(root_of).is_some_and(|it| own_root.starts_with(&it))
+        };
+        let group = Vec::from_iter(earlier.iter().filter(holds_it).chain([self]));
         for folder in (0..root.len()).filter(|&at| root[at] == b'/').map(|at| &root[at + 1..]) {
-            if earlier
-                .iter()
-                .filter(|it| it.own.location == *place)
-                .chain([self])
-                .all(|it| it.is_copied(folder))
-            {
+            // An addition also extends a source that merely lies around it or inside it.
+            if group.iter().all(|it| it.is_copied(folder, it.own.was_here && !overlap.shares_a_place)) {
                 let same =
                     self.files.keys().filter(|it| self.is_offered(folder, it)).map(|it| &it[folder.len()..]);
                 overlap.copies.extend(same.filter(|it| !overlap.known.contains(*it)).map(Vec::from));
@@ -110,9 +111,9 @@ impl<'a> Pair<'a> {
 
     /// Whether the offer has every file of this folder, with the same path and bytes. Where the source is known to have
     /// been, those that were dropped may have been deleted.
-    fn is_copied(&self, folder: &[u8]) -> bool {
+    fn is_copied(&self, folder: &[u8], was_here: bool) -> bool {
         let mut inside = self.files.keys().filter(|it| it.starts_with(folder));
-        inside.all(|it| self.is_offered(folder, it) || self.own.was_here && self.is_spent(it))
+        inside.all(|it| self.is_offered(folder, it) || was_here && self.is_spent(it))
     }
 
     fn is_offered(&self, folder: &[u8], path: &[u8]) -> bool {

@@ -69,6 +69,10 @@ impl Verdicts {
         (verdicts, others)
     }
 
+    pub(crate) fn paths_of_new(&self) -> Result<BTreeSet<&[u8]>, CorpusError> {
+        Ok(Flag::new(NEW, &self.new)?.paths)
+    }
+
     /// No flag leaves out bytes that the job lacks, and only a file's own path brings dropped ones back.
     pub(crate) fn rule(
         &self,
@@ -79,10 +83,10 @@ impl Verdicts {
         let (new, copies) = (Flag::new(NEW, &self.new)?, Flag::new(COPY, &self.copies)?);
         let mut ruling = Ruling::default();
         for (path, file) in files {
-            let Shared { samples, dropped, succeeds_a_shard, has_unique } =
+            let Shared { samples, suspected, dropped, succeeds_a_shard, has_unique } =
                 shared.get(&path[..]).copied().unwrap_or_default();
             let has_nothing_new = samples == file.samples.count;
-            let question = match (samples, dropped, has_nothing_new) {
+            let question = match (suspected, dropped, has_nothing_new) {
                 (_, 0, _) if !file.samples.is_empty() && is_excluded(path) => Question::Excluded,
                 (0, ..) => continue,
                 (_, 0, true) => Question::Equal,
@@ -100,7 +104,9 @@ impl Verdicts {
             if as_copy > as_new && has_nothing_new {
                 ruling.copies.push(path.clone());
             } else if is_usual && (as_copy == Naming::None || !has_nothing_new) {
-                ruling.taken_unasked.extend((as_new == Naming::None).then(|| (path.clone(), samples)));
+                ruling.taken_unasked.extend(
+                    (as_new == Naming::None).then(|| (path.clone(), suspected.min(file.samples.count))),
+                );
             } else if as_new <= as_copy || dropped > 0 && as_new < Naming::ByItsPath {
                 ruling.open.entry(question).or_default().push(path.clone());
             }
@@ -120,7 +126,7 @@ impl Ruling {
                  --as-new PATH",
             ),
             Question::PartlyDropped => (
-                "has samples that the job has dropped, among new ones",
+                "seems to have samples that the job has dropped, and may have new ones",
                 "leave such files out with --exclude GLOB and put the new samples in files of their own, or, to train \
                  on dropped samples again, give each its own --as-new PATH",
             ),
@@ -134,7 +140,7 @@ impl Ruling {
                  labels are, with --as-new GLOB",
             ),
             Question::PartlyEqual => (
-                "has samples that the job has already, among new ones",
+                "seems to have samples that the job has already, and may have new ones",
                 "leave such files out with --exclude GLOB and put the new samples in files of their own, or take them \
                  whole with --as-new GLOB if those samples are meant to come twice",
             ),
