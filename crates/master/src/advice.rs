@@ -67,7 +67,8 @@ impl Master {
         if self.is_idle_standby() {
             status.stragglers.clear();
         }
-        status.in_trainers_epochs()
+        let status = status.in_trainers_epochs();
+        if self.council.has_saved_a_record() { status } else { Status { epoch: self.saved_epoch, ..status } }
     }
 
     /// Everything that stands between now and the next release, most alarming first.
@@ -135,8 +136,7 @@ impl Master {
         if self.council.is_launch_pending() {
             return None;
         }
-        let is_missed =
-            |name: &str| self.director.roster().members.contains(name) && !self.director.hears(now, name);
+        let is_missed = |name: &str| self.needs(name) && !self.director.hears(now, name);
         match (self.turned_away.advice(now, is_missed), self.obstacle_to_deciding(now)) {
             (Some(turned_away), Some(other)) => Some(format!("{turned_away}; meanwhile {other}")),
             (turned_away, other) => turned_away.or(other),
