@@ -166,7 +166,7 @@ fn count<'a>(
         }
     }
     holders.into_values().flatten().for_each(|it| counts[it as usize].1.succeeds_a_shard = true);
-    counts.retain(|it| it.1.samples > 0);
+    counts.retain(|it| it.1.suspected > 0);
     Ok(counts)
 }
 
