@@ -33,6 +33,7 @@ A later launch's commands start 16 s after it has taken effect, unless it has al
 | A paused agent of elastic torchrun admitted no machine ever after. | Only its ranks are paused. |
 | A slow call to etcd kept a machine from asking the new leader. | Each has its own thread. |
 | A short outage killed a command that was saving. | It is only paused. One that is told to stop while paused is killed after 40 s. |
+| The SIGCONT that `scancel` sends woke a paused command for a second, in which it saved. | It is stopped again at every look, each 20 ms. |
 | A job that had once shrunk always started late. | Only the last launch's machines count. |
 
 **Tests.** `tests/test_launch_fence.py`.

@@ -1,6 +1,8 @@
 """With etcd, the commands of two launches never run at once."""
 
+import os
 import signal
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -169,3 +171,20 @@ def test_a_last_checkpoint_outlasts_a_silence_of_etcd(site, etcd, tmp_path):
     etcd.process.send_signal(signal.SIGCONT)
     (tmp_path / "saved").touch()
     assert machine.exit_code() == 0
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_paused_command_that_is_woken_is_paused_again_at_once(site, etcd, tmp_path):
+    command = ["sh", "-c", "echo $$ > id; echo ready; exec sleep 600"]
+    machine = site.start("a", "--etcd", etcd.url, command=command)
+    machine.await_line("ready")
+    etcd.process.send_signal(signal.SIGSTOP)
+    machine.await_line("the command is paused")
+    pid, awake_for = int((tmp_path / "id").read_text()), []
+    for _ in range(20):
+        os.kill(pid, signal.SIGCONT)
+        began = time.monotonic()
+        while "(stopped)" not in Path(f"/proc/{pid}/status").read_text() and time.monotonic() < began + 2:
+            time.sleep(0.005)
+        awake_for.append(time.monotonic() - began)
+    assert sorted(awake_for)[14] < 0.3

@@ -12,7 +12,7 @@ use rustix::{
 
 use super::keeper::children_of;
 
-/// That catches any process that was being started, or has been woken.
+/// That catches any process that was being started.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
 
 /// A time that all of a machine's processes agree on. Unlike an `Instant`, it passes while the machine sleeps.
@@ -48,6 +48,9 @@ impl Pause {
         } else if self.told_at.is_none_or(|(_, last)| last.elapsed() >= REPEAT_AFTER) {
             self.told_at = Some((self.began_at().unwrap_or_else(Instant::now), Instant::now()));
             self.hold();
+        } else {
+            // Slurm and systemd send SIGCONT with their SIGTERM.
+            self.held.iter().for_each(|&process| _ = kill_process(process, Signal::STOP));
         }
     }
 
