@@ -30,6 +30,7 @@ struct State {
     capacity_bytes: Option<u64>,
     reads_fail: bool,
     writes_fail: bool,
+    writes_fail_from: Option<u64>,
     syncs_fail: bool,
     /// Writes and syncs left before all of them fail.
     fuse: Option<u64>,
@@ -208,6 +209,11 @@ impl MemoryDisk {
         self.state().writes_fail = fail;
     }
 
+    /// While set, each write that begins at or past this offset fails, and does nothing.
+    pub fn fail_writes_from(&self, offset: Option<u64>) {
+        self.state().writes_fail_from = offset;
+    }
+
     /// While set, each sync that has work to do fails and loses some of it for good.
     pub fn fail_syncs(&self, fail: bool) {
         self.state().syncs_fail = fail;
@@ -276,6 +282,9 @@ impl Disk for MemoryDisk {
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state();
         state.burn_fuse()?;
+        if state.writes_fail_from.is_some_and(|first| offset >= first) {
+            return Err(io::Error::other("simulated write failure"));
+        }
         let (offset, len) = (offset as usize, state.files[file as usize].visible.len());
         let outcome = state.may_write(offset.saturating_add(bytes.len()).saturating_sub(len));
         let fits = bytes.len().min(len.saturating_add(state.room_bytes()).saturating_sub(offset));

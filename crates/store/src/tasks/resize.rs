@@ -109,7 +109,7 @@ impl ShrinkTask {
     pub fn run(mut self, disk: &dyn Disk) -> Shrunk {
         let outcome = self.shrink(disk);
         // On a disk that is merely full, a neighbour would take the holes that samples must move into.
-        if outcome.as_ref().is_err_and(|error| !is_full(error)) {
+        if !self.overwrites_the_tail && outcome.as_ref().is_err_and(|error| !is_full(error)) {
             for hole in self.to_give_up.drain(..) {
                 disk.give_up(hole);
             }
@@ -159,11 +159,12 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// If the disk takes no writes, the cut is still due: it may be what brings room.
+/// If the disk is full, the cut is still due: it may be what brings room.
 fn zero_from(disk: &dyn Disk, offset: u64) -> io::Result<()> {
     let bytes = disk.len(File::Data)?.saturating_sub(offset);
     match index_file::zero(disk, File::Data, [(offset, bytes)].into_iter()) {
         Ok(()) if bytes > 0 => disk.sync(File::Data),
+        Err(error) if !is_full(&error) => Err(error),
         _ => Ok(()),
     }
 }

@@ -111,3 +111,16 @@ fn the_room_that_a_shrink_gives_back_keeps_no_sample_that_may_be_dropped() {
     assert!(rig.disk.file_len(File::Data) <= 4 << 20);
     assert!(!rig.disk.has_cut_off_data());
 }
+
+#[test]
+fn a_shrink_gives_back_no_room_that_it_could_not_overwrite() {
+    let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
+    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.disk.fail_writes_from(Some(4 << 20));
+    rig.follow(slice_of(2), 4 << 20, &[]);
+    rig.wait(2);
+    rig.disk.fail_writes_from(None);
+    rig.wait(60);
+    assert!(rig.disk.file_len(File::Data) <= 4 << 20);
+    assert!(!rig.disk.has_cut_off_data());
+}
