@@ -1,6 +1,7 @@
 """Epochs that take several streams: those that come in rounds, and those of weighted sources."""
 
 import json
+import random
 import time
 from itertools import islice, pairwise
 
@@ -166,3 +167,58 @@ def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
     cluster = up(5, "--readers", 5, *sources, *flags.split(), corpus=tmp_path)
     train(cluster, corpus, range(6), early_start=True)
     assert max(passes(cluster, corpus, range(4, 6))) < most
+
+
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_many_small_sources_fit_two_mean_rounds_of_disk(up, tmp_path, transport):
+    """Each source has a row in round 0, which so weighs four times the mean."""
+    sources = [
+        word
+        for number in range(16)
+        for word in ("--source", f"s{number}=synthetic:samples=16,size=8000,seed={number}")
+    ]
+    flags = ["--readers", 4, "--rounds", 16, "--spare", 0, "--disk", 2 * 8 * 8000, "--transport", transport]
+    cluster = up(2, *sources, *flags)
+    for epoch in range(2):
+        keys = [key for samples in in_parallel(read, cluster.epoch(epoch).values()) for key, _ in samples]
+        assert len(keys) == len(set(keys)) == 256
+
+
+def passes_with_shuffled_reads(cluster, corpus):
+    """Of two epochs together, since the next one's figures begin while trainers still fetch."""
+
+    def read_shuffled(part):
+        return read(part, random.Random(part.epoch).sample(range(len(part)), len(part)))
+
+    for epoch in range(2):
+        parts = in_parallel(read_shuffled, cluster.epoch(epoch).values())
+        assert sorted(sample for samples in parts for sample in samples) == sorted(corpus.items())
+    return sum(passes(cluster, corpus, range(2)))
+
+
+def test_reads_in_a_shuffled_order_cost_one_pass(up, tmp_path):
+    corpus = write_corpus(tmp_path / "few", samples=800, sample_bytes=8000)
+    assert passes_with_shuffled_reads(up(2, *SMALL_DISKS, corpus=tmp_path / "few"), corpus) < 2 * 1.05
+
+
+def up_with_a_repeated_source(up, tmp_path, *flags):
+    corpus, sources = {}, []
+    for name, samples in [("web", 80), ("books", 240)]:
+        corpus |= {f"{name}/{key}": it for key, it in write_corpus(tmp_path / name, samples, 20_000).items()}
+        sources += ["--source", f"{name}={tmp_path / name}"]
+    return up(4, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_the_rest_of_an_epoch_sends_a_repeated_source_once(up, tmp_path, transport):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport)
+    for part in cluster.epoch(3, from_step=10, members=cluster.workers).values():
+        assert read(part) == planned(cluster, corpus, part)[2 * 10 :]
+    assert passes(cluster, corpus, range(3, 4))[0] < 1.05
+    train(cluster, corpus, range(4, 5))
+
+
+def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "20Mbit")
+    train(cluster, corpus, range(2), early_start=True)
+    assert passes(cluster, corpus, range(1))[0] < 1.05
