@@ -22,9 +22,9 @@ Bytes count as dropped only if the job trains on them under no other key, so one
 **Two kinds pass with a warning.** The first version had no exception. But nearly every shard of text has a row that is equal by chance, and labels repeat, so it refused most right additions, and would have taught users `--as-new '*'`. If they have no dropped bytes, these are taken:
 
 - a file with a new sample, unless it has all samples of one of the job's shards, or the name of one with which it shares any;
-- a file of one sample whose bytes the job has under two keys or more.
+- a file of one sample whose bytes the job has under two keys or more, unless just one of those has its name, as in a copied folder of labels.
 
-Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let old rows come twice that were shuffled among new ones, and a copied folder of labels. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
+Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let old rows come twice that were shuffled among new ones, and a renamed copy of a label. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
 
 **Options that lost.**
 

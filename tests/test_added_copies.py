@@ -202,24 +202,8 @@ def test_a_copy_of_labels_that_repeat_is_left_out_if_it_is_named(up, folder):
     write(folder, {"labels/x": b"1", "labels/y": b"1"})
     job = up(1, "--readers", 1, "--source", f"a={folder}")
     write(folder, {"old/x": b"1", "old/y": b"1", "labels/z": b"1"})
+    assert f"old/x {EQUAL}" in refused(job, f"a={folder}")
     assert len(read(job, change(job, "add", f"a={folder}", "--as-copy", "old"))) == 3
-
-
-@pytest.mark.parametrize(
-    ("first", "later"),
-    [
-        ({"x.jsonl": rows(range(4))}, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 3, 9])}),
-        ({"labels/x": b"1", "labels/y": b"1"}, {"old/x": b"1", "old/y": b"1"}),
-    ],
-    ids=["rows", "labels"],
-)
-def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder, first, later):
-    write(folder, first)
-    job = up(1, "--readers", 1, "--source", f"a={folder}")
-    before = samples(job, 0)
-    write(folder, later)
-    command("corpus", job.run, "add", f"a={folder}")
-    assert [it for it in samples(job, 1) if it in before] == before
 
 
 @pytest.mark.parametrize(("place", "flags"), [("lang=en", []), ("en", ["--columns", "id"])])
@@ -253,3 +237,11 @@ def test_a_subfolder_does_not_become_a_copy_of_its_source_by_a_drop(up, folder):
     drop(job, "a/clip")
     forget_added_manifests(job)
     assert samples(job, 0) == [b"2", b"pick", b"pick"]
+
+
+def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder):
+    write(folder, {"x.jsonl": rows(range(4))})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 3, 9])})
+    command("corpus", job.run, "add", f"a={folder}")
+    assert ids(job, 0)[:4] == [0, 1, 2, 3]

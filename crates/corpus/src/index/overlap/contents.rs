@@ -30,8 +30,10 @@ pub struct Shared {
     pub suspected: u64,
     /// Those of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
-    /// Whether it has all samples of one of the job's shards, or the name of one with which it shares any.
-    pub succeeds_a_shard: bool,
+    /// Whether it has all samples of one of the job's shards.
+    pub holds_a_shard: bool,
+    /// How many of those samples the job has in files of this name.
+    pub in_namesakes: u64,
     /// Whether the job has any of those bytes under just one key.
     pub has_unique: bool,
 }
@@ -108,7 +110,8 @@ pub fn shared<'a>(
         let it = most.entry(path).or_default();
         (it.samples, it.dropped) = (it.samples.max(more.samples), it.dropped.max(more.dropped));
         it.suspected = it.suspected.max(more.suspected);
-        it.succeeds_a_shard |= more.succeeds_a_shard;
+        it.holds_a_shard |= more.holds_a_shard;
+        it.in_namesakes = it.in_namesakes.max(more.in_namesakes);
         it.has_unique |= more.has_unique;
     }
     Ok(most)
@@ -151,7 +154,7 @@ fn count<'a>(
             }
             if let Some(&(_, file, earlier, _)) = alike.first() {
                 let namesakes = by_name.get(name_of(&own.file.path)).into_iter().flatten().copied();
-                namesakes.filter(has_it).for_each(|it| counts[it as usize].1.succeeds_a_shard = true);
+                namesakes.filter(has_it).for_each(|it| counts[it as usize].1.in_namesakes += 1);
                 alike[0] = (mark, file, earlier.max(Some(usage)), earlier.is_some());
             }
         })?;
@@ -165,7 +168,7 @@ fn count<'a>(
             }
         }
     }
-    holders.into_values().flatten().for_each(|it| counts[it as usize].1.succeeds_a_shard = true);
+    holders.into_values().flatten().for_each(|it| counts[it as usize].1.holds_a_shard = true);
     counts.retain(|it| it.1.suspected > 0);
     Ok(counts)
 }
