@@ -16,3 +16,52 @@
 
 The judge's bar is now lower for jobs with rounds or with weights under 1. It is higher where readers divide unevenly, or weights are over 1. Somebody who did not write the last two fixes has read them.
 All 20 seeds pass now. The whole sweep was not repeated.
+
+## With the judges made strict
+
+| judge | was | is |
+|---|---|---|
+| eviction | an estimate like the master's | Each disk must hold the true bytes of its heaviest round of the next epoch, and its validation part. With no rounds and no weight under 1, it must also hold an even share of what was not dropped, as at first. |
+| the operator's `init` | repeated to a master that asks | as at first |
+| bytes of a job with rounds | two more rounds for each standstill | no such allowance |
+| a handover | might lack a place whose copy had a flipped byte | may lack none |
+| forks after an upgrade | any earlier loss excused one, and a folder that had not voted since was not checked | A converted record goes by its original's number, so both rules hold as without an upgrade. |
+
+One table is wider: the judge of quorums has learnt [the new late quorum under etcd](waits-that-keep-a-record-safe.md#the-wait-that-ended). No fork is excused for it.
+
+| seed | in the product | fix |
+|---|---|---|
+| 500177000226 | [An eviction left a disk too small](bug-eviction-misjudged-the-disks.md#three-more-mistakes-in-that-sum). | See there. |
+| 13890800640 | `init` had to be repeated when a forced record with no name came back. | A ledger that has the run under its name stands for it. |
+| 13428007081 | `status` said to bring back a worker that it was turning away. It named only members, and this one's removal had been cut short. | It names every voter. |
+
+Each also has a test with no random choice.
+
+### Two reports that had been put down to the judge
+
+Seed 5890200502 began an epoch without a sample. A worker that takes its cache back has two goes in one turn: the first handed the slice over, and the second took a damaged sample's place out of the list before the answer had left.
+`a_slice_leaves_with_every_place_though_damage_was_found_while_the_cache_was_lent` reproduces that. The turn now ends at the handover. Seed 300140202270 came from the excuse itself, which is gone.
+Neither reached a trainer on real processes: two jobs, one with rounds, read 2,223 epochs whole and right under 4,500 flipped bytes and 46 kills. That run had the fix.
+
+The fix that seed 200140060668 no longer guarded now has `a_full_list_is_handed_over_only_with_every_place`.
+
+### The sweeps
+
+Each is `reshuffle-sim sweep --from $((M * 1000000 + OFFSET)) --seeds N`, for these `M:N`:
+
+    0:3000 250:3000 500:2000 1000:3000 1500:2000 2000:3000 2750:2000 3000:200 4000:2500 5000:3000 6000:300 7000:2000
+    8000:3000 9000:700 10000:7000 11000:7000 12000:300 13000:10000 13250:10000 14000:10000 100000:2000 200000:2000
+    200250:1000 300000:2000 301000:1000 302000:1000 308000:2000 400000:2000 410000:2000 413000:3000 500000:2000
+    502000:1000 510000:2000 513250:3000
+
+| commit | `OFFSET` | of 100,000, these failed |
+|---|---|---|
+| e251a767 | 178000000 | 13428007081 |
+| a3ba1a11 | 179000000 | 10179000111, 308179001642 |
+
+### What is open
+
+No fix has been tried for either.
+
+- **10179000111.** One folder of two has a founding that was never committed, and the other a later run's, which was. A blank master follows the first, and turns the second worker away. `status` says so, but no backup was put back, so the simulated operator does nothing.
+- **308179001642.** A removed worker refuses its ranks' request for the rest of an epoch. Once it is added back, it asks for that whole epoch, which they no longer do.

@@ -590,3 +590,15 @@ fn one_init_is_enough_though_an_old_disk_brings_a_forced_record_with_no_name() {
 fn status_names_the_other_run_of_a_worker_whose_removal_was_cut_short() {
     assert_eq!(run(13_428_007_081).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_job_goes_on_though_one_folder_has_a_founding_that_was_cut_short() {
+    assert_eq!(run(10_179_000_111).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
+    assert_eq!(run(308_179_001_642).err(), None);
+}
