@@ -1,6 +1,7 @@
 """No check of a corpus is skipped: not for an unreadable list, a validation split, or a cached manifest."""
 
 import gzip
+import hashlib
 import json
 import os
 import shutil
@@ -185,6 +186,20 @@ def test_a_shard_is_held_to_the_count_that_img2dataset_has_written(folder):
     assert_refused(["index", folder], "0.tar", "1 of the 2")
     assert_refused(["index", folder, "--exclude", "*.json"], "0.tar", "1 of the 2")
     assert indexed(folder, "--exclude", "*_stats.json")[0] == 1
+
+
+@pytest.mark.parametrize(("name", "form"), [("sha256", "{}  0.tar\n"), ("md5", "MD5 (0.tar) = {}\r\n")])
+def test_a_shard_is_held_to_the_checksum_beside_it(folder, name, form):
+    def line(shard):
+        return form.format(hashlib.new(name, shard).hexdigest().upper()).encode()
+
+    write(folder, {"0.tar": TAR, f"0.tar.{name}": line(TAR)})
+    assert indexed(folder)[0] == 1
+    write(folder, {f"0.tar.{name}": line(TAR + b"what the download lacks")})
+    for _ in range(2):
+        assert_refused(["index", folder], "0.tar does not have the checksum")
+    assert indexed(folder, "--train-on", "0.tar")[0] == 1
+    assert indexed(folder, "--exclude", f"*.{name}")[0] == 1
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):

@@ -146,6 +146,8 @@ pub enum Sidecar {
     /// Of Speech Commands.
     HeldOutList,
     TokenIndex,
+    /// Of one plain tar shard. A compressed one has its own inside.
+    Checksum,
     ParquetSummary,
     SparkLog,
     /// Of Databricks.
@@ -190,6 +192,9 @@ impl Sidecar {
             (_, b"validation_list.txt" | b"testing_list.txt") => Some((Self::HeldOutList, folder)),
             (_, b"_metadata") => Some((Self::ParquetSummary, folder)),
             (_, b".zarray" | b"zarr.json") => Some((Self::ZarrArray, folder)),
+            _ if name.ends_with(b".tar.sha256") || name.ends_with(b".tar.md5") => {
+                Some((Self::Checksum, folder))
+            }
             _ if name.starts_with(b"_started_") || name.starts_with(b"_committed_") => {
                 Some((Self::CommitMark, folder))
             }

@@ -127,6 +127,14 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         }
     }
     options.raise(findings.doubt.as_ref())?;
+    let checked = match old.as_ref().map(Manifest::origin) {
+        Some(Origin::Files(it)) if it.fingerprint == fingerprint && it.selection == *selection => Some(it),
+        _ => None,
+    };
+    if !has_begun && checked.is_none() {
+        findings.doubt = vetting.find_wrong_checksum()?.or(findings.doubt);
+        options.raise(findings.doubt.as_ref())?;
+    }
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let encoding = Encoding::default();
@@ -228,12 +236,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         }
         Ok(hashes)
     };
-    let repeated = match old.as_ref().map(Manifest::origin) {
-        Some(Origin::Files(earlier))
-            if earlier.fingerprint == fingerprint && earlier.selection == *selection =>
-        {
-            earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled)
-        }
+    let repeated = match checked {
+        Some(earlier) => earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled),
         _ => configs.find_repeated(source, &indexed, contents)?,
     };
     // The flag that allows missing shards must hide no other doubt.

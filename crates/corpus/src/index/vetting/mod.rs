@@ -2,6 +2,7 @@
 //!
 //! Each check passes, or returns a [`Doubt`] that a flag can settle. Only what a list excludes by name is left out unasked.
 
+mod checksums;
 mod copies;
 mod counts;
 mod dataset_card;
