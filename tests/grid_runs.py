@@ -7,6 +7,7 @@ from cluster import Cluster, flag, in_parallel, wait_until
 from reshuffle import Slice
 
 Samples = list[tuple[str, bytes]]
+BURST_BYTES = 64 << 10
 
 
 def read(part: Slice, positions: range | None = None) -> Samples:
@@ -36,21 +37,22 @@ def train(cluster: Cluster, corpus: dict[str, bytes], epochs: range, **options: 
 def passes(cluster: Cluster, corpus: dict[str, bytes], epochs: range) -> list[float]:
     """The link bytes of each epoch, over those of the corpus.
 
-    Under multicast with no `--loss`, repairs of lost frames do not count. They stem from a busy machine: a
-    worker that has no core for a tenth of a second lets its socket overflow.
+    Under multicast with no `--loss`, it leaves out repairs of what a busy machine can have lost: a burst for
+    each overflow that the kernel counts, and the first epoch's frames once, which a late worker misses.
     """
-    has_loss = float(flag(cluster, "m0", "--loss")) > 0
-    counts_repairs = has_loss or "multicast" not in cluster.nodes["m0"]["argv"]
+    may_lose = "multicast" in cluster.nodes["m0"]["argv"] and float(flag(cluster, "m0", "--loss")) == 0
+
+    def figures() -> dict[int, dict[str, int]] | None:
+        rows = {row["epoch"]: row for row in cluster.status()["epochs"]}
+        return rows if epochs[-1] in rows else None
 
     def cost(row: dict[str, int]) -> int:
-        return row["link_bytes"] - (0 if counts_repairs else row["repair_bytes"] - row["fetch_bytes"])
+        missed = (row["link_bytes"] - row["repair_bytes"]) * (row["epoch"] == min(rows))
+        lost = may_lose * (missed + cluster.overflows() * BURST_BYTES)
+        return row["link_bytes"] - min(row["repair_bytes"] - row["fetch_bytes"], lost)
 
-    def figures() -> dict[int, int] | None:
-        link_bytes = {row["epoch"]: cost(row) for row in cluster.status()["epochs"]}
-        return link_bytes if epochs[-1] in link_bytes else None
-
-    link_bytes = wait_until(figures, "the last epoch has its figures")
-    return [link_bytes[epoch] / sum(map(len, corpus.values())) for epoch in epochs]
+    rows = wait_until(figures, "the last epoch has its figures")
+    return [cost(rows[epoch]) / sum(map(len, corpus.values())) for epoch in epochs]
 
 
 def data_file(cluster: Cluster, worker: str) -> Path:

@@ -264,7 +264,7 @@ def stopped_at(shard, offset):
     return shard[:offset].ljust(len(shard), b"\0")
 
 
-@pytest.mark.parametrize("lost", [b"a caption", b"caption"])
+@pytest.mark.parametrize("lost", [b"a caption", b"caption", b"x" * 100])
 def test_a_download_that_stopped_within_its_last_text_is_refused(folder, lost):
     shard = tar_of(captioned(20))
     (folder / "0.tar").write_bytes(shard)

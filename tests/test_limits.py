@@ -14,6 +14,7 @@ import pytest
 
 import reshuffle
 from cluster import describe_copy, output_of, run_group, run_reshuffle, wait_until, write_corpus
+from test_bad_files import captioned, stopped_at, tar_of
 from test_drops_in_an_epoch import Cuttable
 from test_launch import evicting_launch, train
 from test_two_masters import slices_within, status_of
@@ -76,6 +77,13 @@ def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
     subprocess.run(["tar", "-cf", "0.tar", "--remove-files", "a.jpg", "b.jpg"], cwd=folder, check=True)
     whole = (folder / "0.tar").read_bytes()
     (folder / "0.tar").write_bytes(whole[:1024].ljust(len(whole), b"\0"))
+    assert run_reshuffle("index", folder).returncode == 2
+
+
+def test_a_download_that_stopped_before_its_last_caption_is_refused(folder):
+    shard = tar_of(captioned(20))
+    (folder / "0.tar").write_bytes(shard)
+    (folder / "1.tar").write_bytes(stopped_at(shard, shard.rindex(b"19.txt")))
     assert run_reshuffle("index", folder).returncode == 2
 
 

@@ -56,8 +56,15 @@ def test_a_worker_on_a_larger_folder_comes_within_its_disk_while_no_master_speak
         assert_whole(cluster.epoch(epoch), corpus)
 
 
-@pytest.mark.timeout(900)  # each epoch has a limit of its own
-def test_with_no_spare_the_index_keeps_to_its_allowance(tmp_path, memory_path):
+@pytest.mark.parametrize(
+    "where",
+    [
+        # Among the other tests, whose writes hold up syncs. Each epoch has a limit of its own.
+        pytest.param("memory_path", marks=pytest.mark.timeout(900)),
+        pytest.param("tmp_path", marks=[pytest.mark.slow, pytest.mark.timeout(300)]),
+    ],
+)
+def test_with_no_spare_the_index_keeps_to_its_allowance(tmp_path, request, where):
     """The case `disk/index_passes_its_allowance`: uneven samples are cut into more pieces in each epoch."""
     rng, workers, samples = random.Random(3), 4, 4000
     sizes = {f"{it:060}": int(600 * rng.lognormvariate(0, 1)) + 1 for it in range(workers * samples)}
@@ -66,7 +73,9 @@ def test_with_no_spare_the_index_keeps_to_its_allowance(tmp_path, memory_path):
         (tmp_path / "uneven" / key).write_bytes(rng.randbytes(size))
     largest_slice = 0
     # With no spare, a repack takes a sync for every few samples that it moves.
-    with Cluster(tmp_path / "uneven", memory_path / "run", workers, "--spare", 0) as cluster:
+    with Cluster(
+        tmp_path / "uneven", request.getfixturevalue(where) / "run", workers, "--spare", 0
+    ) as cluster:
         for epoch in range(25):
             parts = cluster.epoch(epoch)
             largest_slice = max(largest_slice, *(sum(map(sizes.get, part.keys)) for part in parts.values()))

@@ -2,11 +2,12 @@
 
 import json
 import re
+import time
 from xml.etree import ElementTree
 
 import pytest
 
-from cluster import run_reshuffle
+from cluster import Process, family, longest_wait_for_a_core_s, run_reshuffle
 
 JOB = "--workers 6 --samples 1200 --sample-size 16KB"
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
@@ -191,7 +192,6 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
     [
         "--workers 8 --samples 16000 --sample-size 32 --epochs 5",
         "--workers 8 --samples 16000 --sample-size 20 --epochs 4",
-        "--workers 8 --samples 16000 --sample-size 60 --epochs 4 --transport multicast",
         # A lane restarts in epoch 16663, and is sent plain.
         "--workers 8 --samples 16000 --sample-size 60 --first-epoch 16660 --epochs 6",
         "--workers 4 --samples 8000 --sample-size 60 --epochs 4 --scheme lookahead",
@@ -199,6 +199,23 @@ def test_a_job_that_goes_over_half_late_or_under_another_scheme_is_warned_of(job
 )
 def test_tiny_rows_cost_at_most_half(job):
     assert_at_most_half(job)
+
+
+def test_tiny_rows_cost_at_most_half_under_multicast(tmp_path):
+    """Once a node has stood still, workers fetch rows, at 200 bytes each. Only then are those left out."""
+    job = "--workers 8 --samples 16000 --sample-size 60 --epochs 4 --transport multicast --json"
+    waits_s = [0]
+    with (
+        (tmp_path / "out").open("w") as out,
+        Process(["reshuffle", "bench", *job.split()], stdout=out) as bench,
+    ):
+        while bench.poll() is None:
+            waits_s += map(longest_wait_for_a_core_s, family(bench.pid))
+            time.sleep(0.1)
+        assert bench.returncode == 0
+    for epoch in json.loads((tmp_path / "out").read_text())["epochs"][1:]:
+        excused = epoch["fetch_bytes"] * (max(waits_s) > 0.1)
+        assert epoch["link_bytes"] - excused <= epoch["uncoded_bytes"] / 2, f"after {max(waits_s)} s"
 
 
 @pytest.mark.parametrize(

@@ -102,14 +102,21 @@ def test_a_sender_falls_silent_and_says_what_it_waits_for(server, folder, up):
     flags = ["--format", "tokens", "--window", 1024, "--token-bytes", 2, "--scheme", "uncoded", "--spare", 0]
     cluster, refused = up(2, *flags, corpus=f"{server.url}/t.bin"), []
     cluster.epoch(0)
-    server.interfere = lambda request: refused.append(request.path) or (429, b"", {"Retry-After": 3000})
+    server.interfere = lambda request: (
+        refused.append(request.headers["Range"]) or (429, b"", {"Retry-After": 3000})
+    )
     with pytest.raises(reshuffle.Timeout):
         in_parallel(lambda name: cluster.connect(name).epoch(5, 1), cluster.workers)
     log = cluster.run / "logs/s0.log"
     wait_until(lambda: "t.bin for now: 429" in log.read_text(), "the sender has used up its retries")
     assert "asks for a pause of 3000 s" in log.read_text()
-    # Only those that were under way, where each would have been made eleven times.
-    assert len(refused) <= len(corpus)
+    # Only those that were under way, where each would have been made eleven times. Until the first refusal
+    # arrives, a sample may be read ahead for epoch 1, for epoch 5, and for a worker that fetches it.
+    under_way = list(refused)
+    assert max(map(under_way.count, under_way)) <= 3
+    with pytest.raises(reshuffle.Timeout):
+        in_parallel(lambda name: cluster.connect(name).epoch(5, 2), cluster.workers)
+    assert refused == under_way
     server.interfere = lambda _request: None
     cluster.kill("s0")
     cluster.restart("s0")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, wait_until
+from cluster import PATIENCE_S, assert_whole, free_port, set_flag, wait_until
 from etcd_server import Etcd
 
 # A message of version 99, whose rest no present release can decode.
@@ -20,6 +20,13 @@ def refusal(*argv):
     done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 2, done.stderr
     return done.stderr.splitlines()[-1]
+
+
+def lone_master(cluster):
+    """Its command line, once the cluster has stopped. Other jobs may take the ports that `up` had claimed."""
+    for option in ("--listen", "--metrics"):
+        set_flag(cluster, "m0", option, f"127.0.0.1:{free_port()}")
+    return cluster.nodes["m0"]["argv"]
 
 
 def answer_from_the_future(listener):
@@ -99,7 +106,7 @@ def test_a_job_record_of_another_version_is_refused_and_left_as_it_is(up, versio
     assert record.pop("version") == 5
     text = json.dumps({"version": version, "shape": "new"} if version else {"state": record["holder"]})
     path.write_text(text)
-    for argv in (cluster.nodes["m0"]["argv"], ["reshuffle", "status", cluster.run]):
+    for argv in (lone_master(cluster), ["reshuffle", "status", cluster.run]):
         assert f"has version {version or 0} of the record's format" in refusal(*argv)
     assert path.read_text() == text
 
@@ -113,7 +120,7 @@ def test_a_job_record_of_another_version_in_etcd_is_refused_and_left_as_it_is(up
         assert json.loads(etcd.value("/record/job"))["version"] == 5
         (key,) = (key for key in etcd.list_keys() if key.endswith("/record/job"))
         etcd.ctl("put", key, '{"version": 99}')
-        assert "has version 99 of the record's format" in refusal(*cluster.nodes["m0"]["argv"])
+        assert "has version 99 of the record's format" in refusal(*lone_master(cluster))
         assert etcd.value("/record/job") == '{"version": 99}'
     finally:
         etcd.kill()

@@ -10,7 +10,7 @@ from .corpora import assert_whole, write_corpus
 from .flags import describe_copy, drop_flags, flag, set_flag
 from .machines import Machine, Site
 from .network import Network
-from .pids import Pid, await_end, family, is_running, peak_memory_bytes
+from .pids import Pid, await_end, family, is_running, longest_wait_for_a_core_s, peak_memory_bytes
 from .ports import free_port, launch_port
 from .processes import Process, Processes, output_of, run_reshuffle, status_at, wait_and_kill_group
 from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, run_group, start_ranks, torchrun
@@ -42,6 +42,7 @@ __all__ = [
     "is_running",
     "launch_port",
     "let_gloo_finish",
+    "longest_wait_for_a_core_s",
     "output_of",
     "peak_memory_bytes",
     "run_group",

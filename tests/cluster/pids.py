@@ -79,5 +79,15 @@ def children_of(pid: int) -> list[int]:
     return children
 
 
+def longest_wait_for_a_core_s(pid: int) -> float:
+    """The most that any thread of the process has waited for a core, in all. It is 0 once that has ended."""
+    waits = [0]
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                waits.append(int(Path(f"/proc/{pid}/task/{thread}/schedstat").read_text().split()[1]))
+    return max(waits) / 1e9
+
+
 def peak_memory_bytes(pid: int) -> int:
     return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])

@@ -2,6 +2,7 @@
 
 import random
 import socket
+from pathlib import Path
 
 
 def free_port(among: range = range(10_000, 32_000)) -> int:
@@ -26,6 +27,13 @@ def launch_port() -> int:
     while not _is_unused(port := free_port(range(2400, 7000, 2)) + 1):
         pass
     return port
+
+
+def udp_overflows() -> int:
+    """How often any UDP socket of this machine has had no room for what arrived."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Udp: "))
+    return int(values[names.index("RcvbufErrors")])
 
 
 def _is_unused(port: int) -> bool:

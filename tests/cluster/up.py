@@ -12,6 +12,7 @@ from typing import Any
 import reshuffle
 
 from .pids import Pid, is_running
+from .ports import udp_overflows
 from .processes import Process, Processes, output_of
 from .waiting import PATIENCE_S, in_parallel, wait_until
 
@@ -31,6 +32,7 @@ class Cluster:
         """`environment` adds to that of the nodes."""
         self.run = Path(run)
         self.program = str(program)
+        self._earlier_overflows = udp_overflows()
         self.log = self.run.with_suffix(".log")
         options = {
             "variables": os.environ | (environment or {}),
@@ -91,6 +93,10 @@ class Cluster:
     def worker_status(self, name: str) -> dict[str, Any]:
         """The worker's entry in `status`. Empty while no master knows of it."""
         return next((worker for worker in self.status()["workers"] if worker["name"] == name), {})
+
+    def overflows(self) -> int:
+        """Of the whole machine's UDP sockets, since the cluster began. A socket has no count of its own."""
+        return udp_overflows() - self._earlier_overflows
 
     def is_running(self, name: str) -> bool:
         return is_running(self.nodes[name]["pid"])

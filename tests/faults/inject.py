@@ -89,13 +89,14 @@ def wipe(job, rng, worker):
 
 @fault("worker")
 def wipe_while_running(job, rng, worker):
-    if rng.random() < 0.5:
+    if takes_all := rng.random() < 0.5:
         shutil.rmtree(job.folder(worker), ignore_errors=True)
     else:
         (job.folder(worker) / DATA_FILE).unlink(missing_ok=True)
     wait_until((job.folder(worker) / DATA_FILE).exists, f"{worker} starts afresh")
     job.restarted_at[worker] = time.time()
-    job.note_lost_records(worker)
+    if takes_all:
+        job.note_lost_records(worker)
 
 
 @fault("worker")
@@ -124,11 +125,14 @@ def swap_disks(job, rng, one, other):
 
 @fault("worker")
 def damage_while_down(job, rng, worker):
+    hits_the_record = False
     with killed(job, rng, worker):
         for path in store_files(job.folder(worker)):
             if rng.random() < 0.7:
                 corrupt(path, rng)
-    job.note_lost_records(worker)
+                hits_the_record |= path.name.startswith("reshuffle.header")
+    if hits_the_record:
+        job.note_lost_records(worker)
 
 
 @fault("worker")

@@ -84,6 +84,9 @@ def run_job(root, settings, choices, deadline):
 
 def inside(args):
     sandbox.wire()
+    # etcd dials its own address, and would do so through https_proxy.
+    for name in ("no_proxy", "NO_PROXY"):
+        os.environ[name] = ",".join(filter(None, [os.environ.get(name), sandbox.IP["etcd"]]))
     if args.launches:
         launches.name_the_machines(Path(args.inside))
     rng = random.Random(args.seed)

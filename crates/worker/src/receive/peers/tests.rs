@@ -145,14 +145,22 @@ fn copy_despite(
 #[test]
 fn the_cap_is_reached_and_kept_each_way_whatever_the_size_of_a_sample() {
     // Labels outweigh the first. The last comes in two stripes that are only half full.
-    for (each, size, cap) in [(2000, 20, 600_000), (100, 10_000, 4_000_000), (2, (4 << 20) + 1, 40_000_000)] {
-        for (way, taker_cap, owner_cap) in [("in", Some(cap), None), ("out", None, Some(cap))] {
+    for (each, size, cap) in [(2000, 20, 400_000), (100, 10_000, 4_000_000), (2, (4 << 20) + 1, 40_000_000)] {
+        for (way, taker_cap, owner_cap) in [("in", Some(cap), None), ("out", Some(2 * cap), Some(cap))] {
             let answers = copy(each, size, taker_cap, owner_cap);
             let (last, before) = answers.split_last().unwrap();
             let bits = 8 * before.iter().map(|answer| answer.bytes).sum::<usize>();
             let share = bits as f64 / (last.at - answers[0].at).as_secs_f64() / cap as f64;
             assert!((0.95..1.02).contains(&share), "samples of {size} B go {way} at {share:.2} of the cap");
         }
+    }
+}
+
+/// A job has one cap for all, and the taker's patience goes by it. `copy` fails on any fetch.
+#[test]
+fn under_a_low_cap_nobody_gives_up_on_a_healthy_owner() {
+    for cap in [100_000, 400_000] {
+        assert!(!copy(2000, 20, Some(cap), Some(cap)).is_empty());
     }
 }
 
