@@ -6,7 +6,7 @@ Found by testers of the promises and of the worker's disk.
 
 With 32 sources and 64 rounds, workers that had the promised disk exited. Each source's share of a round is rounded up, so round 0 had 32 rows where the mean was 6. Slices depend on that rounding.
 
-**Fix.** A `--disk` that holds the mean round takes as much of a heavier one as fits, in reading order. Reads fetch the rest.
+**Fix.** A `--disk` that holds two mean rounds and the spare takes as much of a heavier one as fits, in reading order. It reports that part as its round, and reads fetch the rest. A smaller one is refused as before.
 
 **Cost.** What is left out may cross the link twice. A default budget still grows to the round.
 

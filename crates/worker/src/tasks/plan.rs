@@ -509,11 +509,14 @@ impl PlanTask {
     }
 
     /// A round can weigh several times the mean, as when many small sources each have a row in it. A `--disk` that holds
-    /// the mean round then takes what is read first, and reads fetch the rest.
+    /// two mean rounds and the spare then takes what is read first, and reads fetch the rest.
     fn cut_round_to_fit(&self, share: &mut Share, slice: &SlicePlan) {
         let (spec, members) = (&self.spec, &self.target.members);
-        let holds_the_mean = |&disk: &u64| spec.rounds() > 1 && disk >= spec.least_disk(members.count());
-        let Some(disk) = self.disk.fixed_bytes().filter(holds_the_mean) else { return };
+        let slices = 2.0 / f64::from(spec.rounds()) + spec.spare;
+        let promised_bytes = (slices * spec.epoch_bytes() as f64 / f64::from(members.count())) as u64;
+        let is_as_promised =
+            |&disk: &u64| spec.rounds() > 1 && disk >= promised_bytes.max(spec.least_disk(members.count()));
+        let Some(disk) = self.disk.fixed_bytes().filter(is_as_promised) else { return };
         let size = |&sample: &SampleId| spec.sizes.bounds(sample).1;
         let mut bytes: u64 =
             reshuffle_plan::validation_part(spec, members, &self.worker).iter().map(size).sum();
