@@ -167,7 +167,7 @@ pub struct EpochFigures {
     pub is_rest: bool,
     pub workers: u32,
     /// [`Membership::digest`] of those. Absent up to 0.3.0.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub members_digest: Option<u64>,
     /// All that went towards the workers, control included.
     pub link_bytes: u64,
