@@ -146,15 +146,6 @@ def test_padding_serves_machines_with_unequal_numbers_of_ranks(up, corpus, tmp_p
     assert len(corpus) <= samples <= len(corpus) + 3
 
 
-def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site, corpus):
-    place = {"NODE_RANK": 0, "WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1"}
-    flags = ("--launch-timeout", "5s")
-    runs = [site.start("a", *flags, command=["true"], RANK=gpu, LOCAL_RANK=gpu, **place) for gpu in (0, 1)]
-    for run in runs:
-        run.exit_code()
-        assert "already in use" not in run.log.read_text()
-
-
 def test_new_machines_keep_a_jobs_default_scheme_under_another_transport(up):
     jobs = [up(3, "--job", "a", "--transport", it) for it in ["relay", "peers"]]
     first, second = (list(job.epoch(2)["w0"].keys) for job in jobs)

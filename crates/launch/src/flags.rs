@@ -105,6 +105,10 @@ impl LaunchFlags {
         self.selection.location(self.corpus.as_ref()).expect("a launch begins with a check")
     }
 
+    pub(crate) fn typed_manifest(&self) -> String {
+        self.manifest.as_ref().map(ToString::to_string).unwrap_or_default()
+    }
+
     pub fn has_etcd(&self) -> bool {
         self.etcd.urls().is_ok_and(|urls| !urls.is_empty())
     }

@@ -116,6 +116,9 @@ pub struct LastLaunch {
     /// The name of its link to the worker's socket. The next `run` to claim the folder removes that link.
     #[serde(default)]
     pub socket: Option<String>,
+    /// Its `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
+    #[serde(default)]
+    pub pinned: Option<String>,
 }
 
 impl LastLaunch {
@@ -143,6 +146,7 @@ impl LastLaunch {
             follows: Vec::new(),
             given_up: Vec::new(),
             socket: None,
+            pinned: None,
         }
     }
 

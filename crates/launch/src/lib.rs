@@ -246,6 +246,7 @@ impl Launch {
             follows,
             given_up,
             socket: self.folder.socket.file_name().map(|name| name.to_string_lossy().into_owned()),
+            pinned: Some(self.args.typed_manifest()),
             ..LastLaunch::new(id, job, worker, members)
         }
     }

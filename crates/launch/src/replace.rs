@@ -47,7 +47,12 @@ impl LaunchFlags {
         }
         let request = Request::of(self);
         request.check_settings(&[earlier.as_earlier_job(1)])?;
-        self.check_given_manifest(earlier)?;
+        let given = self.check_given_manifest(earlier)?;
+        let is_a_new_path = matches!(self.manifest, Some(ManifestPlace::Path(_)))
+            && earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
+        if is_a_new_path && given.is_none() {
+            return Ok(false);
+        }
         let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
         if let Some(theirs) =
             theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)
@@ -64,13 +69,16 @@ impl LaunchFlags {
             )?;
         } else if theirs.is_some() && request.is_for(earlier.job, theirs) {
             // A machine that has kept no manifest need not have the corpus.
-            return self.has_the_jobs_files(earlier, Manifest::open(manifest).ok());
+            let corpus = self.selection.of(&self.location());
+            let at_hand = Manifest::open(manifest).into_iter().chain(given);
+            let found = at_hand.chain(pinning::in_the_cache(&corpus)).find(|it| self.gives(earlier, it));
+            return self.has_the_jobs_files(earlier, found);
         }
         Ok(true)
     }
 
-    /// Fails if the launch would be refused over `--manifest`.
-    fn check_given_manifest(&self, earlier: &LastLaunch) -> Result<()> {
+    /// Fails if the launch would be refused over `--manifest`. Returns that, if this machine has it.
+    fn check_given_manifest(&self, earlier: &LastLaunch) -> Result<Option<Manifest>> {
         let given = match &self.manifest {
             // Other machines need not have it.
             Some(place @ ManifestPlace::Path(_))
@@ -86,7 +94,7 @@ impl LaunchFlags {
             !is_meant || given.as_ref().is_none_or(|it| self.gives(earlier, it)),
             "--manifest is not that of the job in --dir; give that job's, or --new-job to delete it and begin anew"
         );
-        Ok(())
+        Ok(given)
     }
 
     fn gives(&self, earlier: &LastLaunch, manifest: &Manifest) -> bool {
@@ -101,7 +109,7 @@ impl LaunchFlags {
         let Some(report) = replies.iter().filter_map(Reply::report).find(|it| it.leads) else {
             return Ok(true);
         };
-        let Some(manifest) = manifest.filter(|it| self.gives(earlier, it)) else {
+        let Some(manifest) = manifest else {
             let mut live = earlier.masters.iter().zip(&replies).filter(|(_, reply)| reply.report().is_some());
             let head = self.head_addresses();
             return Ok(self.is_on_the_head() || !live.any(|(master, _)| head.contains(&master.ip())));

@@ -4,7 +4,10 @@ use std::{
     fs,
     io::{IsTerminal, stderr},
     path::Path,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -13,7 +16,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
 use reshuffle_folder::{create_parents, overwrite};
 
-use crate::{corpus::CorpusSpec, units::show_bytes};
+use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
 
 /// A log gets a line this often, where a terminal gets a bar.
 const LOG_EVERY: Duration = Duration::from_secs(5);
@@ -103,6 +106,19 @@ pub fn is_chosen(path: &Path) -> bool {
     Manifest::open(path).is_ok_and(|manifest| !found.is_ok_and(|it| it.is_empty() || it == manifest.digest()))
 }
 
+/// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
+/// It may only return to where it was, and only until another job has changes there.
+pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
+    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && is_chosen(given));
+    let Some(other) = other else { return Ok(()) };
+    let own = match other.predecessor(digest) {
+        Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),
+        Some(aside) => format!(", which is now {}", aside.display()),
+        None => ", or none".into(),
+    };
+    anyhow::bail!("--manifest {} belongs to another job; give this job's{own}", given.display())
+}
+
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
 pub fn remake_from_the_corpus(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manifest> {
     remake_if(corpus, path, |it| it.digest() == digest)
@@ -171,16 +187,37 @@ fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manif
 
 /// For a sender, which goes on without what the store does not give now.
 pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Reports, corpus, manifest)
+    stage_with(Patience::Reports, corpus, manifest, &|| ())
+}
+
+/// Likewise, and calls `on_advance` for as long as it gets on.
+pub fn stage_telling(
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    on_advance: impl Fn() + Sync,
+) -> Result<(), CorpusError> {
+    stage_with(Patience::Reports, corpus, manifest, &on_advance)
 }
 
 /// For a command that prepares a job, and waits for the store.
 pub fn stage_all(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Waits, corpus, manifest)
+    stage_with(Patience::Waits, corpus, manifest, &|| ())
 }
 
-fn stage_with(patience: Patience, corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    with_progress(|progress| {
+fn stage_with(
+    patience: Patience,
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    on_advance: &(dyn Fn() + Sync),
+) -> Result<(), CorpusError> {
+    let done = AtomicU64::new(0);
+    with_progress(|show| {
+        let progress = &|now: IndexProgress| {
+            if done.swap(now.bytes, Ordering::Relaxed) != now.bytes {
+                on_advance();
+            }
+            show(now)
+        };
         let (sharing, folder) = (corpus.sharing.as_ref(), corpus.staging_path());
         reshuffle_corpus::stage(sharing, &corpus.location, manifest, &folder, patience, progress)
     })

@@ -248,11 +248,6 @@ fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
     corpus.default_manifest_path().with_added_extension(suffix(digest))
 }
 
-/// Whether the manifests of all of the job's additions lie beside this copy of its first.
-pub fn are_additions_beside(first: &std::path::Path, spec: &JobSpec) -> bool {
-    spec.additions().iter().all(|it| Manifest::open(&first.with_added_extension(suffix(it.digest))).is_ok())
-}
-
 fn suffix(digest: [u8; 32]) -> String {
     format!("added-{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
 }

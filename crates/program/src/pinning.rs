@@ -237,6 +237,22 @@ pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<()
     hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse })
 }
 
+/// All of the corpus's manifests there, also those that were set aside.
+pub fn in_the_cache(corpus: &CorpusSpec) -> impl Iterator<Item = Manifest> {
+    let usual = corpus.default_manifest_path();
+    let cached = usual
+        .parent()
+        .map(Path::to_owned)
+        .into_iter()
+        .flat_map(fs::read_dir)
+        .flatten()
+        .flatten()
+        .map(|it| it.path());
+    let related = cached.filter(move |path| path.file_prefix() == usual.file_prefix());
+
+    related.chain(corpus.earlier_manifest_paths()).flat_map(|path| Manifest::open(&path))
+}
+
 /// What is known of a job whose manifest this machine has not kept.
 pub struct LostManifest<'a> {
     /// The one that the job began with.
@@ -249,13 +265,7 @@ pub struct LostManifest<'a> {
 impl LostManifest<'_> {
     pub fn find_in_cache(&self, corpus: &CorpusSpec) -> Option<Manifest> {
         let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        let usual = corpus.default_manifest_path();
-        let cached =
-            usual.parent().into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
-        let related = cached.filter(|path| path.file_prefix() == usual.file_prefix());
-        let mut at_hand =
-            related.chain(corpus.earlier_manifest_paths()).flat_map(|path| Manifest::open(&path));
-        at_hand.find(self.is_the_jobs)
+        in_the_cache(&corpus).find(self.is_the_jobs)
     }
 
     /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.

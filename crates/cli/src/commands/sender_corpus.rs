@@ -3,6 +3,7 @@
 
 use std::{
     path::PathBuf,
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -19,6 +20,7 @@ use reshuffle_wire::{
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_secs(1);
+const TELL_OF_STAGING_AFTER: Duration = Duration::from_secs(2);
 
 type Digest = [u8; 32];
 
@@ -27,6 +29,8 @@ pub struct ManifestSearch {
     pub path: PathBuf,
     /// The path is that of `--manifest`, and not the cache's.
     pub is_named: bool,
+    /// `run` or `up` has given the path.
+    pub is_supervised: bool,
     pub job: Option<JobName>,
     pub sender: String,
     pub masters: Vec<String>,
@@ -51,6 +55,9 @@ impl ManifestSearch {
         let mut logged = String::new();
         loop {
             let began = Instant::now();
+            if let Some(digest) = wanted.filter(|_| self.is_named && !self.is_supervised) {
+                indexing::check_may_take_the_place_of(&self.path, digest)?;
+            }
             let problem = match self.try_to_make(wanted, rejected) {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => format!(
@@ -67,6 +74,23 @@ impl ManifestSearch {
             wanted = self.rest(&problem, wanted, began.elapsed())?;
             logged = problem;
         }
+    }
+
+    /// Stages the rows. While that gets on, the masters hear of it, so that nobody takes this sender for lost.
+    pub fn stage(&self, manifest: &Manifest) -> Result<(), CorpusError> {
+        let ((advance, advances), began) = (mpsc::sync_channel(0), Instant::now());
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                let mut due = began + TELL_OF_STAGING_AFTER;
+                for () in advances {
+                    if Instant::now() >= due {
+                        self.ask_the_masters("it is still staging its rows, which takes only time");
+                        due = Instant::now() + CALL_EVERY;
+                    }
+                }
+            });
+            indexing::stage_telling(&self.corpus, manifest, move || _ = advance.try_send(()))
+        })
     }
 
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.

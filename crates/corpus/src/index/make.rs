@@ -38,7 +38,15 @@ pub fn index(
     let mut manifest = open_or_make(location, manifest_path, options, progress)?;
     if !options.has_begun && !listing::has_todays_checks(&manifest) {
         let again = IndexOptions { refresh: true, ..options.clone() };
+        let former = manifest.digest();
         manifest = setting_aside(manifest_path, || open_or_make(location, manifest_path, &again, progress))?;
+        if let Some(aside) = manifest.predecessor(former) {
+            tracing::warn!(
+                "an earlier version found other samples in these files; to resume a job that it began, give \
+                 --manifest {} and an empty --dir",
+                shown(&aside)
+            );
+        }
     }
     for source in manifest.parts().iter().map(|part| &part.manifest).chain([&manifest]) {
         if let Origin::Files(files) = source.origin() {
@@ -125,6 +133,18 @@ fn put_in_place(manifest: &Manifest, path: &Path) -> Result<Manifest, CorpusErro
     }
     fs::rename(manifest.path(), path).map_err(CorpusError::writing(path))?;
     Manifest::open(path)
+}
+
+impl Manifest {
+    /// Where the one with this digest lies, if this one has taken its place.
+    pub fn predecessor(&self, digest: [u8; 32]) -> Option<PathBuf> {
+        Some(set_aside_path(self.path(), digest)).filter(|it| it.exists())
+    }
+
+    /// Whether indexing may now find other samples in the very same files.
+    pub fn predates_a_check(&self) -> bool {
+        self.is_of_an_earlier_version() || !listing::has_todays_checks(self)
+    }
 }
 
 fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {

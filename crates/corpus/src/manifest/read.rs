@@ -288,9 +288,9 @@ fn has_lost_its_start(file: &fs::File, bytes: u64) -> bool {
     if !file.metadata().is_ok_and(|it| it.is_file()) {
         return false;
     }
-    match BufReader::new(file).bytes().position(|byte| !matches!(byte, Ok(0))) {
-        Some(zeros) => {
-            zeros >= HEADER_BYTES
+    match BufReader::new(file).bytes().enumerate().find(|(_, byte)| !matches!(byte, Ok(0))) {
+        Some((zeros, byte)) => {
+            (zeros >= HEADER_BYTES || byte.is_err_and(|it| reshuffle_folder::is_bad_sector(&it)))
                 && (FIRST_VERSION..=VERSION).any(|version| read_summary(file, 0..bytes, version).is_some())
         }
         None => true,

@@ -35,7 +35,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::{Folder, copy, create_folder, have_the_same_bytes, overwrite};
 use reshuffle_plan::{Epoch, JobSpec};
-use reshuffle_program::{host, job_corpus::are_additions_beside, logging};
+use reshuffle_program::{host, job_corpus::JobManifests, logging};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
@@ -271,9 +271,9 @@ impl MachineFolder {
 
     pub fn has_the_last_manifest(&self) -> bool {
         let Some(spec) = self.job_record().map(|record| &record.payload.spec) else { return false };
-        let path = self.last_manifest();
-        Manifest::open(&path).is_ok_and(|kept| kept.digest() == spec.corpus)
-            && are_additions_beside(&path, spec)
+        let first = Manifest::open(&self.last_manifest()).ok().filter(|it| it.digest() == spec.corpus);
+        let kept = first.map(|first| JobManifests::new(first, None, None));
+        kept.is_some_and(|kept| spec.additions().iter().all(|it| kept.on_this_machine(it).is_some()))
     }
 
     pub fn node_dir(&self, role: Role) -> PathBuf {

@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use reshuffle_folder::{Folder, overwrite};
+use reshuffle_folder::{Folder, avoiding_bad_sectors, overwrite};
 use twox_hash::XxHash64;
 
 use crate::last_launch::LastLaunch;
@@ -31,7 +31,9 @@ pub fn write(folder: &Folder, path: &Path, launch: &LastLaunch) -> io::Result<()
     let (current, next, text) = (path.join(LAST_LAUNCH), path.join(NEXT_LAST_LAUNCH), encode(launch)?);
     let padded = |text: &[u8], len: usize| [text, &vec![b' '; len.saturating_sub(text.len())]].concat();
     let roomy = padded(&text, text.len() + HEADROOM_BYTES);
-    match folder.swap_in(&current, &next, || overwrite(&next, &roomy)?.sync_data()) {
+    match folder
+        .swap_in(&current, &next, || avoiding_bad_sectors(&next, || overwrite(&next, &roomy)?.sync_data()))
+    {
         // Only the worker can make room, and that starts after this. If a crash tears the note, its checksum shows it.
         Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
             let old = fs::read(&current).map_err(|_| error)?;

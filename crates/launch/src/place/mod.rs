@@ -189,6 +189,9 @@ impl Place {
             return Ok(alone);
         }
         let rank = if is_ranked_later { flags.hints().rank } else { rank };
+        if let Some(rank) = rank.as_ref().filter(|_| flags.machine_rank.is_none()) {
+            processes::refuse_a_shared_rank(inherited, rank)?;
+        }
         if let Some(rank) = rank.as_ref().filter(|rank| rank.value as usize >= machines.max) {
             bail!(
                 "this machine's rank is {} by {}, and there are {machines} machines by {source}; count ranks from 0, \

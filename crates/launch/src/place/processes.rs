@@ -98,6 +98,18 @@ pub fn refuse_to_run_inside_torchrun(environment: Environment) -> Result<()> {
     Ok(())
 }
 
+/// A launcher that starts this line for each GPU gives all the copies on a machine that machine's `rank`.
+pub fn refuse_a_shared_rank(environment: Environment, rank: &Told<u32>) -> Result<()> {
+    let number = |name| Some(variable::<u32>(environment, &[name]).ok()??.value);
+    ensure!(
+        number("LOCAL_RANK").is_none_or(|it| it == 0) || number("RANK").is_none_or(|it| it == rank.value),
+        "by $LOCAL_RANK, $RANK and {}, a launcher has started this line once for each GPU; start it once on each \
+         machine, with torchrun as its command",
+        rank.source
+    );
+    Ok(())
+}
+
 /// `gpu[07-09,12],cpu1` begins with `gpu07`.
 fn first_host(mut list: &str) -> String {
     let mut host = String::new();

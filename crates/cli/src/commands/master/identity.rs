@@ -95,6 +95,8 @@ pub struct GivenCorpus {
     is_manifest_named: bool,
     /// A launch has only just listed the corpus, and this machine may not even see it.
     trusts_the_manifest: bool,
+    /// `run` or `up` has given the path.
+    is_supervised: bool,
     pinned: Option<ManifestPlace>,
     /// The flags, and the changes that are kept for jobs of this name.
     job: Option<(JobFlags, Vec<JobSpec>)>,
@@ -104,7 +106,15 @@ impl GivenCorpus {
     pub fn new(flags: &CorpusFlags, security: &Security, trusts_the_manifest: bool) -> Result<Self> {
         let (corpus, manifest_path) = flags.resolve(flags.senders.for_asking(security))?;
         let (is_manifest_named, pinned) = (flags.names_a_manifest(), flags.pinned()?);
-        Ok(Self { corpus, manifest_path, is_manifest_named, trusts_the_manifest, pinned, job: None })
+        Ok(Self {
+            corpus,
+            manifest_path,
+            is_manifest_named,
+            trusts_the_manifest,
+            is_supervised: flags.is_supervised(),
+            pinned,
+            job: None,
+        })
     }
 
     /// Files that these changes have left the job no use for may be gone.
@@ -163,9 +173,10 @@ impl GivenCorpus {
 
     /// Of the manifests that earlier versions have left in the cache, those that still fit the corpus.
     pub fn digests_under_earlier_versions(&self) -> Vec<[u8; 32]> {
-        let paths = if self.is_manifest_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
+        let earlier =
+            pinning::in_the_cache(&self.corpus).filter(|it| !self.is_manifest_named && it.predates_a_check());
         let fits = |it: &Manifest| pinning::hold_to(&self.corpus, it, Strays::Refuse).is_ok();
-        paths.iter().flat_map(|path| Manifest::open(path)).filter(fits).map(|it| it.digest()).collect()
+        earlier.filter(fits).map(|it| it.digest()).collect()
     }
 
     /// The manifest by which an unnamed job is known: that of the corpus, or else the one that it last had.
@@ -182,6 +193,9 @@ impl GivenCorpus {
         let (Some(record), recorded) = (saved.holder.record(), &saved.logbook.corpus) else { return Ok(()) };
         if !recorded.location.is_empty() {
             self.corpus.check_against(recorded)?;
+        }
+        if self.is_manifest_named && !self.is_supervised {
+            indexing::check_may_take_the_place_of(&self.manifest_path, record.payload.spec.corpus)?;
         }
         let is_as_recorded = recorded.location == self.corpus.location.to_string() && !self.is_pinned();
         ensure!(

@@ -1,0 +1,117 @@
+"""A mistaken line, a bad sector or an upgrade costs no job its manifest or its launch."""
+
+import shutil
+import signal
+import threading
+import time
+
+import pytest
+
+from cluster import wait_until
+from faults.device import Device
+from launches import assert_refused_by_all, train
+from memory_bucket import bucket
+from test_job_identity import NAMED, run_and_drop, succeed
+from test_job_names import nodes  # noqa: F401
+from test_shares import write_rows
+
+
+@pytest.mark.parametrize("node", ["m0", "s0"])
+def test_a_node_leaves_another_jobs_manifest_alone(nodes, tmp_path, node):  # noqa: F811
+    succeed("index", tmp_path / "corpus", "--manifest", other := tmp_path / "other")
+    before = other.read_bytes()
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    nodes.found()
+    flags = ["--job", "a", "--corpus", "corpus", "--manifest", other]
+    if node == "m0":
+        nodes.master(*flags)
+    else:
+        nodes.start("sender", node, "--master", nodes.address, *flags)
+    wait_until(lambda: nodes.processes[node].poll() or list(tmp_path.glob("other." + "?" * 16)), "it decides")
+    assert other.read_bytes() == before
+    nodes.await_log(node, "belongs to another job")
+
+
+def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpus, tmp_path):
+    """That is where 0.3.0 kept it."""
+    run_and_drop(site, corpus, "ab", *NAMED, add=True)
+    (tmp_path / "corpus" / min(corpus)).unlink()
+    (beside,) = (tmp_path / "a/mine").glob("manifest.added-*")
+    beside.unlink()
+    place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "command": ["true"]}
+    head = site.start("b", *NAMED, NODE_RANK=0, XDG_CACHE_HOME=tmp_path / "empty", **place)
+    other = site.start("a", *NAMED, NODE_RANK=1, **place)
+    assert (head.exit_code(), other.exit_code()) == (0, 0)
+
+
+@pytest.mark.root
+@pytest.mark.usefixtures("corpus")
+def test_bad_sectors_under_a_launchs_note_and_a_manifests_start_are_written_over(site, tmp_path):
+    with Device(tmp_path / "disk") as device:
+        index = ["index", tmp_path / "corpus", "--manifest", tmp_path / "disk/manifest"]
+        succeed(*index)
+        for launch in range(4):
+            assert site.start("a", "--dir", tmp_path / "disk/a", command=["true"]).exit_code() == 0
+            if launch == 0:
+                device.spoil(tmp_path / "disk/a/run-0/launch.json", 0)
+        device.spoil(tmp_path / "disk/manifest", 0)
+        succeed(*index)
+
+
+def test_replace_from_a_new_head_stops_nothing_over_a_mistyped_manifest(site, corpus):
+    train(machines := site.launch("ab", *NAMED), 0, corpus)
+    # The new head has yet to get its name.
+    line = [*NAMED, "--replace", "--manifest", "typo", "--launch-timeout", "2s"]
+    other = site.start("b", *line, "--machines", 2, "--machine-rank", 1, "--head", "..")
+    assert_refused_by_all([other], "an earlier launch")
+    train(machines, 1, corpus)
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]])
+def test_a_sweep_may_share_a_name_and_a_manifest_on_separate_machines(site, corpus, tmp_path, flags):
+    succeed("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    line = [*NAMED, "--manifest", tmp_path / "manifest", *flags]
+    train(first := site.launch("a", *line, LEARNING_RATE=1), 0, corpus)
+    site.new_port()
+    train(second := site.launch("b", *line, LEARNING_RATE=2), 0, corpus)
+    for machines in (second, first):
+        train(machines, 1, corpus)
+
+
+def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, monkeypatch):
+    samples, is_slow = write_rows(folder), threading.Event()
+    objects, one_at_a_time = {path.name: path.read_bytes() for path in folder.iterdir()}, threading.Lock()
+
+    def delay(request):
+        if request.path.endswith(".gz"):
+            with one_at_a_time:
+                time.sleep(3 * is_slow.is_set())
+
+    with bucket(monkeypatch, objects, interfere=delay):
+        flags = ("--scheme", "uncoded", "--spare", 0, "--transport", "relay", "--senders", 1)
+        machines = site.launch("ab", *flags, "--launch-timeout", "10s", RESHUFFLE_CORPUS="s3://bucket")
+        train(machines, 0, samples)
+        is_slow.set()
+        shutil.rmtree(site.folder / "cache/reshuffle/staged")
+        machines[0].nodes()["sender"].send_signal(signal.SIGKILL)
+        try:
+            train(machines, 5, samples)
+        finally:
+            is_slow.clear()
+
+
+def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site, corpus):
+    place = {"NODE_RANK": 0, "WORLD_SIZE": 2, "MASTER_ADDR": "127.0.0.1"}
+    flags = ("--launch-timeout", "5s")
+    runs = [site.start("a", *flags, command=["true"], RANK=gpu, LOCAL_RANK=gpu, **place) for gpu in (0, 1)]
+    for run in runs:
+        run.exit_code()
+        assert "already in use" not in run.log.read_text()
+
+
+def test_replace_from_a_new_head_holds_the_corpus_to_a_cached_manifest(network, corpus, tmp_path):
+    train(machines := network.launch("ab", *NAMED), 0, corpus)
+    (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
+    later = network.launch("ba", *NAMED, "--replace", "--launch-timeout", "15s")
+    assert_refused_by_all(later, "has not stopped")
+    assert "has replaced this one" not in machines[0].log.read_text()
