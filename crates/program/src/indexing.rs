@@ -27,6 +27,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub const IF_BEGUN_EARLIER: &str = "if an earlier version began the job and its manifest is lost, make that with the \
                                     same version's `reshuffle index`, and give it as --manifest";
 
+/// What a sender tells the masters while its staging gets on.
+pub const STILL_STAGING: &str = "it is still staging its rows, which takes only time";
+
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
 /// or damaged is bad input, unless `is_known` to be a job's.
 pub fn outlasting_outages<T>(
@@ -186,12 +189,8 @@ fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manif
 }
 
 /// For a sender, which goes on without what the store does not give now.
-pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Reports, corpus, manifest, &|| ())
-}
-
-/// Likewise, and calls `on_advance` for as long as it gets on.
-pub fn stage_telling(
+/// Calls `on_advance` for as long as it gets on.
+pub fn stage(
     corpus: &CorpusSpec,
     manifest: &Manifest,
     on_advance: impl Fn() + Sync,

@@ -84,12 +84,12 @@ impl ManifestSearch {
                 let mut due = began + TELL_OF_STAGING_AFTER;
                 for () in advances {
                     if Instant::now() >= due {
-                        self.ask_the_masters("it is still staging its rows, which takes only time");
+                        self.ask_the_masters(indexing::STILL_STAGING);
                         due = Instant::now() + CALL_EVERY;
                     }
                 }
             });
-            indexing::stage_telling(&self.corpus, manifest, move || _ = advance.try_send(()))
+            indexing::stage(&self.corpus, manifest, move || _ = advance.try_send(()))
         })
     }
 
