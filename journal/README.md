@@ -431,6 +431,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new head put an old job through the new checks](bug-a-new-head-checked-an-old-job-anew.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](bug-a-new-job-trained-on-old-bytes.md)
 - [A tar shard with ACLs was called damaged](bug-a-newline-in-a-pax-value.md)
+- [A node replaced another job's manifest](bug-a-node-replaced-another-jobs-manifest.md)
 - [A page that was no listing ended the corpus](bug-a-page-that-was-no-listing.md)
 - [A peer that gave nothing was waited for again and again](bug-a-peer-was-waited-for-again-and-again.md)
 - [A power cut emptied the manifest that `run` keeps](bug-a-power-cut-emptied-the-kept-manifest.md)
@@ -526,6 +527,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Ranks that stood apart traded samples](bug-ranks-apart-traded-samples.md)
 - [Ranks with no process group fetched earlier rounds](bug-ranks-with-no-group-fetched-earlier-rounds.md)
 - [A loop that only logged `next_epoch` lost an epoch](bug-reading-next-epoch-lost-an-epoch.md)
+- [Relaunches that failed](bug-relaunches-that-failed.md)
 - [A repeated source crossed the link many times](bug-repeats-crossed-the-link-many-times.md)
 - [`--replace` with a mistyped flag stopped a healthy launch](bug-replace-stopped-a-launch-for-a-slip.md)
 - [`--replace` stopped a launch, and was then refused](bug-replace-stopped-a-launch-for-nothing.md)
@@ -551,6 +553,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
+- [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
