@@ -11,4 +11,3 @@ Found by testers of the operator's tools, of stores and of failing disks, and in
 | `--replace` from a new head stopped a launch, and was refused over a mistyped `--manifest`. | A machine that could not open the path took that for harmless. | If the path is new, it leaves the stop to one that can open it. Cost: if no old machine can, stop the launch yourself. |
 | The same, over a changed file. | Only a manifest in the job's folder was used for the check. | `--manifest` and the cache serve too. [With neither it remains](what-a-launch-cannot-tell.md). |
 | One `run` for each GPU got "Address already in use". | All had one `NODE_RANK`. | The further ones are refused, and told why. |
-| `run` ended a launch whose sender was slow to stage again. | A sender was silent until it had staged. | It tells the masters for as long as staging gets on. |

@@ -3,6 +3,8 @@
 import contextlib
 import math
 import shutil
+import signal
+import threading
 import time
 from itertools import islice
 from pathlib import Path
@@ -20,6 +22,7 @@ from cluster import (
     write_corpus,
 )
 from launches import train
+from memory_bucket import bucket
 from reshuffle.torch._stream import laggards, share
 from streams import open_stream, write_documents
 from test_job_identity import write_later
@@ -27,6 +30,7 @@ from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
 from test_named_launch import go_on
 from test_other_users import socket_of_another_user
+from test_shares import write_rows
 from test_stream_ranks import on_ranks
 from test_two_masters import slices_within
 
@@ -96,6 +100,28 @@ def test_a_lost_manifest_is_made_again_though_the_times_in_a_grown_corpus_mislea
     (tmp_path / "a/mine/manifest").unlink()
     machine = site.start("a", *NAMED, command=["true"])
     assert machine.exit_code() == 0, machine.log.read_text()
+
+
+def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, monkeypatch):
+    samples, is_slow = write_rows(folder), threading.Event()
+    objects, one_at_a_time = {path.name: path.read_bytes() for path in folder.iterdir()}, threading.Lock()
+
+    def delay(request):
+        if request.path.endswith(".gz"):
+            with one_at_a_time:
+                time.sleep(3 * is_slow.is_set())
+
+    with bucket(monkeypatch, objects, interfere=delay):
+        flags = ("--scheme", "uncoded", "--spare", 0, "--transport", "relay", "--senders", 1)
+        machines = site.launch("ab", *flags, "--launch-timeout", "10s", RESHUFFLE_CORPUS="s3://bucket")
+        train(machines, 0, samples)
+        is_slow.set()
+        shutil.rmtree(site.folder / "cache/reshuffle/staged")
+        machines[0].nodes()["sender"].send_signal(signal.SIGKILL)
+        try:
+            train(machines, 5, samples)
+        finally:
+            is_slow.clear()
 
 
 def outrun_a_rank_with_no_memory(rank, worker):

@@ -1,8 +1,5 @@
 """A mistaken line, a bad sector or an upgrade costs no job its manifest or its launch."""
 
-import shutil
-import signal
-import threading
 import time
 
 import pytest
@@ -10,10 +7,8 @@ import pytest
 from cluster import wait_until
 from faults.device import Device
 from launches import assert_refused_by_all, train
-from memory_bucket import bucket
 from test_job_identity import NAMED, run_and_drop, succeed
 from test_job_names import nodes  # noqa: F401
-from test_shares import write_rows
 
 
 @pytest.mark.parametrize("node", ["m0", "s0"])
@@ -37,7 +32,8 @@ def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpu
     run_and_drop(site, corpus, "ab", *NAMED, add=True)
     (tmp_path / "corpus" / min(corpus)).unlink()
     (beside,) = (tmp_path / "a/mine").glob("manifest.added-*")
-    beside.unlink()
+    (cached,) = (tmp_path / "cache").rglob("*.manifest")
+    beside.rename(f"{cached}{beside.suffix}")
     place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "command": ["true"]}
     head = site.start("b", *NAMED, NODE_RANK=0, XDG_CACHE_HOME=tmp_path / "empty", **place)
     other = site.start("a", *NAMED, NODE_RANK=1, **place)
@@ -47,14 +43,14 @@ def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpu
 @pytest.mark.root
 @pytest.mark.usefixtures("corpus")
 def test_bad_sectors_under_a_launchs_note_and_a_manifests_start_are_written_over(site, tmp_path):
-    with Device(tmp_path / "disk") as device:
-        index = ["index", tmp_path / "corpus", "--manifest", tmp_path / "disk/manifest"]
+    with Device(tmp_path / "a") as device:
+        index = ["index", tmp_path / "corpus", "--manifest", tmp_path / "a/manifest"]
         succeed(*index)
         for launch in range(4):
-            assert site.start("a", "--dir", tmp_path / "disk/a", command=["true"]).exit_code() == 0
+            assert site.start("a", command=["true"]).exit_code() == 0
             if launch == 0:
-                device.spoil(tmp_path / "disk/a/run-0/launch.json", 0)
-        device.spoil(tmp_path / "disk/manifest", 0)
+                device.spoil(tmp_path / "a/run-0/launch.json", 0)
+        device.spoil(tmp_path / "a/manifest", 0)
         succeed(*index)
 
 
@@ -74,30 +70,9 @@ def test_a_sweep_may_share_a_name_and_a_manifest_on_separate_machines(site, corp
     train(first := site.launch("a", *line, LEARNING_RATE=1), 0, corpus)
     site.new_port()
     train(second := site.launch("b", *line, LEARNING_RATE=2), 0, corpus)
+    time.sleep(2)  # for the first to stop, if it would
     for machines in (second, first):
         train(machines, 1, corpus)
-
-
-def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, monkeypatch):
-    samples, is_slow = write_rows(folder), threading.Event()
-    objects, one_at_a_time = {path.name: path.read_bytes() for path in folder.iterdir()}, threading.Lock()
-
-    def delay(request):
-        if request.path.endswith(".gz"):
-            with one_at_a_time:
-                time.sleep(3 * is_slow.is_set())
-
-    with bucket(monkeypatch, objects, interfere=delay):
-        flags = ("--scheme", "uncoded", "--spare", 0, "--transport", "relay", "--senders", 1)
-        machines = site.launch("ab", *flags, "--launch-timeout", "10s", RESHUFFLE_CORPUS="s3://bucket")
-        train(machines, 0, samples)
-        is_slow.set()
-        shutil.rmtree(site.folder / "cache/reshuffle/staged")
-        machines[0].nodes()["sender"].send_signal(signal.SIGKILL)
-        try:
-            train(machines, 5, samples)
-        finally:
-            is_slow.clear()
 
 
 def test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it(site, corpus):

@@ -4,7 +4,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_program::indexing::STILL_STAGING;
 use reshuffle_wire::{
     access::Role,
     status::{OUT_OF_REACH, Presence, Status, WorkerStatus},
@@ -190,11 +189,7 @@ impl Stalls {
         // Under `peers` a job can do without a sender, and trainers may be waiting for another's long validation.
         let do_all_wait = at_work().all(|worker| worker.has_waiting_trainer);
         for role in self.own_roles.iter().filter(|_| do_all_wait) {
-            if !status.nodes.iter().any(|node| {
-                node.role == role.name()
-                    && (node.presence == Presence::Live
-                        || node.problem.as_ref().is_some_and(|it| it.contains(STILL_STAGING)))
-            }) {
+            if !status.nodes.iter().any(|node| node.role == role.name() && node.presence == Presence::Live) {
                 reasons
                     .push((format!("trainers wait, and no {role} answers; {REMEDY}"), self.launch_timeout));
             }

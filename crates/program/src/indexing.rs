@@ -4,10 +4,7 @@ use std::{
     fs,
     io::{IsTerminal, stderr},
     path::Path,
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Mutex,
     thread,
     time::{Duration, Instant},
 };
@@ -189,34 +186,17 @@ fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manif
 }
 
 /// For a sender, which goes on without what the store does not give now.
-/// Calls `on_advance` for as long as it gets on.
-pub fn stage(
-    corpus: &CorpusSpec,
-    manifest: &Manifest,
-    on_advance: impl Fn() + Sync,
-) -> Result<(), CorpusError> {
-    stage_with(Patience::Reports, corpus, manifest, &on_advance)
+pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+    stage_with(Patience::Reports, corpus, manifest)
 }
 
 /// For a command that prepares a job, and waits for the store.
 pub fn stage_all(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Waits, corpus, manifest, &|| ())
+    stage_with(Patience::Waits, corpus, manifest)
 }
 
-fn stage_with(
-    patience: Patience,
-    corpus: &CorpusSpec,
-    manifest: &Manifest,
-    on_advance: &(dyn Fn() + Sync),
-) -> Result<(), CorpusError> {
-    let done = AtomicU64::new(0);
-    with_progress(|show| {
-        let progress = &|now: IndexProgress| {
-            if done.swap(now.bytes, Ordering::Relaxed) != now.bytes {
-                on_advance();
-            }
-            show(now)
-        };
+fn stage_with(patience: Patience, corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+    with_progress(|progress| {
         let (sharing, folder) = (corpus.sharing.as_ref(), corpus.staging_path());
         reshuffle_corpus::stage(sharing, &corpus.location, manifest, &folder, patience, progress)
     })

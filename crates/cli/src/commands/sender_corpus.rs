@@ -3,7 +3,6 @@
 
 use std::{
     path::PathBuf,
-    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -20,7 +19,6 @@ use reshuffle_wire::{
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_secs(1);
-const TELL_OF_STAGING_AFTER: Duration = Duration::from_secs(2);
 
 type Digest = [u8; 32];
 
@@ -74,23 +72,6 @@ impl ManifestSearch {
             wanted = self.rest(&problem, wanted, began.elapsed())?;
             logged = problem;
         }
-    }
-
-    /// Stages the rows. While that gets on, the masters hear of it, so that nobody takes this sender for lost.
-    pub fn stage(&self, manifest: &Manifest) -> Result<(), CorpusError> {
-        let ((advance, advances), began) = (mpsc::sync_channel(0), Instant::now());
-        thread::scope(|scope| {
-            scope.spawn(move || {
-                let mut due = began + TELL_OF_STAGING_AFTER;
-                for () in advances {
-                    if Instant::now() >= due {
-                        self.ask_the_masters(indexing::STILL_STAGING);
-                        due = Instant::now() + CALL_EVERY;
-                    }
-                }
-            });
-            indexing::stage(&self.corpus, manifest, move || _ = advance.try_send(()))
-        })
     }
 
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.
