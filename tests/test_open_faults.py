@@ -86,6 +86,7 @@ def test_a_member_whose_folder_is_of_a_lost_run_is_taken_in(up):
 def test_replace_from_a_new_head_stops_no_launch_for_a_line_that_is_refused(network, corpus, tmp_path):
     train(machines := network.launch("abcd", *NAMED, "--senders", 1), 0, corpus)
     (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
+    shutil.rmtree(tmp_path / "cache")
     for machine in network.launch("dcba", *NAMED, "--senders", 1, "--replace", "--launch-timeout", "15s"):
         machine.exit_code()
     assert "has replaced this one" not in machines[0].log.read_text()

@@ -13,7 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
 use reshuffle_folder::{create_parents, overwrite};
 
-use crate::{corpus::CorpusSpec, units::show_bytes};
+use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
 
 /// A log gets a line this often, where a terminal gets a bar.
 const LOG_EVERY: Duration = Duration::from_secs(5);
@@ -23,6 +23,9 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Ends an error about samples that are not a job's, which a record cannot tell from a change in indexing.
 pub const IF_BEGUN_EARLIER: &str = "if an earlier version began the job and its manifest is lost, make that with the \
                                     same version's `reshuffle index`, and give it as --manifest";
+
+/// What a sender tells the masters while its staging gets on.
+pub const STILL_STAGING: &str = "it is still staging its rows, which takes only time";
 
 /// Tries until the corpus is back, since a node that refuses its input is not started again. A corpus that is missing
 /// or damaged is bad input, unless `is_known` to be a job's.
@@ -101,6 +104,19 @@ pub fn note_as_chosen(path: &Path) {
 pub fn is_chosen(path: &Path) -> bool {
     let found = reshuffle_folder::read_input(&path.with_added_extension("as-found"));
     Manifest::open(path).is_ok_and(|manifest| !found.is_ok_and(|it| it.is_empty() || it == manifest.digest()))
+}
+
+/// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
+/// It may only return to where it was, and only until another job has changes there.
+pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
+    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && is_chosen(given));
+    let Some(other) = other else { return Ok(()) };
+    let own = match other.predecessor(digest) {
+        Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),
+        Some(aside) => format!(", which is now {}", aside.display()),
+        None => ", or none".into(),
+    };
+    anyhow::bail!("--manifest {} belongs to another job; give this job's{own}", given.display())
 }
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.

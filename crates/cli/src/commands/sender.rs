@@ -49,6 +49,7 @@ pub fn run(args: Args) -> Result<()> {
         corpus: corpus.clone(),
         path,
         is_named: args.corpus.names_a_manifest(),
+        is_supervised: args.corpus.is_supervised(),
         job: job.clone(),
         sender: identity.name.clone(),
         masters: masters.clone(),

@@ -27,6 +27,8 @@ pub struct ManifestSearch {
     pub path: PathBuf,
     /// The path is that of `--manifest`, and not the cache's.
     pub is_named: bool,
+    /// `run` or `up` has given the path.
+    pub is_supervised: bool,
     pub job: Option<JobName>,
     pub sender: String,
     pub masters: Vec<String>,
@@ -51,6 +53,9 @@ impl ManifestSearch {
         let mut logged = String::new();
         loop {
             let began = Instant::now();
+            if let Some(digest) = wanted.filter(|_| self.is_named && !self.is_supervised) {
+                indexing::check_may_take_the_place_of(&self.path, digest)?;
+            }
             let problem = match self.try_to_make(wanted, rejected) {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => format!(
