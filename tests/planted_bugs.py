@@ -99,7 +99,7 @@ BUGS = {
     "hand over samples that were dropped since the release": [
         (
             "worker/src/trainers/drops.rs",
-            "plan.dropped.up_to(&state.spec, table, &plan.samples)",
+            "plan.dropped.up_to(&state.spec, epoch, table, &plan.samples)",
             "(*plan.dropped).clone()",
         ),
     ],
