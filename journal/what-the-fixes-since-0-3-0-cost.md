@@ -10,4 +10,13 @@ Release builds of 0.3.0 and of 5a15d16e took turns on an idle machine with 32 co
 Neither difference is outside the range of 0.3.0.
 The scaled job, `--workers 240 --samples 57600 --sample-size 125000 --epochs 3`, sent 1.14 GB an epoch at both 0.3.0 and 54b33e9d. Its gain was 6.306 in three runs before, and 6.305 to 6.306 after.
 
+After [long keys were packed](bug-long-keys-took-the-spare.md), by the same method:
+
+| `reshuffle bench --epochs 3` | 0.3.0 | 47e25bb5 | gain, both |
+|---|---|---|---|
+| `--workers 16 --samples 9600 --sample-size 125000` | 4.48 s (4.01 to 4.79) | 4.40 s (4.30 to 4.78) | 5.937 |
+| `--workers 8`, a million JSONL rows of 208 bytes under keys of about 85, with indexing | 11.9 s (11.3 to 12.2) | 8.2 s (8.0 to 8.4) | 3.025 |
+
+Why the second got faster was not traced.
+
 Multicast, peers, rounds, indexing and the loaders were not timed.
