@@ -7,7 +7,7 @@
 use std::{
     collections::HashMap,
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::{fs::MetadataExt, net::UnixDatagram},
     path::{Path, PathBuf},
     process,
     sync::{Mutex, MutexGuard, PoisonError},
@@ -19,7 +19,7 @@ use once_cell::race::OnceBox;
 use reshuffle_plan::{Membership, Portion};
 use reshuffle_wire::local::{Holding, Lease, LocalRank, NO_LEASE, Request, SliceHeader};
 
-use crate::mark::{Mark, OpenFolders};
+use crate::mark::set_mark;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -38,14 +38,27 @@ struct Note {
     holdings: Vec<Holding>,
     told: SocketStamp,
     /// Of those ranks, for a worker that restarts while this process is paused.
-    marks: Vec<Mark>,
+    marks: Vec<(LocalRank, UnixDatagram)>,
+}
+
+impl Note {
+    /// Tries again each time, since a rank's last process may still have had its mark.
+    fn mark_ranks(&mut self, socket: &Path) {
+        self.marks.retain(|(rank, _)| self.holdings.iter().any(|it| it.rank == *rank));
+        for &Holding { rank, .. } in &self.holdings {
+            if self.marks.iter().all(|it| it.0 != rank)
+                && let Ok(mark) = set_mark(socket, rank)
+            {
+                self.marks.push((rank, mark));
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 struct Notes {
     /// By the worker's socket. One process may read from thousands.
     notes: HashMap<PathBuf, Note>,
-    folders: OpenFolders,
     is_watched: bool,
 }
 
@@ -96,13 +109,12 @@ pub(crate) fn note_slice(
     let mut all = notes();
     let earlier = all.notes.remove(socket);
     let told = told.filter(|_| earlier.as_ref().is_none_or(|it| it.told == told));
-    let (mut holdings, old_marks) = earlier.map(|it| (it.holdings, it.marks)).unwrap_or_default();
+    let (mut holdings, marks) = earlier.map(|it| (it.holdings, it.marks)).unwrap_or_default();
     holdings.retain(|it| it.rank != rank && it.lease == header.lease);
     holdings.push(Holding { rank, lease: header.lease, release: header.release(), has_left: false });
-    // Anew each time, since a wipe may have replaced some of the folders.
-    let marks = Vec::from_iter(holdings.iter().map(|it| Mark::set(socket, it.rank, &mut all.folders)));
-    old_marks.into_iter().for_each(|it| it.clear(&marks));
-    all.notes.insert(socket.into(), Note { holdings, told, marks });
+    let mut note = Note { holdings, told, marks };
+    note.mark_ranks(socket);
+    all.notes.insert(socket.into(), note);
     all.is_watched = all.is_watched
         || thread::Builder::new().name("reshuffle-hold".into()).spawn(move || watch(greet)).is_ok();
 }

@@ -114,7 +114,7 @@ impl Scenario {
                 write_lease,
                 new_list: |len| Ok(reshuffle_list::List::private(len)),
                 long_slice_samples: if Self::hands_over_before_planning(worker) { 1 } else { usize::MAX },
-                has_had_a_slice: Arc::new(|rank| rank.is_none()),
+                has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Duration::ZERO,
         };

@@ -93,7 +93,7 @@ impl Victim {
             write_lease: Arc::new(|_| true),
             new_list: |len| Ok(reshuffle_list::List::private(len)),
             long_slice_samples: 1,
-            has_had_a_slice: Arc::new(|rank| rank.is_none()),
+            has_had_a_slice: Arc::new(|_| false),
         };
         let (identity, masters) =
             (Identity { name: "w0".into(), incarnation: Incarnation(1) }, vec!["m0".into()]);

@@ -46,8 +46,8 @@ pub struct TrainerFiles {
 /// [`List::shared`], unless the trainers are simulated.
 pub type NewList = fn(usize) -> io::Result<List>;
 
-/// Whether a process lives that was handed a slice as this rank, or else as any, even a paused one.
-pub type HasHadASlice = Arc<dyn Fn(Option<LocalRank>) -> bool + Send + Sync>;
+/// Whether a process lives that was handed a slice as this rank, even a paused one. It may err either way.
+pub type HasHadASlice = Arc<dyn Fn(LocalRank) -> bool + Send + Sync>;
 
 /// Writes the lease file, or leaves it with no lease. It may block. Returns false if an earlier lease may be left.
 pub type WriteLease = Arc<dyn Fn(LeaseNote) -> bool + Send + Sync>;

@@ -114,7 +114,7 @@ impl Stage {
                 write_lease: Arc::new(|_| true),
                 new_list: |len| Ok(reshuffle_list::List::private(len)),
                 long_slice_samples: 20_000,
-                has_had_a_slice: Arc::new(|rank| rank.is_none()),
+                has_had_a_slice: Arc::new(|_| false),
             },
             age_of: |_| Time::ZERO,
         };
@@ -625,7 +625,7 @@ impl Stage {
 
     /// The process of that rank was handed a slice before, and lives.
     fn in_epoch_8_beside(disk: &MemoryDisk, marked: Option<LocalRank>) -> Self {
-        let is_marked = Arc::new(move |rank| [None, marked].contains(&rank));
+        let is_marked = Arc::new(move |rank| Some(rank) == marked);
         let mut stage =
             Self::start_with(disk, |_| false, |it| it.trainer_files.has_had_a_slice = is_marked).unwrap();
         stage.welcome();

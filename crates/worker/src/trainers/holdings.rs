@@ -27,8 +27,6 @@ pub struct Holdings {
     /// Whatever their word was worth, as (ranks, rank).
     heard: BTreeSet<(u16, u16)>,
     all_have_spoken_at: Option<Time>,
-    /// When to look again whether any trainer is left to speak.
-    next_look_at: Time,
     /// What each has last asked for, as (ranks, rank).
     asks: BTreeMap<(u16, u16), Ask>,
 }
@@ -80,7 +78,7 @@ impl Holdings {
         &mut self,
         now: Time,
         asking: &[LocalRank],
-        has_had_a_slice: &dyn Fn(Option<LocalRank>) -> bool,
+        has_had_a_slice: &dyn Fn(LocalRank) -> bool,
         state: &mut EpochState,
     ) -> bool {
         if state.is_directed() {
@@ -92,16 +90,10 @@ impl Holdings {
         };
         let latest = self.of_this_job(state).rfind(|(_, it)| is_past(&it.release)).map(|(key, _)| key);
         let Some(Claim { release, holders, left, .. }) = latest.map(|key| &self.claims[&key]) else {
-            if state.is_unsure() && !is_early && now >= self.next_look_at {
-                self.next_look_at = now + SPEAK_WITHIN;
-                if !has_had_a_slice(None) {
-                    state.rule_out_slices_before(state.job.serial());
-                }
-            }
             return state.is_unsure()
                 && !asking.is_empty()
                 && !are_all(&BTreeSet::new(), asking)
-                && (is_early || self.unheard_beside(asking).map(Some).any(has_had_a_slice));
+                && (is_early || self.unheard_beside(asking).any(has_had_a_slice));
         };
         let have_all_left = !state.knows_its_readers() && holders.is_empty() && are_all(left, &[]);
         state.rule_out_slices_before(release.serial.saturating_add(have_all_left.into()));
