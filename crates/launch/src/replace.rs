@@ -69,10 +69,7 @@ impl LaunchFlags {
             )?;
         } else if theirs.is_some() && request.is_for(earlier.job, theirs) {
             // A machine that has kept no manifest need not have the corpus.
-            let corpus = self.selection.of(&self.location());
-            let at_hand = Manifest::open(manifest).into_iter().chain(given);
-            let found = at_hand.chain(pinning::in_the_cache(&corpus)).find(|it| self.gives(earlier, it));
-            return self.has_the_jobs_files(earlier, found);
+            return self.has_the_jobs_files(earlier, Manifest::open(manifest).ok(), given);
         }
         Ok(true)
     }
@@ -102,21 +99,31 @@ impl LaunchFlags {
     }
 
     /// For the job's own line. Fails if a file has changed under a launch that is still at work.
-    fn has_the_jobs_files(&self, earlier: &LastLaunch, manifest: Option<Manifest>) -> Result<bool> {
+    fn has_the_jobs_files(
+        &self,
+        earlier: &LastLaunch,
+        kept: Option<Manifest>,
+        given: Option<Manifest>,
+    ) -> Result<bool> {
         // A machine that joins is told of the job's changes.
         let asker = Asker { joining: Some(JoiningId(0)), ..Asker::default() };
         let replies = earlier.call_masters(&self.security.load(&[Role::Worker])?, asker);
         let Some(report) = replies.iter().filter_map(Reply::report).find(|it| it.leads) else {
             return Ok(true);
         };
-        let Some(manifest) = manifest else {
+        let kept = kept.filter(|it| self.gives(earlier, it));
+        if kept.is_none() && !self.is_on_the_head() {
             let mut live = earlier.masters.iter().zip(&replies).filter(|(_, reply)| reply.report().is_some());
             let head = self.head_addresses();
-            return Ok(self.is_on_the_head() || !live.any(|(master, _)| head.contains(&master.ip())));
-        };
+            if live.any(|(master, _)| head.contains(&master.ip())) {
+                return Ok(false);
+            }
+        }
+        let corpus = self.selection.of(&self.location());
+        let mut at_hand = kept.into_iter().chain(given).chain(pinning::in_the_cache(&corpus));
+        let Some(manifest) = at_hand.find(|it| self.gives(earlier, it)) else { return Ok(true) };
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
-        let corpus = self.selection.of(&self.location());
         let is_unmounted =
             |location: &Location| matches!(location, Location::Folder(it) if is_a_bare_mount_point(it));
         if self.manifest.is_some()
