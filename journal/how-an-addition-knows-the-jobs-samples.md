@@ -26,6 +26,8 @@ Bytes count as dropped only if the job trains on them under no other key, so one
 
 Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let old rows come twice that were shuffled among new ones, and a renamed copy of a label. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
 
+A tester of those exceptions showed that they let in held-out rows, and a grown shard of one row. Both now ask (`test_a_new_row_does_not_excuse_what_is_no_chance`).
+
 **Options that lost.**
 
 | option | why not |

@@ -35,6 +35,14 @@ def forget_added_manifests(job):
     job.wipe("w0")
 
 
+@pytest.mark.parametrize("known", [0, 1], ids=["a shard of one row", "a row that is held out"])
+def test_a_new_row_does_not_excuse_what_is_no_chance(up, folder, known):
+    write(folder, {"x.jsonl": rows([0]), "val.jsonl": rows([1, 2])})
+    job = up(1, "--readers", 1, "--source", f"a={folder}", "--validation", "val.jsonl")
+    write(folder, {"new.jsonl": rows([known, 9])})
+    assert PARTLY_EQUAL in refused(job, f"a={folder}")
+
+
 @pytest.mark.parametrize("place", ["a/class0", ".", "copy", "copy/class0", "linked"])
 def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
     corpus = write_corpus(folder / "a", 40)

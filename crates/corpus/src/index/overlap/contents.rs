@@ -30,8 +30,8 @@ pub struct Shared {
     pub suspected: u64,
     /// Those of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
-    /// Whether it has all samples of one of the job's shards.
-    pub holds_a_shard: bool,
+    /// Whether it has all samples of one of the job's shards, or any that the job holds out.
+    pub is_no_chance: bool,
     /// How many of those samples the job has in files of this name.
     pub in_namesakes: u64,
     /// Whether the job has any of those bytes under just one key.
@@ -110,7 +110,7 @@ pub fn shared<'a>(
         let it = most.entry(path).or_default();
         (it.samples, it.dropped) = (it.samples.max(more.samples), it.dropped.max(more.dropped));
         it.suspected = it.suspected.max(more.suspected);
-        it.holds_a_shard |= more.holds_a_shard;
+        it.is_no_chance |= more.is_no_chance;
         it.in_namesakes = it.in_namesakes.max(more.in_namesakes);
         it.has_unique |= more.has_unique;
     }
@@ -146,7 +146,7 @@ fn count<'a>(
             let end = table.partition_point(|it| it.0 <= mark);
             let alike = &mut table[first..end];
             let has_it = |file: &u32| alike.binary_search_by_key(file, |it| it.1).is_ok();
-            if own.samples.count > 1 {
+            if own.samples.count > 1 || own.copy.is_some() {
                 let all = || alike.chunk_by(|a, b| a.1 == b.1).map(|it| it[0].1).collect();
                 let left = holders.entry(own).or_insert_with(all);
                 left.retain(has_it);
@@ -164,11 +164,12 @@ fn count<'a>(
                 let shared = &mut counts[file as usize].1;
                 shared.suspected += 1;
                 shared.dropped += u64::from(usage == Use::Dropped);
+                shared.is_no_chance |= usage == Use::HeldOut;
                 shared.has_unique |= !is_repeated;
             }
         }
     }
-    holders.into_values().flatten().for_each(|it| counts[it as usize].1.holds_a_shard = true);
+    holders.into_values().flatten().for_each(|it| counts[it as usize].1.is_no_chance = true);
     counts.retain(|it| it.1.suspected > 0);
     Ok(counts)
 }

@@ -83,7 +83,7 @@ impl Verdicts {
         let (new, copies) = (Flag::new(NEW, &self.new)?, Flag::new(COPY, &self.copies)?);
         let mut ruling = Ruling::default();
         for (path, file) in files {
-            let Shared { samples, suspected, dropped, holds_a_shard, in_namesakes, has_unique } =
+            let Shared { samples, suspected, dropped, is_no_chance, in_namesakes, has_unique } =
                 shared.get(&path[..]).copied().unwrap_or_default();
             let has_nothing_new = samples == file.samples.count;
             let question = match (suspected, dropped, has_nothing_new) {
@@ -97,7 +97,7 @@ impl Verdicts {
             // Nearly every shard of text has a row that is equal by chance, and labels repeat. So does the name of a
             // clip's `label.txt`, but not that of an original.
             let is_usual = match question {
-                Question::PartlyEqual => !holds_a_shard && in_namesakes == 0,
+                Question::PartlyEqual => !is_no_chance && in_namesakes == 0,
                 Question::Equal => samples == 1 && !has_unique && in_namesakes != 1,
                 _ => false,
             };
