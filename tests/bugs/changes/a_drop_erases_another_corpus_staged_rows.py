@@ -5,26 +5,27 @@ Cause: `contents::id_of` knows a copy by its path and size alone. Control: the o
 longer.
 """
 
-from _rig import *  # noqa: F403
+import json
 
-begin()  # noqa: F405
-for folder, word in [("a", "a"), ("b", "bb" if CONTROL else "b")]:  # noqa: F405
-    write(  # noqa: F405
+from _rig import CONTROL, begin, drop, finish, holders, keys, stop, up, write
+
+begin()
+for folder, word in [("a", "a"), ("b", "bb" if CONTROL else "b")]:
+    write(
         {
             f"{folder}/s.jsonl": "".join(
-                json.dumps({"text": f"{word} row {it:06}"}) + "\n"
-                for it in range(100)  # noqa: F405
+                json.dumps({"text": f"{word} row {it:06}"}) + "\n" for it in range(100)
             ).encode()
         }
     )
-other, trainers = up("B", "--corpus b --staging st --readers 1")  # noqa: F405
-keys(trainers, 0)  # noqa: F405
-stop(*trainers, other)  # noqa: F405
-assert holders("st", b"b row 000000")  # noqa: F405
-job, trainers = up("A", "--corpus a --staging st --readers 1")  # noqa: F405
-keys(trainers, 0)  # noqa: F405
-drop("A", "s.jsonl#0", more="--on-disks-only")  # noqa: F405
+other, trainers = up("B", "--corpus b --staging st --readers 1")
+keys(trainers, 0)
+stop(*trainers, other)
+assert holders("st", b"b row 000000")
+job, trainers = up("A", "--corpus a --staging st --readers 1")
+keys(trainers, 0)
+drop("A", "s.jsonl#0", more="--on-disks-only")
 for epoch in (1, 2, 3):
-    keys(trainers, epoch)  # noqa: F405
-left = holders("st", b"b row 000000")  # noqa: F405
-finish(not left, f"the other corpus's first row is in {len(left)} staged files")  # noqa: F405
+    keys(trainers, epoch)
+left = holders("st", b"b row 000000")
+finish(not left, f"the other corpus's first row is in {len(left)} staged files")
