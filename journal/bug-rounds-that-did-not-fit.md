@@ -6,9 +6,8 @@ Found by testers of the promises and of the worker's disk.
 
 With 32 sources and 64 rounds, workers that had the promised disk exited. Each source's share of a round is rounded up, so round 0 had 32 rows where the mean was 6. Slices depend on that rounding.
 
-**Fix.** A `--disk` that holds two mean rounds and the spare takes as much of a heavier one as fits, in reading order. It reports that part as its round, and reads fetch the rest. A smaller one is refused as before.
-
-**Cost.** What is left out may cross the link twice. A default budget still grows to the round.
+**A fix that was undone.** A worker took as much of a heavy round as fitted, reported that as its round, and let reads fetch the rest. The case passed.
+But it then acknowledged samples that it did not hold: 8 of 13,000 simulated jobs in the ranges with rounds or weights broke promise 3, such as seed 502181000244. Today's refusal is the lesser fault. A real fix has to tell the master what was left out.
 
 ## A loader that shuffles
 
@@ -30,4 +29,4 @@ These were measured with a first version, which took a few more misses to decide
 **Left.** It is no faster. A disk of h slices, with a share u unread, has the next sample of an unknown order with a chance of at most h / u. So at least 1 - h + h ln h of all reads miss, whatever is kept: 15% at half a slice, and 40% at a quarter.
 Each waits for a sender and a sync.
 
-**Tests.** `test_many_small_sources_fit_two_mean_rounds_of_disk`, `test_reads_in_a_shuffled_order_cost_one_pass`.
+**Tests.** `test_reads_in_a_shuffled_order_cost_one_pass`.

@@ -169,21 +169,6 @@ def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
     assert max(passes(cluster, corpus, range(4, 6))) < most
 
 
-@pytest.mark.parametrize("transport", ["relay", "peers"])
-def test_many_small_sources_fit_two_mean_rounds_of_disk(up, tmp_path, transport):
-    """Each source has a row in round 0, which so weighs four times the mean."""
-    sources = [
-        word
-        for number in range(16)
-        for word in ("--source", f"s{number}=synthetic:samples=16,size=8000,seed={number}")
-    ]
-    flags = ["--readers", 4, "--rounds", 16, "--spare", 0, "--disk", 2 * 8 * 8000, "--transport", transport]
-    cluster = up(2, *sources, *flags)
-    for epoch in range(2):
-        keys = [key for samples in in_parallel(read, cluster.epoch(epoch).values()) for key, _ in samples]
-        assert len(keys) == len(set(keys)) == 256
-
-
 def passes_with_shuffled_reads(cluster, corpus):
     """Of two epochs together, since the next one's figures begin while trainers still fetch."""
 

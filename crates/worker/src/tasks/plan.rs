@@ -9,7 +9,7 @@ use reshuffle_plan::{
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
 use super::keepers::{Holders, inherited, keepers};
@@ -227,7 +227,7 @@ impl PlanTask {
         self.go_by(&latest, serial_of(&self.target.release) + u64::from(!self.target.is_filling));
         // First, since working it out takes about as much memory as the share does.
         let coming = self.coming_slice();
-        let mut share = self.share(coming.as_ref().map(|it| &it.plan), released.as_ref());
+        let mut share = self.share(coming.as_ref().map(|it| &it.plan));
         let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
@@ -466,7 +466,7 @@ impl PlanTask {
         })
     }
 
-    fn share(&mut self, coming: Option<&SlicePlan>, released: Option<&SlicePlan>) -> Result<Share, String> {
+    fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
         let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
@@ -502,36 +502,7 @@ impl PlanTask {
         if *stream == Stream::Owners && !self.spec.has_plain_epochs() {
             share.kept = training_samples(&self.held, &self.spec);
         }
-        if let Some(slice) = coming.or(released) {
-            self.cut_round_to_fit(&mut share, slice);
-        }
         Ok(share)
-    }
-
-    /// A round can weigh several times the mean, as when many small sources each have a row in it. A `--disk` that holds
-    /// two mean rounds and the spare then takes what is read first, and reads fetch the rest.
-    fn cut_round_to_fit(&self, share: &mut Share, slice: &SlicePlan) {
-        let (spec, members) = (&self.spec, &self.target.members);
-        let slices = 2.0 / f64::from(spec.rounds()) + spec.spare;
-        let promised_bytes = (slices * spec.epoch_bytes() as f64 / f64::from(members.count())) as u64;
-        let is_as_promised =
-            |&disk: &u64| spec.rounds() > 1 && disk >= promised_bytes.max(spec.least_disk(members.count()));
-        let Some(disk) = self.disk.fixed_bytes().filter(is_as_promised) else { return };
-        let size = |&sample: &SampleId| spec.sizes.bounds(sample).1;
-        let mut bytes: u64 =
-            reshuffle_plan::validation_part(spec, members, &self.worker).iter().map(size).sum();
-        let mut round = Vec::from_iter(share.slice());
-        if bytes + round.iter().map(size).sum::<u64>() <= disk {
-            return;
-        }
-        round.sort_by_cached_key(|&sample| {
-            slice.positions.get(sample).min().map_or((true, 0), |it| (false, it))
-        });
-        let left_out = FxHashSet::from_iter(round.into_iter().skip_while(|sample| {
-            bytes += size(sample);
-            bytes <= disk
-        }));
-        share.holdings.retain(|it| it.record.sample().is_none_or(|sample| !left_out.contains(&sample)));
     }
 
     /// Those that the step to the next epoch has a use for.
