@@ -40,3 +40,6 @@ The second was then built as a prototype, and resumed at three points in 2,000 d
 But after a drop it repeated 2, 4 and 0 documents, and a merger of two, three and four in turn repeated 28, 15 and 20 with no drop. So it was left out.
 
 Saving the waiting items themselves would be exact, but puts the program's own objects, and dropped samples' bytes, into every state.
+
+**A regression,** from a lead by a tester of resumes: a stage that filters and also changes its items looks like a merger, so a resume after a drop raised where 0.3.0 was right.
+An item that is just its last sample, with at most one token on each side, now counts as that sample (`test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop`). A stage that rewrites more, or that calls `pack` itself, still raises.

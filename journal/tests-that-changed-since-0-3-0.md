@@ -53,3 +53,18 @@ A developer who had written none of these changes read each one to an existing t
 
 A later reader checked two more: the Trainer's test program waits for all ranks before it renames a checkpoint, and `test_no_file_comes_twice_and_no_dropped_one_returns` expects another refusal for a lone equal file in another place.
 The first is as strict. The second was looser, and now also checks that no other file counts as new.
+
+## Since 62a43490
+
+A second reader got through only some of these. Nobody but their authors has read T5's test, the simulation's judges of eviction and forgetting, or the tests that replaced thirteen of additions.
+
+| looser | how |
+|---|---|
+| `test_a_sender_falls_silent_and_says_what_it_waits_for` | Three requests for each range, in place of 200 in all. None may follow afterwards. |
+| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core, which is usual under load. |
+| `a_release_writes_neither_old_events_nor_unchanged_members` | Its figures lack the members' digest. A real release writes about 35 bytes more, which is over its limit. |
+| the simulation's judge of quorums | It accepts the new late quorum under etcd. |
+| the tests of the index's allowance | Their keys are in capitals, which are not packed. |
+| `test_new_job_writes_nothing_beside…` | It allows `manifest.reached-*`. |
+
+`slice` now reads the change files, so the check of promises hides those before it asks for slices from before any change.

@@ -76,6 +76,25 @@ def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_and_repeats_no_toke
         assert tokens_after(state, job, merger, pack)[:50] == owed[:50], merger
 
 
+def check_a_filter_that_changes(job, change):
+    def stage(pairs):
+        return ((change(item), mark) for item, mark in pairs if item[0] // 10 != order[0])
+
+    order, pack = read(job, "dataset", stop=1)[0], reshuffle.pack(5, 1)
+    state = state_after_a_batch(job, stage, pack)
+    drop(job, [order[1]])
+    assert tokens_after(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
+
+
+def test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop(up, tmp_path):
+    check_a_filter_that_changes(start(up, tmp_path), lambda item: [*item, SEPARATOR])
+
+
+@pytest.mark.xfail(strict=True, raises=reshuffle.PositionUnknown, reason="it looks like a merger")
+def test_a_stage_that_filters_and_shortens_resumes_after_a_drop(up, tmp_path):
+    check_a_filter_that_changes(start(up, tmp_path), lambda item: item[:8])
+
+
 def test_a_cut_that_a_drop_has_hidden_raises_with_advice_that_loses_no_token(up, tmp_path):
     order = read(job := start(up, tmp_path), "dataset", stop=1)[0]
     stages = partial(by_count, step=-1), reshuffle.pack(15, 1)

@@ -17,6 +17,14 @@ Spans = dict[int, range]
 
 
 def spans_in(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
+    if spans := _spans_of_all(tokens, ingredients):
+        return spans
+    # A stage has rejected the others, if the item is its last sample with at most a separator on each side.
+    last = _spans_of_all(tokens, ingredients[-1:])
+    return {drawn: it for drawn, it in last.items() if it.start <= 1 and it.stop >= len(tokens) - 1}
+
+
+def _spans_of_all(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
     spans, end, whole = {}, 0, tokens.tobytes()
     for drawn, forms in ingredients:
         found = (_find(it, whole, tokens.dtype, end) for it in forms)

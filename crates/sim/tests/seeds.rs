@@ -602,3 +602,9 @@ fn a_job_goes_on_though_one_folder_has_a_founding_that_was_cut_short() {
 fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
     assert_eq!(run(308_179_001_642).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_masters_crash_costs_no_more_than_promised() {
+    assert_eq!(run(500_181_000_425).err(), None);
+}
