@@ -1095,7 +1095,8 @@ def references(job):
     gots = [got for it in slices if (got := job.first_got.get(it)) and got["t"] < changed_at]
     for host in job.masters * bool(job.curator):  # Or `slice` would ask them for the changes.
         job.kill(host)
-    for path in list(job.root.glob("manifest.change-*")):  # Or it would read them here.
+    # Or it would read them here.
+    for path in [*job.root.glob("manifest.change-*"), *job.root.glob("manifest.made-*")]:
         path.rename(path.with_name(f"later.{path.name}"))
     for got in job.rng.sample(gots, min(40, len(gots))):
         reference(job, got, job.root / "reference")
