@@ -65,3 +65,5 @@ No fix has been tried for either.
 
 - **10179000111.** One folder of two has a founding that was never committed, and the other a later run's, which was. A blank master follows the first, and turns the second worker away. `status` says so, but no backup was put back, so the simulated operator does nothing.
 - **308179001642.** A removed worker refuses its ranks' request for the rest of an epoch. Once it is added back, it asks for that whole epoch, which they no longer do.
+
+A later sweep, at 4c822374 with the offset 181000000, gave two more, neither traced: in 13181005147 a worker seems to have forgotten a record, and in 500181000425 a master's crash costs too many bytes.

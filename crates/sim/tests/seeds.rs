@@ -608,3 +608,9 @@ fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
 fn a_masters_crash_costs_no_more_than_promised() {
     assert_eq!(run(500_181_000_425).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_forgets_no_record_though_its_disk_is_sound() {
+    assert_eq!(run(13_181_005_147).err(), None);
+}
