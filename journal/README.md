@@ -425,6 +425,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
 - [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
 - [A maintenance page ended a launch, and other small finds in stores](bug-a-maintenance-page-ended-a-launch.md)
+- [A manifest that was set aside forgot its drops](bug-a-manifest-that-was-set-aside-forgot-its-drops.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
 - [A master waited for ever for a store at a mistyped address](bug-a-mistyped-store-was-waited-for.md)

@@ -5,6 +5,7 @@ Leads of the testers of corpora, of public interfaces and of security.
 | how it showed | fix | test |
 |---|---|---|
 | A page with status 200 in place of an object passed for a server without ranges | Such a server gives the file itself. Anything of another length counts as an outage | `test_a_page_in_place_of_an_object_is_waited_out` |
+| A tester of launches had that page answer the HEAD for a change file too, so the lengths agreed | From a bucket, HTML with no ETag counts as an outage | `test_a_page_in_place_of_a_manifests_headers_is_waited_out` |
 | A 301 with no address from Google's token service ended the program by a panic in Google's library | It is a failed login. The library's line is still printed | `test_a_redirect_to_nowhere_from_googles_token_service_is_refused` |
 | An empty `ETCDCTL_PASSWORD` failed the login | It counts as unset | `test_etcd_with_a_password` |
 | So did an empty `GOOGLE_APPLICATION_CREDENTIALS` | It is unset at the start, also for `run`'s command | `test_an_empty_variable_names_no_account` |

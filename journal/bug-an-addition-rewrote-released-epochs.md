@@ -12,6 +12,8 @@ With `--manifest`, an addition is refused until a trainer has had a slice. Refus
 
 Machines that never saw the later epochs learn of them from `MANIFEST.reached-ID`. A thread of the master raises its number after each release, and `corpus add` passes it on. It is replaced, since a file for each epoch could not be found without a listing. A job that is begun again with the same name, manifest and settings counts as rolled back.
 
+A tester of additions found that this holds even with `--new-job`, so that an addition came 20 epochs late. Resetting the number there is no fix. These two launches have the same line, blank disks, the same files beside the manifest, and trainers that ask for epoch 0: a new start, and a requeue that goes back to the job's first checkpoint from a script that always has `--new-job`. docs/run.md promises that the second resumes the job, so its later checkpoints must stay valid. Late samples are the smaller harm, `from_epoch` shows them, and another `--job` avoids them.
+
 Still open: epochs that their machines could not note, because the store refused or was down until they ended, or because they ended within a moment of the release. New machines then read just what they would if those epochs had never been. Only holding each release for the write would close that, but a job may have a manifest that it cannot write beside, and no outage of that store may stop an epoch.
 
 **Test.** `test_an_addition_after_a_rollback_changes_no_epoch_that_was_released` in `tests/test_corpus_changes.py`, and `test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come` in `tests/test_confirmed_changes.py`. Two tests had used these bugs to get a mismatch, and now add on machines with no `--manifest`.

@@ -24,9 +24,11 @@ Bytes count as dropped only if the job trains on them under no other key, so one
 - a file with a new sample, unless it has all samples of one of the job's shards, or the name of one with which it shares any;
 - a file of one sample whose bytes the job has under two keys or more, unless just one of those has its name, as in a copied folder of labels.
 
-Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let old rows come twice that were shuffled among new ones, and a renamed copy of a label. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
+Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let a few old rows among new ones come twice, and a renamed copy of a label. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
 
 A tester of those exceptions showed that they let in held-out rows, and a grown shard of one row. Both now ask (`test_a_new_row_does_not_excuse_what_is_no_chance`).
+
+A corpus that was shuffled together with new rows and written anew passed too, all of it. It now asks if the files between them have a whole shard of the job's, or if over a hundredth of a file's rows, and eight in all, are ones that the job has just once: the same line as for a card's configurations (`test_old_rows_that_were_shuffled_among_new_ones_are_asked_about`). Below it, a copied row and a row that is equal by chance are the same bytes in the same files.
 
 **Options that lost.**
 

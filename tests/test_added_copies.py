@@ -247,9 +247,19 @@ def test_a_subfolder_does_not_become_a_copy_of_its_source_by_a_drop(up, folder):
     assert samples(job, 0) == [b"2", b"pick", b"pick"]
 
 
+@pytest.mark.parametrize(("count", "taken"), [(4, 4), (20, 8)], ids=["a whole shard", "a part of one"])
+def test_old_rows_that_were_shuffled_among_new_ones_are_asked_about(up, folder, count, taken):
+    write(folder, {"x.jsonl": rows(range(count))})
+    job = up(1, "--readers", 1, "--source", f"a={folder}")
+    write(folder, {"p.jsonl": rows([*range(0, taken, 2), 28]), "q.jsonl": rows([*range(1, taken, 2), 29])})
+    assert PARTLY_EQUAL in refused(job, f"a={folder}")
+    change(job, "add", f"a={folder}", "--as-new", "[pq].jsonl")
+    assert ids(job, 0) == sorted([*range(count), *range(taken), 28, 29])
+
+
 def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder):
     write(folder, {"x.jsonl": rows(range(4))})
     job = up(1, "--readers", 1, "--source", f"a={folder}")
-    write(folder, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 3, 9])})
+    write(folder, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 9])})
     command("corpus", job.run, "add", f"a={folder}")
     assert ids(job, 0)[:4] == [0, 1, 2, 3]

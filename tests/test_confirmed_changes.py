@@ -331,6 +331,28 @@ def test_the_last_change_file_is_missed_and_a_running_job_puts_it_back(
             assert keys_in(job, 0).isdisjoint({GONE, GONE_TOO})
 
 
+def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned):
+    write_corpus(tmp_path / "news", 8)
+    (tmp_path / "more").mkdir()
+    (tmp_path / "more/late").write_text("late")
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+        job.command("corpus", "add", f"news={tmp_path}/news", "--as-new", "*", "--exclude", GONE)
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    output_of("index", tmp_path / "corpus", "--manifest", pinned[-1])
+    (aside,) = tmp_path.glob("kept/job." + 16 * "[0-9a-f]")
+    with up_in(tmp_path, "second", *pinned[:-1], aside) as job:
+        keys = keys_in(job, 1)
+        assert (len(keys), GONE in keys) == (107, False)
+        assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+        job.command("corpus", "add", f"more={tmp_path}/more")
+    with up_in(tmp_path, "third", *pinned[:-1], aside) as job:
+        assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
+    with up_in(tmp_path, "other", *pinned) as job:
+        assert len(keys_in(job, 0)) == 102
+
+
 def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
     link = tmp_path / "latest"
     link.symlink_to("kept/job")

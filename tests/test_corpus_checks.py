@@ -188,18 +188,37 @@ def test_a_shard_is_held_to_the_count_that_img2dataset_has_written(folder):
     assert indexed(folder, "--exclude", "*_stats.json")[0] == 1
 
 
-@pytest.mark.parametrize(("name", "form"), [("sha256", "{}  0.tar\n"), ("md5", "MD5 (0.tar) = {}\r\n")])
-def test_a_shard_is_held_to_the_checksum_beside_it(folder, name, form):
+@pytest.mark.parametrize(
+    ("file", "name", "form"),
+    [
+        ("0.tar.sha256", "sha256", "{}  0.tar\n"),
+        ("0.tar.md5", "md5", "MD5 (0.tar) = {}\r\n"),
+        ("0.tar.sha1", "sha1", "{}"),
+        ("SHA256SUMS", "sha256", f"{'0' * 64}  10.tar\n{{}} *./0.tar\n{'1' * 64}  other/0.tar\n"),
+        ("md5sum.txt", "md5", "\ufeff{}  0.tar\r\n"),
+        ("checksums.sha512", "sha512", "SHA2-512(0.tar)= {}\n"),
+    ],
+    ids=["GNU", "BSD", "bare", "list", "Windows", "OpenSSL"],
+)
+def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
     def line(shard):
         return form.format(hashlib.new(name, shard).hexdigest().upper()).encode()
 
-    write(folder, {"0.tar": TAR, f"0.tar.{name}": line(TAR)})
-    assert indexed(folder)[0] == 1
-    write(folder, {f"0.tar.{name}": line(TAR + b"what the download lacks")})
-    for _ in range(2):
-        assert_refused(["index", folder], "0.tar does not have the checksum")
-    assert indexed(folder, "--train-on", "0.tar")[0] == 1
-    assert indexed(folder, "--exclude", f"*.{name}")[0] == 1
+    write(folder, {"0.tar": TAR, file: line(TAR)})
+    assert indexed(folder, "--exclude", file)[0] == 1
+    write(folder, {file: line(TAR + b"what the download lacks")})
+    for flags in [], [], ["--exclude", file]:
+        assert_refused(["index", folder, *flags], "0.tar does not have the checksum")
+    assert indexed(folder, "--exclude", file, "--train-on", "0.tar")[0] == 1
+
+
+def test_a_cached_manifest_does_not_hide_checksums_that_came_later(folder, tmp_path):
+    write(folder, {"0.tar": TAR})
+    indexed(folder)
+    write(folder, {"0.tar.md5": b"0" * 32})
+    assert_refused(["plan", "--corpus", folder, "--workers", 1], "0.tar does not have the checksum")
+    assert_refused(["run", "--corpus", folder, "--dir", tmp_path / "run", "--", "true"], "the checksum")
+    assert_refused(["index", folder], "0.tar does not have the checksum")
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):

@@ -170,6 +170,28 @@ def test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_e
     )
 
 
+def test_another_corpus_whose_shards_have_the_same_names_and_sizes_is_left_alone(tmp_path, folder, *flags):
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "x.jsonl").write_text(
+            "".join(f'{{"id": 0, "text": "{name}{it}."}}\n' for it in range(9))
+        )
+    (tmp_path / "keys").write_text("x.jsonl#3")
+    command("index", tmp_path / "b", *flags)
+    with Cluster(tmp_path / "a", tmp_path / "run", 2, "--readers", "2") as job:
+        read(job, 0)
+        change(job, "drop", "--keys", tmp_path / "keys")
+        assert len(read(job, 1)) == len(read(job, 2)) == 8
+        staged = b"".join(it.read_bytes() for it in tmp_path.rglob("*.samples"))
+        assert [it in staged for it in (b'"a2."', b'"a3."', b'"b3."')] == [True, False, True]
+
+
+def test_such_a_corpus_is_left_alone_though_it_has_other_columns(tmp_path, folder):
+    test_another_corpus_whose_shards_have_the_same_names_and_sizes_is_left_alone(
+        tmp_path, folder, "--columns", "text"
+    )
+
+
 def test_a_copy_with_other_columns_is_erased(tmp_path, folder):
     drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder)
 

@@ -207,3 +207,25 @@ def test_a_page_in_place_of_an_object_is_waited_out(monkeypatch, folder, pages):
         for url in (f"{server.url}/a.jsonl", "s3://bucket"):
             unsent = [(200, b"<html><body>We will be back soon</body></html>", {})] * pages
             assert (indexed(url)[0], unsent) == (1, [])
+
+
+def test_a_page_in_place_of_a_manifests_headers_is_waited_out(monkeypatch, folder, tmp_path):
+    def maintenance(request):
+        return unsent.pop() if unsent and request.path.endswith("/pinned") else None
+
+    write(folder, {"a.jsonl": LINE})
+    run_reshuffle("index", folder, "--manifest", tmp_path / "pinned")
+    unsent = [(200, b"<html><body>We will be back soon</body></html>", {"Content-Type": "text/html"})] * 4
+    with bucket(monkeypatch, {"pinned": (tmp_path / "pinned").read_bytes()}, interfere=maintenance):
+        done = run_reshuffle(
+            "run",
+            "--corpus",
+            folder,
+            "--dir",
+            tmp_path / "run",
+            "--manifest",
+            "s3://bucket/pinned",
+            "--",
+            "true",
+        )
+    assert (done.returncode, unsent) == (0, []), done.stderr

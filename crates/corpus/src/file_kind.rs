@@ -146,7 +146,7 @@ pub enum Sidecar {
     /// Of Speech Commands.
     HeldOutList,
     TokenIndex,
-    /// Of one plain tar shard. A compressed one has its own inside.
+    /// Of one plain tar shard, or of a folder of them. A compressed one has its own inside.
     Checksum,
     ParquetSummary,
     SparkLog,
@@ -192,9 +192,7 @@ impl Sidecar {
             (_, b"validation_list.txt" | b"testing_list.txt") => Some((Self::HeldOutList, folder)),
             (_, b"_metadata") => Some((Self::ParquetSummary, folder)),
             (_, b".zarray" | b"zarr.json") => Some((Self::ZarrArray, folder)),
-            _ if name.ends_with(b".tar.sha256") || name.ends_with(b".tar.md5") => {
-                Some((Self::Checksum, folder))
-            }
+            _ if hash_of_checksums(name).is_some() => Some((Self::Checksum, folder)),
             _ if name.starts_with(b"_started_") || name.starts_with(b"_committed_") => {
                 Some((Self::CommitMark, folder))
             }
@@ -232,6 +230,16 @@ impl Sidecar {
             _ => None,
         }
     }
+}
+
+/// The hash of a file that is named as `0.tar.md5`, `SHA256SUMS`, `md5sum.txt` or `checksums.sha1` is.
+pub fn hash_of_checksums(name: &[u8]) -> Option<String> {
+    static NAME: LazyLock<Regex> = LazyLock::new(|| {
+        let hash = "(md5|sha1|sha256|sha512)";
+        Regex::new(&format!(r"(?i-u)(?:^{hash}sums?(?:\.txt)?|(?:\.tar|^checksums?)\.{hash})$")).unwrap()
+    });
+    let (_, [hash]) = NAME.is_match(name).then(|| NAME.captures(name))??.extract();
+    Some(String::from_utf8_lossy(hash).to_lowercase())
 }
 
 /// Hadoop and EMR write such an object for each folder, and a copy of the bucket has it as a file.

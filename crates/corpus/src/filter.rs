@@ -96,7 +96,7 @@ impl Filter {
     }
 
     /// Whether a listing leaves the path out. A record that says which files count is left out only by its own
-    /// name: `'*.json'` is not meant to bring back the rows that a table has deleted.
+    /// name: `'*.json'` is not meant to bring back the rows that a table has deleted. Checksums are never left out.
     pub fn hides(&self, path: &[u8]) -> bool {
         if self.is_a_search {
             self.matches(path);
@@ -104,9 +104,11 @@ impl Filter {
         }
         let is_named = |record: Sidecar| {
             let name = record.name().map_or(file_name(path), str::as_bytes);
-            self.patterns
-                .iter()
-                .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
+            record != Sidecar::Checksum
+                && self
+                    .patterns
+                    .iter()
+                    .any(|it| it.name().as_bytes() == name && it.globs.is_match(OsStr::from_bytes(path)))
         };
         if let Some(stem) = path.strip_suffix(STATS_ENDING.as_bytes()) {
             // Like a list, it outlasts a glob for all JSON, but not one that is meant for it or for its folder.

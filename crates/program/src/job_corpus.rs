@@ -82,12 +82,12 @@ impl JobManifests {
 
     /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.
     pub fn keep_beside(&self, first: &ManifestPlace, more: Option<&Manifest>) -> Result<()> {
-        let first = first.through_links().pop().expect("a manifest has a place");
+        let home = first.through_links().pop().expect("a manifest has a place");
         for added in self.added.iter().map(|it| &it.manifest).chain(more) {
-            let place = first.beside(&suffix(added.digest()));
+            let place = home.beside(&suffix(added.digest()));
             if place.open_existing().is_err() {
                 ensure!(
-                    self.is_at(&first),
+                    self.is_at(first),
                     "this machine does not have the job's manifest at {first}; use one that does"
                 );
                 place

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, open_input};
 use reshuffle_wire::status::CorpusPaths;
 
@@ -142,11 +142,15 @@ impl ManifestPlace {
         Ok(endings.map(|endings| endings.iter().filter_map(number).collect()))
     }
 
-    /// This place, and each one that a link leads on to. The last is no link.
+    /// This place, and each one that a link leads on to. A manifest that was set aside leads on to where it lay, since
+    /// its job's files have stayed there.
     pub fn through_links(&self) -> Vec<Self> {
         const MOST_LINKS: usize = 40;
         let target = |place: &Self| match place {
-            Self::Path(path) => Some(Self::Path(path.parent()?.join(path.read_link().ok()?))),
+            Self::Path(path) => match path.read_link() {
+                Ok(target) => Some(Self::Path(path.parent()?.join(target))),
+                Err(_) => set_aside_from(path).map(Self::Path),
+            },
             Self::Url(_) => None,
         };
         iter::successors(Some(self.clone()), target).take(MOST_LINKS).collect()

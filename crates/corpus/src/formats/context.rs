@@ -36,6 +36,15 @@ impl Context<'_> {
             said => twox_hash::XxHash3_64::oneshot(&seal(&said, 0)),
         }
     }
+
+    /// A hash of all that a staged sample's bytes depend on, besides its file.
+    pub fn reading(self, path: &[u8]) -> u64 {
+        let flags = (self.selection.within_a_file(), self.encoding);
+        twox_hash::XxHash3_64::oneshot(&seal(
+            &(flags, self.partitioning.values(path), self.conversions.get(path)),
+            0,
+        ))
+    }
 }
 
 /// What dividing a file finds, besides its samples.

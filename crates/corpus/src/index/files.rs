@@ -131,7 +131,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Some(Origin::Files(it)) if it.fingerprint == fingerprint && it.selection == *selection => Some(it),
         _ => None,
     };
-    if !has_begun && checked.is_none() {
+    // Also for a job that has begun, since a new one would take its manifest for checked.
+    if checked.is_none() {
         findings.doubt = vetting.find_wrong_checksum()?.or(findings.doubt);
         options.raise(findings.doubt.as_ref())?;
     }

@@ -32,7 +32,7 @@ use crate::{
 
 /// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
 /// before it begins on a cached manifest. No file need be hashed again for that.
-const CHECKS: u32 = 0x7665_7402;
+const CHECKS: u32 = 0x7665_7403;
 const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
 
 fn with_checks(fingerprint: u128) -> u128 {

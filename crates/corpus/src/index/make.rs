@@ -147,6 +147,14 @@ impl Manifest {
     }
 }
 
+/// Where the manifest at this path lay, if it has been set aside from there.
+pub fn set_aside_from(path: &Path) -> Option<PathBuf> {
+    let former = path.extension().filter(|it| it.len() == 16).map(|_| path.with_extension(""))?;
+    // It may have been taken back meanwhile.
+    let manifest = Manifest::open(path).or_else(|_| Manifest::open(&former)).ok()?;
+    (set_aside_path(&former, manifest.digest()) == path).then_some(former)
+}
+
 fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {
     beside(manifest_path, &format!(".{:.16}", blake3::Hash::from(digest).to_hex()))
 }

@@ -22,7 +22,7 @@ mod vetting;
 
 pub use addition::{Adding, NewFiles, globs_for_own_files};
 pub use given::{Strays, check_files};
-pub use make::{index, remake, take_back};
+pub use make::{index, remake, set_aside_from, take_back};
 pub use options::IndexOptions;
 pub use overlap::{JobSource, Verdicts};
 pub use recover::index_the_oldest;

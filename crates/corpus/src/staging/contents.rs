@@ -1,6 +1,7 @@
 //! The list beside each staged copy of which samples it holds, so that any job can erase one without the copy's manifest.
 //!
-//! It is named `COPY.FILE.contents`, and has each sample's stem, unless that is a row, and its size.
+//! It is named `COPY.FILE.contents`, and has a [`Reading`], and then each sample's stem, unless that is a row, its size,
+//! and the start of its hash.
 //! That of a mirror is empty, since its samples lie where they do in the file.
 
 use std::{
@@ -9,15 +10,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    formats::Extent,
+    formats::{Context, Extent},
     key::SampleName,
     source::{File, Stamp},
 };
 
 pub const EXTENSION: &str = "contents";
 
-/// Stays the same when the file is touched, or its corpus is copied. To mistake another file for it costs only time.
+/// Stays the same when the file is touched, or its corpus is copied.
 pub fn id_of(file: &File) -> u128 {
     File { path: file.path.clone(), stamp: Stamp::of_any_version(file.stamp.bytes) }.fingerprint()
 }
@@ -32,22 +35,46 @@ pub fn subjects(path: &Path) -> Option<(PathBuf, u128)> {
     Some((rest.with_extension(""), u128::from_str_radix(rest.extension()?.to_str()?, 16).ok()?))
 }
 
-pub fn add(list: &mut Vec<u8>, sample: &Extent) {
-    let stem = if let SampleName::Stem(stem) = &sample.name { Some(stem) } else { None };
-    *list =
-        postcard::to_extend(&(stem, sample.size), std::mem::take(list)).expect("these types always encode");
+/// Copies of one file that have the same reading have the same bytes for each sample.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Reading(u64);
+
+impl Reading {
+    pub fn of(file: &File, context: Context, compressor: &str) -> Self {
+        Self(twox_hash::XxHash3_64::oneshot_with_seed(context.reading(&file.path), compressor.as_bytes()))
+    }
+
+    pub fn begin_a_list(self) -> Vec<u8> {
+        postcard::to_extend(&self, Vec::new()).expect("these types always encode")
+    }
 }
 
-/// Where the samples with these names lie in the copy.
-pub fn find(path: &Path, is_sought: impl Fn(&SampleName) -> bool) -> std::io::Result<Vec<Range<u64>>> {
+pub type Mark = [u8; 4];
+
+pub fn mark_of(hash: &[u8; 32]) -> Mark {
+    *hash.first_chunk().expect("a hash is longer")
+}
+
+pub fn add(list: &mut Vec<u8>, sample: &Extent) {
+    let stem = if let SampleName::Stem(stem) = &sample.name { Some(stem) } else { None };
+    *list = postcard::to_extend(&(stem, sample.size, mark_of(&sample.hash)), std::mem::take(list))
+        .expect("these types always encode");
+}
+
+/// Where these samples lie in the copy.
+pub fn find(
+    path: &Path,
+    is_sought: impl Fn(&SampleName, Reading, Mark) -> bool,
+) -> std::io::Result<Vec<Range<u64>>> {
     let list = fs::read(path)?;
-    let (mut rest, mut rows, mut end) = (&list[..], 0.., 0u64);
+    let Ok((theirs, mut rest)) = postcard::take_from_bytes::<Reading>(&list) else { return Ok(Vec::new()) };
+    let (mut rows, mut end) = (0.., 0u64);
     let samples = iter::from_fn(|| {
-        let (stem, size): (Option<&[u8]>, u64);
-        ((stem, size), rest) = postcard::take_from_bytes(rest).ok()?;
+        let (stem, size, mark): (Option<&[u8]>, u64, Mark);
+        ((stem, size, mark), rest) = postcard::take_from_bytes(rest).ok()?;
         let range = end..end.checked_add(size)?;
         end = range.end;
-        Some((stem.map_or(SampleName::Row(rows.next()?), |it| SampleName::Stem(it.into())), range))
+        Some((stem.map_or(SampleName::Row(rows.next()?), |it| SampleName::Stem(it.into())), mark, range))
     });
-    Ok(samples.filter(|(name, _)| is_sought(name)).map(|(_, range)| range).collect())
+    Ok(samples.filter(|(name, mark, _)| is_sought(name, theirs, *mark)).map(|(.., range)| range).collect())
 }

@@ -17,10 +17,11 @@ use rustix::fs::{Advice, fadvise};
 
 use super::{
     StagingFolder,
+    contents::Reading,
     folder::{entries, is_unfinished},
     other_copies::OtherCopies,
 };
-use crate::{CorpusError, Manifest, locate, manifest::Origin, source::File};
+use crate::{CorpusError, Manifest, formats::Partitioning, locate, manifest::Origin, source::File};
 
 /// Whoever keeps samples erased in a folder has a shared lock on this file there.
 const KEPT_ERASED: &str = "erased";
@@ -34,6 +35,8 @@ pub struct Erasure {
     /// By the name of the copy, which is the same in every folder.
     ranges: FxHashMap<OsString, Vec<Range<u64>>>,
     other_copies: OtherCopies,
+    /// Each takes a pass over its manifest's paths.
+    partitionings: FxHashMap<[u8; 32], Partitioning>,
     clean_folders: FxHashMap<PathBuf, SystemTime>,
     clean_copies: FxHashMap<PathBuf, Version>,
     locks: FxHashMap<PathBuf, fs::File>,
@@ -64,9 +67,12 @@ impl Erasure {
         let end = place.offset + entry.size;
         let name = match files.staged_file(&file.path) {
             Some(staged) => {
+                let partitioning =
+                    self.partitionings.entry(manifest.digest()).or_insert_with(|| files.partitioning());
+                let reading = Reading::of(&file, files.context(partitioning), &files.compressor);
                 self.other_copies.add(
                     &staged.file,
-                    Some(staged.copy),
+                    Some((staged.copy, reading)),
                     &entry.key,
                     entry.hash,
                     place.offset..end,

@@ -9,10 +9,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
-    StagingFolder, contents,
+    StagingFolder,
+    contents::{self, Mark, Reading, mark_of},
     erasure::{Version, version_of},
     folder::{MIRROR_EXTENSION, entries},
 };
@@ -33,9 +34,18 @@ struct Dropped {
     path: Vec<u8>,
     /// Absent if the file is read in place.
     own_copy: Option<StagedCopy>,
-    keys: FxHashSet<Vec<u8>>,
+    /// Several sources may have a file of one path and size.
+    keys: FxHashMap<Vec<u8>, Vec<(Reading, Mark)>>,
     /// In the file itself, each with its sample's hash. A file that is staged has one with none, for all of it.
     ranges: Vec<(Range<u64>, Option<[u8; 32]>)>,
+}
+
+impl Dropped {
+    /// Other corpora may well have shards of the same names and sizes. But under another reading the key must do, and
+    /// a mistake costs only time.
+    fn has(&self, key: &[u8], reading: Reading, mark: Mark) -> bool {
+        self.keys.get(key).is_some_and(|own| own.iter().any(|own| own.0 != reading || own.1 == mark))
+    }
 }
 
 /// The name of a copy, and a sample's range in it.
@@ -46,19 +56,19 @@ impl OtherCopies {
     pub fn add(
         &mut self,
         file: &File,
-        own_copy: Option<StagedCopy>,
+        staged: Option<(StagedCopy, Reading)>,
         key: &[u8],
         hash: [u8; 32],
         range: Range<u64>,
     ) {
         let dropped = self.dropped.entry(contents::id_of(file)).or_insert_with(|| Dropped {
             path: file.path.clone(),
-            own_copy,
-            keys: FxHashSet::default(),
-            ranges: Vec::from_iter(own_copy.map(|_| (0..file.stamp.bytes, None))),
+            own_copy: staged.map(|it| it.0),
+            keys: FxHashMap::default(),
+            ranges: Vec::from_iter(staged.map(|_| (0..file.stamp.bytes, None))),
         });
-        if own_copy.is_some() {
-            _ = dropped.keys.insert(key.into())
+        if let Some((_, reading)) = staged {
+            dropped.keys.entry(key.into()).or_default().push((reading, mark_of(&hash)))
         } else {
             dropped.ranges.push((range, Some(hash)))
         }
@@ -77,13 +87,12 @@ impl OtherCopies {
         let ranges = if is_own || self.searched.get(list) == Some(&version) {
             Vec::new()
         } else if copy.extension().is_some_and(|it| it == MIRROR_EXTENSION) {
-            // Other corpora may well have shards of the same names and sizes.
             let held = dropped.ranges.iter().inspect(|_| on_progress()).filter(|(range, hash)| {
                 hash.is_none_or(|hash| hash_at(&copy, range).map_or(true, |found| found == hash))
             });
             held.map(|(range, _)| range.clone()).collect()
         } else {
-            contents::find(list, |it| dropped.keys.contains(&it.key(&dropped.path)))?
+            contents::find(list, |name, reading, mark| dropped.has(&name.key(&dropped.path), reading, mark))?
         };
         self.searched.insert(list.into(), version);
         Ok(ranges.into_iter().map(|range| (name.into(), range)).collect())
@@ -109,9 +118,13 @@ impl OtherCopies {
         let Origin::Files(files) = manifest.origin() else {
             return manifest.parts().iter().flat_map(|it| self.search(&it.manifest, on_progress)).collect();
         };
+        let partitioning = files.partitioning();
         let affected = FxHashMap::from_iter(files.staged.iter().filter_map(|StagedFile { file, copy }| {
             let dropped = self.dropped.get(&contents::id_of(file)).filter(|it| it.own_copy != Some(*copy))?;
-            Some((&file.path[..], (copy, &dropped.keys)))
+            Some((
+                &file.path[..],
+                (copy, dropped, Reading::of(file, files.context(&partitioning), &files.compressor)),
+            ))
         }));
         if affected.is_empty() {
             return Vec::new();
@@ -120,8 +133,9 @@ impl OtherCopies {
         // What is damaged in another job's manifest is that job's to report.
         let samples = scan(manifest).inspect(|_| on_progress()).flatten().flatten();
         let places = samples.filter_map(|(file, sample)| {
-            let (copy, keys) = affected.get(&file.path[..])?;
-            keys.contains(&sample.name.key(&file.path)[..])
+            let &(copy, dropped, reading) = affected.get(&file.path[..])?;
+            dropped
+                .has(&sample.name.key(&file.path), reading, mark_of(&sample.hash))
                 .then(|| (anywhere.path_of(copy).into(), sample.offset..sample.offset + sample.size))
         });
         places.collect()

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rayon::prelude::*;
-use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, may_be_compressed};
+use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, compressor, may_be_compressed};
 use reshuffle_folder::create_anew;
 
 use super::{contents, folder::LockedFolder};
@@ -44,7 +44,7 @@ pub fn stage_file(
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let mut write_and_rename = || {
         let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
-        let mut list = Vec::new();
+        let mut list = contents::Reading::of(input.file, context, &compressor()).begin_a_list();
         let on_sample = &mut |sample| {
             contents::add(&mut list, &sample);
             on_sample(sample)

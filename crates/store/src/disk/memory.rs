@@ -31,6 +31,7 @@ struct State {
     reads_fail: bool,
     writes_fail: bool,
     writes_fail_from: Option<u64>,
+    holes_from: Option<u64>,
     syncs_fail: bool,
     /// Writes and syncs left before all of them fail.
     fuse: Option<u64>,
@@ -214,6 +215,11 @@ impl MemoryDisk {
         self.state().writes_fail_from = offset;
     }
 
+    /// While set, whole sectors of zeros past this offset of the data file are holes, and there is no room to fill them.
+    pub fn have_holes_from(&self, offset: Option<u64>) {
+        self.state().holes_from = offset;
+    }
+
     /// While set, each sync that has work to do fails and loses some of it for good.
     pub fn fail_syncs(&self, fail: bool) {
         self.state().syncs_fail = fail;
@@ -284,6 +290,12 @@ impl Disk for MemoryDisk {
         state.burn_fuse()?;
         if state.writes_fail_from.is_some_and(|first| offset >= first) {
             return Err(io::Error::other("simulated write failure"));
+        }
+        if file == File::Data && state.holes_from.is_some_and(|first| offset >= first) {
+            let old = state.files[file as usize].visible.get(offset as usize..).unwrap_or_default();
+            if old[..bytes.len().min(old.len())].chunks(512).any(|sector| sector == [0; 512]) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
         }
         let (offset, len) = (offset as usize, state.files[file as usize].visible.len());
         let outcome = state.may_write(offset.saturating_add(bytes.len()).saturating_sub(len));

@@ -13,6 +13,8 @@ use crate::{
 
 /// The data file never takes this last room, since a sample is no use without its record.
 const FOR_RECORDS_BYTES: u64 = 32 << 10;
+/// No file system makes a smaller hole.
+const SECTOR_BYTES: u64 = 512;
 
 /// Lengthens the data file, as far as the file system allows.
 #[derive(Debug)]
@@ -159,14 +161,31 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-/// If the disk is full, the cut is still due: it may be what brings room.
 fn zero_from(disk: &dyn Disk, offset: u64) -> io::Result<()> {
     let bytes = disk.len(File::Data)?.saturating_sub(offset);
     match index_file::zero(disk, File::Data, [(offset, bytes)].into_iter()) {
-        Ok(()) if bytes > 0 => disk.sync(File::Data),
-        Err(error) if !is_full(&error) => Err(error),
-        _ => Ok(()),
+        Err(error) if is_full(&error) => zero_what_is_written(disk, offset..offset + bytes)?,
+        outcome => outcome?,
     }
+    if bytes > 0 { disk.sync(File::Data) } else { Ok(()) }
+}
+
+/// Fills no hole, and so needs no room. A disk that lacks room even for this copies on write, so that no write could
+/// reach the old bytes. The cut is then still due: it may be what brings room.
+fn zero_what_is_written(disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
+    let mut sector = [0; SECTOR_BYTES as usize];
+    for number in range.start / SECTOR_BYTES..range.end.div_ceil(SECTOR_BYTES) {
+        let start = range.start.max(number * SECTOR_BYTES);
+        let sector = &mut sector[..(range.end.min((number + 1) * SECTOR_BYTES) - start) as usize];
+        if disk.read_at(File::Data, start, sector).is_err() || sector.iter().any(|&byte| byte != 0) {
+            sector.fill(0);
+            match disk.write_at(File::Data, start, sector) {
+                Err(error) if is_full(&error) => break,
+                outcome => outcome?,
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns false if the bytes cannot be read.

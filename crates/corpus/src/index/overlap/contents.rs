@@ -30,12 +30,12 @@ pub struct Shared {
     pub suspected: u64,
     /// Those of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
-    /// Whether it has all samples of one of the job's shards, or any that the job holds out.
+    /// Whether it has all samples of one of the job's shards, alone or with other files, or any that the job holds out.
     pub is_no_chance: bool,
     /// How many of those samples the job has in files of this name.
     pub in_namesakes: u64,
-    /// Whether the job has any of those bytes under just one key.
-    pub has_unique: bool,
+    /// How many of them have bytes that the job has under just one key.
+    pub unique: u64,
 }
 
 /// What the job does with some bytes. The last that applies counts.
@@ -112,7 +112,7 @@ pub fn shared<'a>(
         it.suspected = it.suspected.max(more.suspected);
         it.is_no_chance |= more.is_no_chance;
         it.in_namesakes = it.in_namesakes.max(more.in_namesakes);
-        it.has_unique |= more.has_unique;
+        it.unique = it.unique.max(more.unique);
     }
     Ok(most)
 }
@@ -129,8 +129,9 @@ fn count<'a>(
     let turns = files.values().map(|it| it.samples.count).sum::<u64>().div_ceil(SAMPLES_AT_ONCE);
     let mut by_name = FxHashMap::<_, Vec<u32>>::default();
     numbers.iter().for_each(|(path, &file)| by_name.entry(name_of(path)).or_default().push(file));
-    // For each shard of the job's, the offered files that have had all of its samples so far.
-    let mut holders = FxHashMap::<*const IndexedFile, Vec<u32>>::default();
+    // For each shard of the job's, the offered files that have had all of its samples so far. `None` once one of them
+    // is in no file.
+    let mut holders = FxHashMap::<*const IndexedFile, Option<Vec<u32>>>::default();
     for turn in 0..turns {
         // The first of each mark says what the job does with it, and whether it has it again.
         let mut table = Vec::<(Mark, u32, Option<Use>, bool)>::new();
@@ -147,10 +148,13 @@ fn count<'a>(
             let alike = &mut table[first..end];
             let has_it = |file: &u32| alike.binary_search_by_key(file, |it| it.1).is_ok();
             if own.samples.count > 1 || own.copy.is_some() {
-                let all = || alike.chunk_by(|a, b| a.1 == b.1).map(|it| it[0].1).collect();
+                let all = || Some(alike.chunk_by(|a, b| a.1 == b.1).map(|it| it[0].1).collect());
                 let left = holders.entry(own).or_insert_with(all);
-                left.retain(has_it);
-                left.shrink_to_fit();
+                left.take_if(|_| alike.is_empty());
+                if let Some(left) = left {
+                    left.retain(has_it);
+                    left.shrink_to_fit();
+                }
             }
             if let Some(&(_, file, earlier, _)) = alike.first() {
                 let namesakes = by_name.get(name_of(&own.file.path)).into_iter().flatten().copied();
@@ -165,11 +169,14 @@ fn count<'a>(
                 shared.suspected += 1;
                 shared.dropped += u64::from(usage == Use::Dropped);
                 shared.is_no_chance |= usage == Use::HeldOut;
-                shared.has_unique |= !is_repeated;
+                shared.unique += u64::from(!is_repeated);
             }
         }
     }
-    holders.into_values().flatten().for_each(|it| counts[it as usize].1.is_no_chance = true);
+    if holders.values().flatten().any(Vec::is_empty) {
+        counts.iter_mut().for_each(|(_, it)| it.is_no_chance |= it.unique > 0);
+    }
+    holders.into_values().flatten().flatten().for_each(|it| counts[it as usize].1.is_no_chance = true);
     counts.retain(|it| it.1.suspected > 0);
     Ok(counts)
 }

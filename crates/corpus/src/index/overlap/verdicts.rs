@@ -8,6 +8,10 @@ use crate::{CorpusError, filter::Filter, hashing::ByPath, key::printable, source
 const NEW: &str = "--as-new";
 const COPY: &str = "--as-copy";
 const NAMES_SHOWN: usize = 5;
+/// Of the rows that the job has just once, fewer than these in a whole addition may be chance.
+const FEWEST_OLD_ROWS: u64 = 8;
+/// So may one in so many of a file's rows.
+const ROWS_A_CHANCE: u64 = 100;
 
 /// They hold for one addition, and no later one inherits them.
 #[derive(Clone, Debug, Default)]
@@ -82,8 +86,10 @@ impl Verdicts {
     ) -> Result<Ruling, CorpusError> {
         let (new, copies) = (Flag::new(NEW, &self.new)?, Flag::new(COPY, &self.copies)?);
         let mut ruling = Ruling::default();
+        let partly_equal = shared.iter().filter(|(path, it)| it.samples < files[**path].samples.count);
+        let all_unique: u64 = partly_equal.map(|(_, it)| it.unique).sum();
         for (path, file) in files {
-            let Shared { samples, suspected, dropped, is_no_chance, in_namesakes, has_unique } =
+            let Shared { samples, suspected, dropped, is_no_chance, in_namesakes, unique } =
                 shared.get(&path[..]).copied().unwrap_or_default();
             let has_nothing_new = samples == file.samples.count;
             let question = match (suspected, dropped, has_nothing_new) {
@@ -97,8 +103,12 @@ impl Verdicts {
             // Nearly every shard of text has a row that is equal by chance, and labels repeat. So does the name of a
             // clip's `label.txt`, but not that of an original.
             let is_usual = match question {
-                Question::PartlyEqual => !is_no_chance && in_namesakes == 0,
-                Question::Equal => samples == 1 && !has_unique && in_namesakes != 1,
+                Question::PartlyEqual => {
+                    !is_no_chance
+                        && in_namesakes == 0
+                        && (all_unique < FEWEST_OLD_ROWS || unique * ROWS_A_CHANCE <= file.samples.count)
+                }
+                Question::Equal => samples == 1 && unique == 0 && in_namesakes != 1,
                 _ => false,
             };
             let (as_new, as_copy) = (new.naming(path), copies.naming(path));

@@ -40,6 +40,7 @@ pub fn settings_remedy(store: Store) -> &'static str {
 }
 
 /// What went wrong at the bottom of an error's chain.
+#[derive(Default)]
 pub struct Failure {
     /// `None` if no reply came from the store.
     pub status: Option<u16>,
@@ -92,8 +93,8 @@ impl From<object_store::Error> for Failure {
 }
 
 impl Failure {
-    pub fn into_outage(self, cause: &str) -> Self {
-        Self { cause: cause.into(), is_network: true, ..self }
+    pub fn outage(cause: &str) -> Self {
+        Self { cause: cause.into(), is_network: true, ..Self::default() }
     }
 
     pub fn is_throttling(&self) -> bool {

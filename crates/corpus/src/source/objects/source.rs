@@ -7,7 +7,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
+    Attribute, GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -137,7 +137,21 @@ impl Objects {
 
     async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
         let options = GetOptions { head: true, ..Default::default() };
-        self.retrier.ask(|| self.client.objects.get_opts(object, options.clone())).await
+        loop {
+            let reply = self.retrier.ask(|| self.client.objects.get_opts(object, options.clone())).await?;
+            let is_a_page =
+                reply.attributes.get(&Attribute::ContentType).is_some_and(|it| it.starts_with("text/html"));
+            // Every object in a bucket has an ETag.
+            if !is_a_page || reply.meta.e_tag.is_some() || self.store.is_web() {
+                return Ok(reply);
+            }
+            self.wait_out_a_page().await?;
+        }
+    }
+
+    async fn wait_out_a_page(&self) -> Result<(), Failure> {
+        let failure = Failure::outage("a page comes in place of a file");
+        if self.retrier.waits_out(&failure).await { Ok(()) } else { Err(failure) }
     }
 
     async fn is_marker(&self, path: &[u8]) -> Result<bool, CorpusError> {
@@ -341,11 +355,8 @@ impl Objects {
             let object = self.object(&file.path)?;
             let reply = match self.get(&object, &options).await {
                 Err(failure) if failure.is_whole && self.has_a_stand_in(&object, file).await => {
-                    let failure = failure.into_outage("a page comes in place of a file");
-                    if self.retrier.waits_out(&failure).await {
-                        continue;
-                    }
-                    return Err(failed(failure));
+                    self.wait_out_a_page().await.map_err(failed)?;
+                    continue;
                 }
                 // The page may just have gone.
                 Err(failure) if failure.is_whole && attempt == 1 => {

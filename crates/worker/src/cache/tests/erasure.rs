@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reshuffle_plan::{Checkpoint, SchemeKind, grid::CorpusChange};
-use reshuffle_store::Verified;
+use reshuffle_store::{Disk, Verified};
 
 use super::*;
 
@@ -120,6 +120,18 @@ fn a_shrink_gives_back_no_room_that_it_could_not_overwrite() {
     rig.follow(slice_of(2), 4 << 20, &[]);
     rig.wait(2);
     rig.disk.fail_writes_from(None);
+    rig.wait(60);
+    assert!(rig.disk.file_len(File::Data) <= 4 << 20);
+    assert!(!rig.disk.has_cut_off_data());
+}
+
+#[test]
+fn a_shrink_on_a_full_disk_overwrites_what_lies_behind_a_hole() {
+    let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
+    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.disk.write_at(File::Data, 5 << 20, &[0; 4096]).unwrap();
+    rig.disk.have_holes_from(Some(4 << 20));
+    rig.follow(slice_of(2), 4 << 20, &[]);
     rig.wait(60);
     assert!(rig.disk.file_len(File::Data) <= 4 << 20);
     assert!(!rig.disk.has_cut_off_data());
