@@ -405,6 +405,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
+- [A checkpoint named no epoch](bug-a-checkpoint-named-no-epoch.md)
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)

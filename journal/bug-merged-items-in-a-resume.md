@@ -8,7 +8,6 @@ The state counted the used tokens from the item's start. With an earlier sample 
 
 The first fix cut a shorter item as far from its end as before. That repeated tokens if the dropped sample lay after the cut, or if the merger took in a later sample.
 Now each item's mark lists its samples, `pack` finds them in the item by their tokens, and the state says in which sample the cut lies. A merger that changes or reorders them hides that, so its resume raises after a drop, and `untrained=1` begins the item again.
-A state of 0.3.0 does not say that its item was merged, and goes by its count.
 
 **Cost.** Stages are watched in every stream, and not only in elastic ones. Items that are lists are copied.
 
@@ -42,4 +41,19 @@ But after a drop it repeated 2, 4 and 0 documents, and a merger of two, three an
 Saving the waiting items themselves would be exact, but puts the program's own objects, and dropped samples' bytes, into every state.
 
 **A regression,** from a lead by a tester of resumes: a stage that filters and also changes its items looks like a merger, so a resume after a drop raised where 0.3.0 was right.
-An item that is just its last sample, with at most one token on each side, now counts as that sample (`test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop`). A stage that rewrites more, or that calls `pack` itself, still raises.
+An item that is just its last sample, with at most one token on each side, now counts as that sample (`test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop`).
+No look at the tokens can cover a stage that shortens or tokenises. So before it raises, the resume runs the stages on copies of the item's last sample. If that alone gives the same item, the others were rejected.
+The stages have seen that sample already, so one that remembers its samples loses none. It fails the trial, and raises as a merger does, as does a rewriting stage that calls `pack` itself.
+
+**Tests.** `test_a_stage_that_filters_and_shortens_resumes_after_a_drop`, and the same with `tokenises`.
+
+## A state of 0.3.0
+
+It has the item's draws and a count of tokens, and does not say whether the earlier draws were merged or rejected. After a drop among them, or on other ranks, the count was taken as it was, which lost or repeated tokens.
+
+A refusal of all such states would hit every filter. So the count holds only if the item is still just its last sample. Even that may be what is left of a merged item, so `pack` raises at the first merger that it sees afterwards.
+Holes from before the epoch count as no drop. `untrained=1` begins the item again, now on other ranks too.
+
+**Cost.** A merger's old state needs `untrained=1` there, which repeats part of one item. One that seldom merges raises only after some batches, so resume from the old checkpoint.
+
+**Tests.** The four in `test_stream_mergers.py` with `0_3_0` in their names.

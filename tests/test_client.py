@@ -406,3 +406,18 @@ def test_a_checkpoint_is_refused_in_another_epoch(up):
         with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
             worker.epoch(1, checkpoint=stale)
     assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10))) == len(rest)
+
+
+def test_a_checkpoint_that_is_read_again_skips_nothing_in_the_next_epoch(up, corpus, tmp_path):
+    job, saved = up(1), tmp_path / "saved"
+    saved.write_text(reshuffle.checkpoint(job.connect("w0").epoch(0).members, 10))
+    rest = job.connect("w0").epoch(0, checkpoint=saved.read_text())
+    for text in saved.read_text(), reshuffle.checkpoint(["w0"], 5, after=rest.checkpoint):
+        with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
+            job.connect("w0").epoch(1, checkpoint=text)
+        with pytest.raises(AssertionError, match="give --epoch 0"):
+            job.command("slice", "--epoch", 1, "--worker", "w0", "--checkpoint", text)
+    # Neither a count of 0 nor members that were kept from an earlier epoch tie a text to that one.
+    for count in 0, 10:
+        text = reshuffle.checkpoint(rest.members, count)
+        assert len(job.connect("w0").epoch(1, checkpoint=text)) == len(corpus) - count

@@ -456,7 +456,7 @@ def test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job(
 def test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused(up):
     jobs = [up(1, "--seed", seed) for seed in range(3)]
     parts = [job.epoch(0)["w0"] for job in jobs[:2]]
-    assert [reshuffle.checkpoint(part.members, 5) for part in parts] == [f"w0:5@{part.job}" for part in parts]
+    assert [reshuffle.checkpoint(part.members, 5) for part in parts] == [f"w0:5@{it.job}@0" for it in parts]
     either = reshuffle.checkpoint(["w0"], 5)
     for job in jobs[:2]:
         job.epoch(0, checkpoint=either)

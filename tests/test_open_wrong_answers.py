@@ -204,11 +204,3 @@ def test_a_last_step_that_waits_for_a_progress_bars_total_shows_before_the_exit(
     socket = up(1).socket("w0")
     _, log = end_of_resumed(socket, resumed_after(socket, 8, every=4).state_dict(), BY_A_BARS_TOTAL)
     assert AT_EXIT not in log
-
-
-def test_a_checkpoint_that_is_read_again_skips_nothing_in_the_next_epoch(up, corpus, tmp_path):
-    worker = up(1).connect("w0")
-    (saved := tmp_path / "saved").write_text(reshuffle.checkpoint(worker.epoch(0).members, 10))
-    worker.epoch(0, checkpoint=saved.read_text())
-    with suppress(reshuffle.Error, ValueError):
-        assert len(worker.epoch(1, checkpoint=saved.read_text())) == len(corpus)

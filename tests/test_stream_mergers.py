@@ -1,5 +1,6 @@
 """A `Stream` resumes within an item that a stage has merged, also once some of its samples are dropped."""
 
+import json
 from functools import partial
 from itertools import chain, islice
 
@@ -83,16 +84,68 @@ def check_a_filter_that_changes(job, change):
     order, pack = read(job, "dataset", stop=1)[0], reshuffle.pack(5, 1)
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
-    assert tokens_after(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
+    assert tokens_after(state, job, stage, pack)[:8] == change(tokens_of(order[2]))[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop(up, tmp_path):
     check_a_filter_that_changes(start(up, tmp_path), lambda item: [*item, SEPARATOR])
 
 
-@pytest.mark.xfail(strict=True, raises=reshuffle.PositionUnknown, reason="it looks like a merger")
 def test_a_stage_that_filters_and_shortens_resumes_after_a_drop(up, tmp_path):
     check_a_filter_that_changes(start(up, tmp_path), lambda item: item[:8])
+
+
+def test_a_stage_that_filters_and_tokenises_resumes_after_a_drop(up, tmp_path):
+    check_a_filter_that_changes(start(up, tmp_path), lambda item: [it + 10**6 for it in item])
+
+
+def as_of_0_3_0(state):
+    fields = json.loads(state["stream"])
+    for name in "cuts_merged_item", "cut_item_tokens", "cut_place":
+        del fields["positions"]["w0/0"][name]
+    return state | {"stream": json.dumps(fields)}
+
+
+@pytest.mark.parametrize("lost", [0, 1, 2])
+def test_a_state_of_0_3_0_within_a_merged_item_resumes_at_no_wrong_token(up, tmp_path, lost):
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=2)[0], reshuffle.pack(15, 1)
+    states = {it: as_of_0_3_0(state_after_a_batch(job, it, pack)) for it in (by_count, by_length, in_place)}
+    for merger, state in states.items():
+        assert tokens_after(state, job, merger, pack) == [*chain(*map(tokens_of, order))][15:75]
+    drop(job, [order.pop(lost)])
+    for merger, state in states.items():
+        with pytest.raises(reshuffle.PositionUnknown, match="untrained=1"):
+            tokens_after(state, job, merger, pack)
+        assert tokens_after(state, job, merger, pack, untrained=1) == [*chain(*map(tokens_of, order))][:60]
+
+
+def test_a_state_of_0_3_0_within_a_merged_item_holds_across_a_hole_that_it_had(up, tmp_path):
+    order, pack = read(start(up, tmp_path), "dataset", stop=2)[0], reshuffle.pack(15, 1)
+    drop(job := start(up, tmp_path), [order.pop(1)])
+    state = as_of_0_3_0(state_after_a_batch(job, by_count, pack))
+    assert tokens_after(state, job, by_count, pack) == [*chain(*map(tokens_of, order))][15:75]
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_state_of_0_3_0_behind_a_filter_holds_across_a_drop(up, tmp_path, lost):
+    def stage(pairs):
+        return ((item, mark) for item, mark in pairs if item[0] // 10 not in (order[0], order[3]))
+
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=1)[0], reshuffle.pack(7, 1)
+    state = as_of_0_3_0(state_after_a_batch(job, stage, pack))
+    drop(job, [order[lost]])
+    owed = [it for at in (1, 2, 4, 5) for it in tokens_of(order[at])][10 if lost else 7 :]
+    assert tokens_after(state, job, stage, pack) == owed[:28]
+
+
+def test_other_ranks_refuse_a_state_of_0_3_0_within_a_merged_item(up, tmp_path):
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=1)[0], reshuffle.pack(15, 1)
+    state = as_of_0_3_0(state_after_a_batch(job, by_count, pack, elastic=True))
+    (stream := open_stream(job, by_count, pack, elastic=True, local=(0, 2))).load_state_dict(state)
+    with pytest.raises(reshuffle.PositionUnknown, match="untrained=1"):
+        next(iter(stream))
+    stream.load_state_dict(state, untrained=1)
+    assert next(iter(stream))[0].tolist() == tokens_of(order[0]) + tokens_of(order[2])[:5]
 
 
 def test_a_cut_that_a_drop_has_hidden_raises_with_advice_that_loses_no_token(up, tmp_path):

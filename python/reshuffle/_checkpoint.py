@@ -16,11 +16,13 @@ JOB_VARIABLE = "RESHUFFLE_JOB_ID"
 # the job of the last slice from there.
 _slices: weakref.WeakSet[Any] = weakref.WeakSet()
 _jobs: dict[str, str] = {}
+# Nor do they in another epoch. By socket, the last slice's very list of members, and its epoch.
+_epochs: dict[str, tuple[list[str], int]] = {}
 
 
-def remember_job(socket: str, job: str, part: object) -> None:
+def remember_job(socket: str, job: str, part: Any) -> None:
     _slices.add(part)
-    _jobs[socket] = job
+    _jobs[socket], _epochs[socket] = job, (part.members, part.epoch)
 
 
 def remember_worker(socket: str) -> None:
@@ -72,7 +74,8 @@ def checkpoint(
     """A short text to save, and to pass to `Worker.epoch` for the rest of the epoch.
 
     Args:
-        members: The slice's `members`.
+        members: The slice's `members`. Given the last slice's own list, the text names that slice's epoch,
+            and any other epoch refuses it.
         trained: On how many samples each of them has trained, from the start of its slice. One number
             stands for all. A count beyond the end of a slice means all of it.
         after: The slice's own `checkpoint`, which is None unless the epoch has been resumed before.
@@ -80,14 +83,16 @@ def checkpoint(
         job: The slice's `job`. Any other job refuses the checkpoint. By default it is the job that
             this process runs in under `reshuffle run`, or whose worker it has connected to.
     """
-    earlier, earlier_job = split(after)
+    earlier, earlier_job, epoch = split(after)
     names = sorted(members)
     if job:
         check_job(after, job)
     job = job or earlier_job or _job_of(members)
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
     stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
-    return f"{stages}@{job}" if job else stages
+    if not epoch and any(counts):
+        epoch = next((str(at) for own, at in _epochs.copy().values() if own is members), None)
+    return "@".join(filter(None, (stages, job, job and epoch)))
 
 
 def at_step(step: int) -> str | None:
@@ -95,12 +100,13 @@ def at_step(step: int) -> str | None:
     return str(min(step, MAX_COUNT)) if step else None
 
 
-def split(text: str | None) -> tuple[str | None, str | None]:
-    """What a worker is told of a checkpoint, and its job if it names one. None of 0.1.0 does."""
+def split(text: str | None) -> tuple[str | None, str | None, str | None]:
+    """What a worker is told of a checkpoint, and its job and its epoch if it names them."""
     if not isinstance(text, str):
-        return text, None
-    stages, _, job = text.partition("@")
-    return stages, job or None
+        return text, None, None
+    stages, _, tie = text.partition("@")
+    job, _, epoch = tie.partition("@")
+    return stages, job or None, epoch or None
 
 
 def check_job(text: str | None, job: str) -> None:

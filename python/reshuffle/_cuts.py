@@ -3,7 +3,7 @@
 A merger is the program's own code, so its samples are found in the item by their tokens.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -17,9 +17,11 @@ Spans = dict[int, range]
 
 
 def spans_in(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
-    if spans := _spans_of_all(tokens, ingredients):
-        return spans
-    # A stage has rejected the others, if the item is its last sample with at most a separator on each side.
+    return _spans_of_all(tokens, ingredients) or span_of_last(tokens, ingredients)
+
+
+def span_of_last(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
+    """A stage has rejected the others, if the item is its last sample with at most a separator each side."""
     last = _spans_of_all(tokens, ingredients[-1:])
     return {drawn: it for drawn, it in last.items() if it.start <= 1 and it.stop >= len(tokens) - 1}
 
@@ -59,27 +61,49 @@ class Cut:
 
     draws: int
     item_tokens: int
+    """0 in a state of 0.3.0, which does not say whether the item's earlier draws were merged or rejected."""
     used_tokens: int
     place: Sequence[int]
     """The draws up to the sample that was cut, and the tokens from its start. Empty if they are not known."""
     has_lost_samples: bool = False
+    rules_out_mergers: bool = False
+    """Whether such a state has resumed in a way that is right only if they were rejected."""
 
-    def used_of(self, tokens: Any, ingredients: Sequence[Ingredient], draws: range) -> int:
-        """How many tokens are done with, of an item that the stages have made of what is left."""
+    def used_of(
+        self, tokens: Any, ingredients: Sequence[Ingredient], draws: range, is_of_one: Callable[[], bool]
+    ) -> int:
+        """How many tokens are done with, of an item that the stages have made of what is left.
+
+        Args:
+            is_of_one: Tells whether only the item's last sample has gone into it.
+        """
         if draws.start >= self.draws:
             return 0
         if (draws, len(tokens)) == (range(self.draws), self.item_tokens) and not self.place:
             return self.used_tokens
-        if not (self.place and (spans := spans_in(tokens, ingredients))):
-            raise PositionUnknown(
-                "pack() had used a part of an item that a stage may have merged from several samples, and "
-                "one of those has been dropped since. The item does not have them whole and in order, so its "
-                "rest cannot be found. To train on that item from its start, which repeats at most "
-                f"{self.used_tokens} tokens, pass untrained=1 to load_state_dict()"
-            )
+        if self.place and (spans := spans_in(tokens, ingredients)):
+            return self._used_by_place(len(tokens), spans)
+        if draws.stop > self.draws and is_of_one():
+            return 0
+        if (
+            not self.item_tokens
+            and draws.stop == self.draws
+            and self.used_tokens < len(tokens)
+            and is_of_one()
+        ):
+            self.rules_out_mergers = True
+            return self.used_tokens
+        raise PositionUnknown(
+            "pack() had used a part of an item that a stage may have merged from several samples, and one of "
+            "those has been dropped since. The item does not have them whole and in order, or the state is "
+            "of 0.3.0, so its rest cannot be found. To train on that item from its start, which repeats at "
+            f"most {self.used_tokens} tokens, pass untrained=1 to load_state_dict()"
+        )
+
+    def _used_by_place(self, length: int, spans: Spans) -> int:
         (cut_in, offset), lead, end = self.place, spans[min(spans)].start, 0
         for drawn, span in spans.items():
             if drawn >= cut_in:  # A separator may lead each sample, as one does the first.
                 return max(span.start + (offset if drawn == cut_in else -lead), end)
             end = span.stop
-        return len(tokens)
+        return length

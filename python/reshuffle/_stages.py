@@ -9,20 +9,23 @@ import operator
 from bisect import bisect_left, insort
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator, MutableSequence, Sequence
-from copy import copy
-from dataclasses import dataclass
+from contextlib import suppress
+from copy import copy, deepcopy
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
 from typing import Any
 
-from reshuffle._cuts import place_of, spans_in
-from reshuffle._marks import Mark, checked_pair
+from reshuffle._cuts import Cut, place_of, span_of_last, spans_in
+from reshuffle._marks import Mark, checked_pair, through
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
-from reshuffle.errors import Error
+from reshuffle.errors import Error, PositionUnknown
 
 # An item, its mark, and the draws since the item before it. A resume repeats all of those draws, so that an
 # earlier stage drops or merges them as it did before.
 _Drawn = tuple[Any, StreamMark, range]
+# How far stages may read ahead when they are tried on one sample.
+MOST_TRIAL_DRAWS = 4096
 
 
 def pack(length: int, batch_size: int) -> Callable[[Iterable[Any]], Iterator[Any]]:
@@ -56,7 +59,8 @@ def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any
     if stages and not any(isinstance(it, _HoldingStage) for it in stages):
         return [partial(_note_hidden_mergers, partial(_note_mergers, it)) for it in stages]
     before = next((at for at, it in enumerate(stages) if isinstance(it, _Pack)), 0)
-    return [*(partial(_note_mergers, it) for it in stages[:before]), *stages[before:]]
+    rest = (replace(it, earlier=stages[:before]) if isinstance(it, _Pack) else it for it in stages[before:])
+    return [*(partial(_note_mergers, it) for it in stages[:before]), *rest]
 
 
 def _note_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
@@ -154,6 +158,8 @@ def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
 class _Pack(_HoldingStage):
     length: int
     batch_size: int
+    earlier: Sequence[Callable[[Any], Any]] = ()
+    """The stages before it."""
 
     def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
         import numpy as np  # The package itself needs no NumPy.
@@ -169,8 +175,8 @@ class _Pack(_HoldingStage):
                     f"pack() takes 1-D arrays of numbers, but {mark._key} gave {type(item).__name__} of "
                     f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
                 )
-            if mark._resumed_cut and mark._resumed_cut.has_lost_samples:
-                used = mark._resumed_cut.used_of(tokens, mark._ingredients, draws)
+            if mark._resumed_cut:
+                used = self._used_before(mark._resumed_cut, tokens, mark, draws)
             is_merged = mark._is_merged or has_merger
             spans = spans_in(tokens, mark._ingredients) if is_merged else {}
             has_merger = has_merger or (len(spans) > 1 and all(spans.values()))
@@ -187,6 +193,41 @@ class _Pack(_HoldingStage):
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)
                 room -= len(tokens) - used
+
+    def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range) -> int:
+        """How many of an item's tokens were trained on before the resume."""
+        ingredients = mark._ingredients
+
+        def is_of_one() -> bool:
+            return bool(span_of_last(tokens, ingredients)) or self._is_made_again(tokens, mark)
+
+        if cut.rules_out_mergers and len(draws) > 1 and not span_of_last(tokens, ingredients):
+            if not is_of_one():
+                raise PositionUnknown(
+                    "a stage merges samples, and a state of 0.3.0 does not say where pack() had cut such an "
+                    "item, as a resume on other ranks or after a drop needs. To train on that item from its "
+                    "start, resume from the same checkpoint, and pass untrained=1 to load_state_dict()"
+                )
+            cut.rules_out_mergers = False  # it filters and rewrites; a trial of each item would cost too much
+        return (
+            cut.used_of(tokens, ingredients, draws, is_of_one)
+            if cut.has_lost_samples
+            else mark._resumed_tokens
+        )
+
+    def _is_made_again(self, tokens: Any, mark: StreamMark) -> bool:
+        """Whether the stages make this very item of its last sample alone. They have seen that already."""
+        import numpy as np
+
+        def trial() -> Iterator[tuple[Any, StreamMark]]:
+            for drawn in range(MOST_TRIAL_DRAWS):
+                yield deepcopy(mark._ingredients[-1][1][0]), StreamMark(0, drawn + 1, mark._key)
+            raise Error("the stages make no item of this sample")  # they need not expect an end
+
+        with suppress(Exception):  # they are the program's own code
+            item, last = next(through(trial(), self.earlier))
+            return last._drawn == 1 and np.array_equal(np.asarray(item), tokens)
+        return False
 
 
 def _of_kind(item: Any, batch: Any) -> Any:

@@ -124,11 +124,13 @@ class Worker:
 
         names = None if members is None else list(members)
         early_from = first_position if early_start else None
-        stages, saved_in = split(checkpoint)
-        if (last := self._resumed) and last[0] != epoch and any(checkpoint is it for it in last[1:]):
+        stages, saved_in, own_epoch = split(checkpoint)
+        if (last := self._resumed) and any(checkpoint is it for it in last[1:]):
+            own_epoch = str(last[0])
+        if own_epoch not in (None, str(epoch)):
             raise StateMismatch(
-                f"this checkpoint has just resumed epoch {last[0]}, so in epoch {epoch} it would leave out "
-                f"samples that were never trained on; pass it only for epoch {last[0]}"
+                f"this checkpoint is of epoch {own_epoch}, so in epoch {epoch} it would leave out "
+                f"samples that were never trained on; pass it only for epoch {own_epoch}"
             )
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
@@ -139,7 +141,7 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        part = Slice(self.socket, native, saved_in)
+        part = Slice(self.socket, native, checkpoint and checkpoint.partition("@")[2])
         self._resumed = (epoch, checkpoint, part.checkpoint) if saved_in and part.checkpoint else None
         return part
 

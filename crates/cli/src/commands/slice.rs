@@ -99,7 +99,7 @@ pub fn run(args: Args) -> Result<()> {
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
-    let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), &text)).transpose()?;
+    let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), args.epoch, &text)).transpose()?;
     match spec.grid {
         Some(_) => ensure!(checkpoint.is_none(), "a job with readers resumes at a step; give --from-step"),
         None => ensure!(args.from_step.is_none(), "only a job with readers has steps; give --checkpoint"),
@@ -149,11 +149,16 @@ fn had_other_members(status: &Status, epoch: Epoch) -> bool {
 }
 
 /// `reshuffle.checkpoint` ends its text with `@` and the job's id, or those that it may be, if it knows any.
-fn checkpoint_of(job: JobId, text: &str) -> Result<Checkpoint> {
-    let (stages, tied_to) = text.split_once('@').map_or((text, None), |(stages, job)| (stages, Some(job)));
+/// Another `@` and its epoch may follow.
+fn checkpoint_of(job: JobId, epoch: Option<Epoch>, text: &str) -> Result<Checkpoint> {
+    let mut parts = text.splitn(3, '@');
+    let (stages, tied_to) = (parts.next().unwrap_or(text), parts.next());
     ensure!(
         tied_to.is_none_or(|ids| ids.split(',').any(|id| id == job.to_string())),
         "the checkpoint is of another job than this one, {job}; give that job's folder"
     );
+    if let Some((own, epoch)) = parts.next().zip(epoch) {
+        ensure!(own == epoch.to_string(), "the checkpoint is of epoch {own}; give --epoch {own}");
+    }
     stages.parse().context("invalid value for --checkpoint")
 }

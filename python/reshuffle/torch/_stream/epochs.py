@@ -17,6 +17,7 @@ from typing import Any
 from reshuffle import Error, Progress, StateMismatch, Unreadable
 from reshuffle._changes import check_order, order_of
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._layout import Meaning, saved_layout
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree, fell_behind
@@ -73,6 +74,8 @@ class Epochs:
         self._changed = threading.Condition()
         self._shares: dict[int, Share] = {}
         self._cells: dict[int, Cells] = {}
+        self.never_read: set[tuple[int, int]] = set()
+        """By epoch and index, the holes that a state of 0.3.0 had from its epoch's start."""
         # The latest epochs that the trainer needs, that the worker was asked for, and that it has given.
         self._wanted = self._asked = self._opened = -1
         self._is_asking = self._is_stopped = False
@@ -294,6 +297,9 @@ class Epochs:
         share = Share(part, turns, first, rest, discards=dataset._discards is not None)
         if share.cells and start.fingerprints:
             self._cells[epoch] = share.cells
+        if table and share.cells and start.position.has_old_cut and epoch in start.position.owed:
+            released = table.as_of(saved_layout(Meaning("pad"), dataset._changes.loaded, part).drops)
+            self.never_read |= {(epoch, it) for it in share.cells._replace(table=released).holes()}
         return share
 
     def _publish(self, share: Share) -> None:

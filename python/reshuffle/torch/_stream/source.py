@@ -32,7 +32,7 @@ class _Run(NamedTuple):
 class Source:
     """Draws the samples that a position owes, and then all that follow it."""
 
-    def __init__(self, epochs: Epochs, start: Position) -> None:
+    def __init__(self, epochs: Epochs, start: Position, *, divides_old_cut: bool) -> None:
         self.issuer = uuid.uuid4().int
         self.drawn = 0
         self.skipped, self.skipped_to = start.skipped, 0
@@ -40,8 +40,8 @@ class Source:
         self._epochs, self._start = epochs, start
         self._owed = [(epoch, index) for epoch, indices in start.owed.items() for index in indices]
         self._runs: list[_Run] = []
-        self._cut: Cut | None = None
-        if start.cuts_merged_item:
+        self._cut = Cut(0, 0, 0, (), rules_out_mergers=True) if divides_old_cut else None
+        if start.cuts_merged_item or start.has_old_cut:
             epoch, index = self._owed[-1]
             used = start.used_tokens.get(epoch, {}).get(index, 0)
             self._cut = Cut(len(self._owed), start.cut_item_tokens, used, start.cut_place)
@@ -102,7 +102,7 @@ class Source:
 
     def _note_losses_before(self, draw: int) -> None:
         """A count of a merged item's tokens does not hold once one of its samples has been dropped."""
-        if self._cut and self.drawn < draw:
+        if self._cut and not self._epochs.never_read.issuperset(self._owed[self.drawn : draw]):
             self._cut.has_lost_samples, self._start = True, replace(self._start, used_tokens={})
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:

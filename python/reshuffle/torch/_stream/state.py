@@ -43,6 +43,16 @@ class Position:
     def first_epoch(self) -> int:
         return min(self.owed, default=self.epoch)
 
+    @property
+    def has_old_cut(self) -> bool:
+        """Whether 0.3.0 saved it within an item of several draws, which may be a merged one."""
+        return bool(self.used_tokens) and not self.cut_item_tokens and sum(map(len, self.owed.values())) > 1
+
+    def at_items_start(self) -> "Position":
+        """The same, unless it may be within a merged item."""
+        may_be = self.cuts_merged_item or self.has_old_cut
+        return replace(self, used_tokens={}, cuts_merged_item=False) if may_be else self
+
     def first_needed(self, epoch: int) -> int:
         return self.owed[epoch][0] if epoch in self.owed else self.first_undrawn(epoch)
 

@@ -86,7 +86,7 @@ class Stream:
             _check_reader()
         stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
-        source = Source(epochs, start)
+        source = Source(epochs, start, divides_old_cut=self._divides_old_cut)
         self._ledger.begin(source)
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
@@ -154,7 +154,7 @@ class Stream:
 
         Args:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
-                out was trained on. 1 begins a merged item again, if a drop has hidden where `pack` cut it.
+                out was trained on. 1 begins a merged item again, if it cannot go on where `pack` cut it.
         """
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
@@ -165,6 +165,8 @@ class Stream:
                 f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
                 f"which were trained on. To fix it, {TO_COMMIT}. To go on after all of them, pass untrained=0"
             )
+        if untrained:
+            saved = replace(saved, positions={at: it.at_items_start() for at, it in saved.positions.items()})
         if saved.layout != (layout := self._layout()):
             if not self.dataset._elastic:
                 raise StateMismatch(
@@ -173,11 +175,9 @@ class Stream:
                 )
             first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
             self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
+            self._divides_old_cut = any(it.has_old_cut for it in saved.positions.values())
         elif self._rank in saved.positions:
-            own = saved.positions[self._rank]
-            if untrained and own.cuts_merged_item:
-                own = replace(own, used_tokens={}, cuts_merged_item=False)
-            self._begin_at(own, saved.rests, saved.drawn.get(self._rank))
+            self._begin_at(saved.positions[self._rank], saved.rests, saved.drawn.get(self._rank))
             self._gathered = replace(saved, uncommitted=0)
         else:
             raise PositionUnknown(
@@ -204,7 +204,7 @@ class Stream:
 
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
-        self._rests = rests
+        self._rests, self._divides_old_cut = rests, False
         self._epoch_steps: dict[int, EpochOrder] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
