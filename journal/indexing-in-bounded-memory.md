@@ -32,5 +32,6 @@ The digests were equal for the 6 million, which take two runs, and for 90,000 co
 - A shard that really changed moves all ids, so everything is sorted and written again. Only that shard is read.
 - `reshuffle index` no longer reads a large manifest's entries if nothing has changed, so it does not notice damage there. Senders do, and make it again.
 - The list of files is still in memory. A corpus of tens of millions of loose files takes over 4 GB. From 20,000 files to 120,000, the peak rose from 66 to 209 MB. The checks of a corpus all search that list, so each would have to work from the disk.
+  An attempt to shrink it instead failed. With one list of results in place of three, and no spare room in each file's parts, a million empty files took 547 MB in place of 712. The bound needs 200, and the bare listing, with paths of ten bytes, takes 150. It was not kept.
 - Reading the files is [divided among the senders](shares-for-senders.md). The sort is not.
 - `bench` with two billion samples went on adding up their labels for ten minutes after its workers had refused the job. It now stops.

@@ -6,10 +6,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | test | cause |
 |---|---|
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
-| `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). To rewrite the manifest at the first change has not been tried. |
-| `test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_released` | [Nothing tells those machines](bug-an-addition-rewrote-released-epochs.md) how far the job had come. A write beside the manifest at each release has not been tried. |
+| `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). |
 | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
-| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bug-a-cut-off-launch-overwrote-checkpoints.md) needs etcd. A marker beside `--manifest` has not been tried. |
+| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bug-a-cut-off-launch-overwrote-checkpoints.md) needs etcd. [A marker beside `--manifest`](what-a-launch-cannot-tell.md) ended sweeps. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bug-faults-that-only-a-neighbour-shows.md) shows the loss. |
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bug-faults-that-only-a-neighbour-shows.md). |
@@ -24,14 +23,13 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
-| `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). No fix has been tried. |
+| `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |
 | `test_a_sender_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-a-mistyped-store-was-waited-for.md), which a job's new sender must outlast. |
 | `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
 | `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_one_of_three_is_evicted_though_another_was_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. |
 | `test_a_job_with_no_spare_takes_short_rows_under_a_long_path_in_capitals` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. Packing does not shorten such keys. |
 | `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
-| `test_run_says_that_it_wants_one_process_a_machine_if_each_gpu_starts_it` | Each process takes `NODE_RANK` for its machine's rank, so several try to listen on the head's port. |
 | `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
 | `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
 | `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
