@@ -9,4 +9,14 @@
 **Fix.** `up` marks a copy with a file: one whose original is still in its place, or that etcd shows to be a copy at another path. The user deletes the mark to make it the job.
 Without etcd, a copy whose original has gone has the very files of a folder that was moved to another disk, and counts as that.
 
-**Tests.** `test_a_named_copy_changes_its_original_only_once_it_is_told_to` and `test_a_backup_that_is_put_back_confirms_changes` in `tests/test_confirmed_changes.py`.
+**What a tester of the record then found.**
+
+| how it showed | fix |
+|---|---|
+| An addition in the original changed epochs that the copy had released. | A copy notes how many additions it inherits at its first start, and later takes only drops. To have it note its epochs beside the manifest would delay the original's additions. |
+| A copy that 0.3.0 had started got no mark. | With etcd it gets one, once, if its original is in its place. |
+| Nor did a copy at the same path in another container. | It does if the original's master outlasts two leases. While that is stopped, the copy has the very files of a backup that was put back. |
+| A renamed folder was marked as a copy of the next job in its place. | Names are compared too. |
+| `slice --manifest COPY` looked for the change files beside that copy. | It looks beside the job's own. |
+
+**Tests.** From `test_a_named_copy_changes_its_original_only_once_it_is_told_to` to `test_a_backup_that_is_put_back_confirms_changes` in `tests/test_confirmed_changes.py`.

@@ -116,6 +116,72 @@ def test_a_named_copy_changes_its_original_only_once_it_is_told_to(tmp_path, pin
         assert GONE not in keys_in(job, 1)
 
 
+def test_a_copy_takes_its_originals_later_drops_and_no_later_addition(tmp_path, pinned):
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+        job.command("corpus", "add", NEWS)
+    with up_in(tmp_path, "copy", *pinned) as job:
+        released = keys_in(job, 3)
+        assert len(released) == 109
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 1)
+        job.command("corpus", "add", "later=synthetic:samples=9,size=50")
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    assert len(output_of("slice", tmp_path / "copy", "--epoch", 3, "--worker", "w0").split()) == 108
+    with up_in(tmp_path, "copy", *pinned) as job:
+        assert keys_in(job, 3) == released - {GONE}
+
+
+def test_a_copy_that_0_3_0_has_started_is_marked_once(tmp_path, pinned, etcd):
+    flags = [*pinned, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    for names in ["is-a-copy", "inherited-additions"], ["is-a-copy"]:
+        with up_in(tmp_path, "copy", *flags) as job:
+            assert "is-a-copy" in drop(tmp_path, job.run, GONE).stderr
+        for name in names:
+            (job.run / name).unlink(missing_ok=True)
+    with up_in(tmp_path, "copy", *flags) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+
+
+def test_a_copy_in_the_place_of_a_running_original_is_marked(tmp_path, pinned, etcd):
+    flags = [*pinned, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "first", *flags) as original:
+        # It would put its socket back at the old path.
+        original.kill("w0")
+        subprocess.run("mv first hidden; mv copy first", shell=True, check=True, cwd=tmp_path)
+        with up_in(tmp_path, "first", *flags) as copy:
+            assert "is-a-copy" in drop(tmp_path, copy.run, GONE).stderr
+
+
+def test_a_renamed_folder_is_no_copy_of_the_next_job_in_its_place(tmp_path, pinned):
+    with up_in(tmp_path, "run", *pinned, "--job", "one") as job:
+        keys_in(job, 0)
+    (tmp_path / "run").rename(tmp_path / "first")
+    with up_in(tmp_path, "run", *pinned, "--job", "other") as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "first", *pinned, "--job", "one") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+
+
+def test_slice_finds_the_changes_though_it_is_given_a_copy_of_the_manifest(tmp_path, pinned):
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "new", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    copy = shutil.copy(pinned[-1], tmp_path / "copy")
+    keys = output_of("slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy)
+    assert (len(keys.split()), GONE in keys) == (100, False)
+
+
 def test_a_backup_that_is_put_back_confirms_changes(tmp_path, pinned, etcd):
     flags = [*pinned, "--etcd", etcd.url]
     with up_in(tmp_path, "first", *flags) as job:

@@ -5,12 +5,12 @@
 
 use std::{
     cell::Cell,
-    io,
+    fs, io,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_wire::{record::JobName, status::CorpusPaths};
@@ -132,6 +132,25 @@ impl KeptChanges {
         self.job(filed_as(job), spec)
     }
 
+    /// As [`Self::look_up`], for the job with these paths. A copy has every drop of its original's, but no addition from
+    /// after they parted: that would change epochs which the copy has released.
+    pub fn look_up_for(
+        &mut self,
+        paths: &CorpusPaths,
+        job: Option<&JobName>,
+        spec: &JobSpec,
+    ) -> Result<Option<JobSpec>> {
+        let (all, mark) = (self.look_up(job, spec)?, copy_mark_of(paths));
+        let Some((all, mark)) = all.as_ref().zip(mark) else { return Ok(all) };
+        let note = mark.with_file_name(INHERITED_ADDITIONS);
+        let read = || anyhow::Ok(fs::read_to_string(&note)?.trim().parse()?);
+        let inherited: usize = read().with_context(|| format!("cannot read {}", note.display()))?;
+        let earlier =
+            self.entries_of(filed_as(job), spec).filter(|(_, it)| it.additions().len() <= inherited);
+        let own = united(earlier)?.map_or(spec.clone(), |it| spec.with_changes_of(&it, 0));
+        Ok(Some(own.with_drops_of(all, 0)))
+    }
+
     /// As [`Self::look_up`], once the files durably have all of these changes.
     pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>> {
         self.catch_up()?;
@@ -245,6 +264,8 @@ pub fn is_made_up(name: &str) -> bool {
 
 /// Marks a copy of `up`'s folder, beside the manifest in it. The change files are its original's, so it writes none.
 pub const COPY_MARK: &str = "is-a-copy";
+/// Beside that mark: how many additions the original had when the copy first started. It stays if the mark is deleted.
+pub const INHERITED_ADDITIONS: &str = "inherited-additions";
 
 pub fn copy_mark_of(paths: &CorpusPaths) -> Option<PathBuf> {
     Some(Path::new(&paths.manifest).with_file_name(COPY_MARK)).filter(|mark| mark.exists())

@@ -12,11 +12,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Strays, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_plan::SchemeKind;
+use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
     corpus::CorpusSpec,
     host, indexing,
-    kept_changes::COPY_MARK,
+    kept_changes::{COPY_MARK, INHERITED_ADDITIONS},
     logging,
     pinning::{self, ManifestPlace},
 };
@@ -60,13 +60,31 @@ impl RunFolder {
         })?;
         let folder = Self { path: path.canonicalize().map_err(unusable)?, handle: lock };
         if let Some(original) = folder.recorded_owner().filter(|it| folder.has_a_twin_at(it.path.as_ref())) {
-            folder.save(COPY_MARK, &original.path)?;
+            folder.mark_as_a_copy_of(&original)?;
         }
         Ok(folder)
     }
 
+    /// Notes, if this is a copy that starts for the first time, what it has from these jobs beside its `--manifest`.
+    pub fn inherit(&self, jobs: &[JobSpec]) -> Result<()> {
+        if !self.path.join(COPY_MARK).exists() || self.path.join(INHERITED_ADDITIONS).exists() {
+            return Ok(());
+        }
+        let own = self.records().next();
+        let original = jobs.iter().find(|it| own.as_ref().is_some_and(|own| own.spec.is_same_job(it)));
+        self.save(INHERITED_ADDITIONS, &original.map_or(0, |it| it.additions().len()).to_string())
+    }
+
+    fn mark_as_a_copy_of(&self, original: &Owner) -> Result<()> {
+        // The original may itself have been a copy once.
+        if !self.path.join(COPY_MARK).exists() {
+            _ = fs::remove_file(self.path.join(INHERITED_ADDITIONS));
+        }
+        self.save(COPY_MARK, &original.path)
+    }
+
     fn has_a_twin_at(&self, place: &Path) -> bool {
-        let job_in = |run| Self::masters_records_in(run).next().map(|record| record.spec.id());
+        let job_in = |run| Self::masters_records_in(run).next().map(|record| (record.spec.id(), record.name));
         matches!(self.handle.is_at(place), Ok(false))
             && job_in(place).is_some_and(|job| Some(job) == job_in(&self.path))
     }
@@ -243,20 +261,34 @@ impl RunFolder {
             Some(old) => {
                 let (keys, unnoted) = (keys_of(&old)?, self.recorded_owner());
                 let claim = keys.at_any_member(|etcd| etcd.claim_for(&us, unnoted.as_ref()));
-                let Some(original) = claim.map_err(unreachable)? else { return Ok(old) };
+                let is_in_sight = |original: &Owner, name: &str| {
+                    let place = Path::new(&original.path);
+                    name_in(place).as_deref() == Some(name) && matches!(self.handle.is_at(place), Ok(false))
+                };
+                let Some(original) = claim.map_err(unreachable)? else {
+                    // Up to 0.3.0 a copy got its suffix, and no mark.
+                    let first = without_suffix(&old);
+                    if first != old
+                        && !self.path.join(INHERITED_ADDITIONS).exists()
+                        && let Some(original) =
+                            keys_of(first)?.at_any_member(Etcd::owner).map_err(unreachable)?
+                        && is_in_sight(&original, first)
+                    {
+                        self.mark_as_a_copy_of(&original)?;
+                    }
+                    return Ok(old);
+                };
                 let name = format!("{}.{:016x}", without_suffix(&old), host::random());
-                let place = Path::new(&original.path);
-                let is_in_sight =
-                    name_in(place).as_ref() == Some(&old) && matches!(self.handle.is_at(place), Ok(false));
-                if !is_in_sight {
+                if !is_in_sight(&original, &old) {
                     let is_related = |other: &str| without_suffix(other) == without_suffix(&old);
                     keys.at_any_member(|etcd| {
                         etcd.latest_at(&original.path, is_related)?.copy_record_to(&name)
                     })
                     .map_err(unreachable)?;
                 }
-                if original.path != us.path {
-                    self.save(COPY_MARK, &original.path)?;
+                // In another container it may have the very same path.
+                if original.path != us.path || keys.at_any_member(Etcd::stays_led).map_err(unreachable)? {
+                    self.mark_as_a_copy_of(&original)?;
                 }
                 logging::notice(&format!(
                     "{} is a copy of {}, and goes on as a job of its own",

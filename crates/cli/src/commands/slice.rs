@@ -72,12 +72,14 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
-    let place = args.manifest.or_else(|| ManifestPlace::pinned_in(&status.corpus));
+    // The change files lie beside the job's own manifest, and not beside a copy.
+    let pinned = ManifestPlace::pinned_in(&status.corpus).filter(|_| spec.grid.is_some() && !status.leads);
+    let pinned = pinned.filter(|it| args.manifest.is_none() || it.open_existing().is_ok());
     ensure!(
-        spec.grid.is_none() || !status.corpus.pinned.is_empty() || !args.run.may_be_outdated(&status),
+        spec.grid.is_none() || pinned.is_some() || !args.run.may_be_outdated(&status),
         "no leader answers, and another of the job's masters may have added or dropped samples; start the job"
     );
-    let spec = &match place.filter(|_| spec.grid.is_some() && !status.leads) {
+    let spec = &match pinned.or(args.manifest).filter(|_| spec.grid.is_some() && !status.leads) {
         Some(place) => with_kept_changes(spec, &status, &place)?,
         None => spec.clone(),
     };
@@ -134,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.
 fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> Result<JobSpec> {
-    let kept = KeptChanges::beside(place).look_up(status.job.as_ref(), spec)?;
+    let kept = KeptChanges::beside(place).look_up_for(&status.corpus, status.job.as_ref(), spec)?;
     Ok(kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept)))
 }
 

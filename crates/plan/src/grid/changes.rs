@@ -177,14 +177,21 @@ impl JobSpec {
     pub fn with_changes_of(&self, other: &Self, serial: u64) -> Self {
         let (mut spec, shared) = (self.clone(), self.additions_shared_with(other));
         let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
-        let mut same_ids = other.sizes.samples();
-        if shared < grid.additions.len() {
-            same_ids -= theirs.added().skip(shared).map(|(source, _)| source.samples).sum::<u64>();
-        } else if shared < theirs.additions.len() {
+        if shared == grid.additions.len() && shared < theirs.additions.len() {
             grid.sources.extend(theirs.sources.iter().skip(grid.sources.len()).cloned());
             grid.additions.extend_from_slice(&theirs.additions[shared..]);
             spec.sizes = other.sizes.clone();
         }
+        spec.with_drops_of(other, serial)
+    }
+
+    /// As [`Self::with_changes_of`], but only with the drops from the sources that both have.
+    #[must_use]
+    pub fn with_drops_of(self, other: &Self, serial: u64) -> Self {
+        let (shared, mut spec) = (self.additions_shared_with(other), self);
+        let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
+        let unshared: u64 = theirs.added().skip(shared).map(|(source, _)| source.samples).sum();
+        let same_ids = other.sizes.samples() - unshared;
         for Removal { from_epoch, samples, .. } in &theirs.removals {
             match samples.last().is_some_and(|last| last.0 >= same_ids) {
                 true => grid.remove(&samples.retaining(|id| id.0 < same_ids), serial, *from_epoch),

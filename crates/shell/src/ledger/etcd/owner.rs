@@ -1,11 +1,14 @@
 //! Which folder of `reshuffle up` a job's keys belong to. Its copies know the keys' name too, and must not write them.
 
+use std::{thread, time::Instant};
+
 use serde_json::json;
 
 use super::{
     ANSWER_WITHIN, Etcd,
     gateway::{from_base64, to_base64},
     is_absent,
+    lease::LEASE,
     runs::range_of,
 };
 
@@ -40,10 +43,22 @@ impl Owner {
 }
 
 impl Etcd {
-    pub(super) fn owner(&self) -> Result<Option<Owner>, String> {
+    pub fn owner(&self) -> Result<Option<Owner>, String> {
         let answer =
             self.gateway.call("kv/range", &json!({ "key": to_base64(&self.folder_key) }), ANSWER_WITHIN)?;
         Ok(answer["kvs"].get(0).map(|pair| Owner::parse(&from_base64(&pair["value"]))))
+    }
+
+    /// Whether a master leads for longer than the lease of a dead one would last.
+    pub fn stays_led(&self) -> Result<bool, String> {
+        let began = Instant::now();
+        while self.leading_launch()?.is_some() {
+            if began.elapsed() > 2 * LEASE {
+                return Ok(true);
+            }
+            thread::sleep(LEASE / 20);
+        }
+        Ok(false)
     }
 
     /// Notes `claimant` as the owner, unless another folder is, which is then returned. `unnoted` stands in where
