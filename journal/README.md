@@ -455,6 +455,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that was stuck kept its share](bug-a-stuck-sender-kept-its-share.md)
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
+- [A trainer that rejoined hung the job](bug-a-trainer-that-rejoined-hung-the-job.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)

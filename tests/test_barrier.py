@@ -419,9 +419,22 @@ def test_a_joiner_that_is_the_only_member_redoes_no_epoch_unless_it_names_the_me
     cluster.command("members", "remove", "w0")
     joiner = cluster.connect("w1")
     wait_until(lambda: (job := joiner.job()) and job.members == ["w1"], "w1 is the only member")
-    with contextlib.suppress(reshuffle.Timeout):
+    with pytest.raises(reshuffle.Refused, match="members="):
         joiner.epoch(0, PATIENCE_S)
     assert not joiner.job().has_slice
+
+
+def test_a_trainer_that_rejoins_is_answered_for_an_epoch_that_was_released_without_it(up, corpus):
+    job = up(3)
+    job.epoch(0)
+    job.command("members", "remove", "w2")
+    job.epoch(1, ["w0", "w1"])
+    job.command("members", "add", "w2")
+    job.kill("w2")
+    job.restart("w2")
+    with pytest.raises(reshuffle.Refused, match="ask for epoch 2"):
+        job.connect("w2").epoch(1, 20)
+    assert_whole(job.epoch(2), corpus)
 
 
 def test_eviction_frees_waiting_trainers_and_tells_them_the_membership(up, corpus):

@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from cluster import Process, wait_until, write_corpus
+from cluster import PATIENCE_S, Process, wait_until, write_corpus
 from cluster.ports import launch_port
 from cluster.processes import output_of
 from faults.device import mounted
@@ -59,6 +59,24 @@ def test_a_machine_whose_command_has_failed_over_its_eviction_can_rejoin(site, c
     assert away.exit_code() == 1
     await_command(again := site.start("c", *flags, NNODES=3, NODE_RANK=2))
     train([*others, again], 2, corpus)
+
+
+def test_the_command_of_a_machine_that_rejoins_starts_as_the_others_end_their_epoch(site, corpus):
+    flags = ["--masters", 2, "--evict-after", "5s"]
+    *others, away = machines = site.launch("abc", *flags)
+    train(machines, 0, corpus)
+    away.cut_power()
+    train(others, 1, corpus)
+    again = site.start("c", *flags, NNODES=3, NODE_RANK=2)
+    wait_until(
+        lambda: "keep-command" in again.nodes() or "to end the epoch" in again.log.read_text(), "it joins"
+    )
+    assert "keep-command" not in again.nodes()
+    for machine in others:
+        machine.tell(2)
+    await_command(again)
+    again.tell(2)
+    assert again.answer(PATIENCE_S)["members"] == ["w0", "w1", "w2"]
 
 
 def test_replace_keeps_a_new_machine_that_came_before_the_others(site, corpus):

@@ -170,16 +170,3 @@ def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch): 
     cloud.quota = throttle
     output_of("index", f"gs://{OBJECTS}")
     assert len(refused) == 1
-
-
-def test_a_trainer_that_rejoins_is_answered_for_an_epoch_that_was_released_without_it(up):
-    job = up(3)
-    job.epoch(0)
-    job.command("members", "remove", "w2")
-    job.epoch(1, ["w0", "w1"])
-    job.command("members", "add", "w2")
-    job.kill("w2")
-    job.restart("w2")
-    with pytest.raises(reshuffle.Error) as raised:
-        job.connect("w2").epoch(1, 20)
-    assert not isinstance(raised.value, TimeoutError)

@@ -4,6 +4,7 @@ import operator
 import os
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from reshuffle import _native
@@ -11,12 +12,14 @@ from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, s
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
-from reshuffle.errors import StateMismatch
+from reshuffle.errors import Refused, StateMismatch, Timeout
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
 MAX_POSITION = 2**32 - 1
 MAX_LOCAL_RANKS = 2**16 - 1
+# A worker that has missed an epoch may be about to hear of a later release, or of a new launch.
+MISSED_EPOCH_GRACE_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -80,7 +83,8 @@ class Worker:
     ) -> Slice:
         """Returns this machine's slice once every member has asked for the epoch and holds its own.
 
-        Asking again for the current epoch returns at once.
+        Asking again for the current epoch returns at once. If it was released without this machine, and you
+        name no `members`, that raises `Refused` after 5 s.
 
         Args:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
@@ -115,6 +119,12 @@ class Worker:
 
         def observe(held_samples: int, slice_samples: int, waiting_for: str) -> None:
             now = Progress(epoch, time.monotonic() - started, held_samples, slice_samples, waiting_for)
+            if (
+                names is None
+                and now.waited_s > MISSED_EPOCH_GRACE_S
+                and "was released without" in waiting_for
+            ):
+                self._refuse_if_missed(epoch)
             if progress:
                 display.show(now)
             if self._explains_stalls:
@@ -178,6 +188,15 @@ class Worker:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _refuse_if_missed(self, epoch: int) -> None:
+        """Such a request is never passed on, and the others would wait for this trainer for ever."""
+        with suppress(Timeout):
+            if (job := self.job(0)) and job.epoch == epoch and not job.has_slice:
+                raise Refused(
+                    f"epoch {epoch} was released without this machine, so the others train on all of it; ask "
+                    f"for epoch {epoch + 1}, or to redo this one give members= on every member"
+                )
 
     def _native_worker(self) -> _native.Worker:
         if self._closed:

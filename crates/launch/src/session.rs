@@ -58,6 +58,8 @@ pub struct Session<'a> {
     inherits_the_report: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,
+    /// The others are in an epoch that has no slice for this machine.
+    has_missed_the_epoch: bool,
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
     others_ran_at: Time,
     have_all_ended: bool,
@@ -102,6 +104,7 @@ impl<'a> Session<'a> {
             signalled_at: None,
             inherits_the_report: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
+            has_missed_the_epoch: false,
             others_ran_at: Time::ZERO,
             have_all_ended: false,
             has_told_of_end: false,
@@ -124,12 +127,19 @@ impl<'a> Session<'a> {
         let mut wait = Wait::new(self.launch.args.launch_timeout);
         let handover = self.start.takes_over_from.map_or(Duration::ZERO, fence::handover_time);
         let (mut handover_wait, mut took_effect_at) = (Wait::new(Duration::MAX), None);
+        // The others may never end their epoch, if they wait for this command. Those of an elastic launch restart for it.
+        let mut epoch_wait = Wait::new(self.launch.args.launch_timeout / 4);
         loop {
             if let Some(awaited) = &self.awaited {
                 wait.go_on(awaited)?;
             } else if took_effect_at.get_or_insert_with(Instant::now).elapsed() < handover {
                 wait = Wait::new(self.launch.args.launch_timeout);
                 handover_wait.go_on("any command that is left of an earlier launch to stand still")?;
+            } else if self.has_missed_the_epoch
+                && self.launch.place.machines.is_fixed()
+                && epoch_wait.go_on("the others to end the epoch that began without this machine").is_ok()
+            {
+                wait = Wait::new(self.launch.args.launch_timeout);
             } else if self.permit() != Permit::Valid {
                 wait.go_on("a master or etcd to confirm that this launch is the job's latest")?;
             } else {
@@ -268,6 +278,7 @@ impl<'a> Session<'a> {
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
+        self.has_missed_the_epoch = best.has_missed_the_epoch;
         let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
         self.have_all_ended =
             reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);

@@ -142,6 +142,7 @@ impl Master {
                 let is_seated = is_member && director.knows_roster(&worker);
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
+        let has_missed_the_epoch = director.trains_without(&worker);
         let was_removed = is_heard
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
@@ -158,6 +159,7 @@ impl Master {
             job,
             launch: self.config.launch.unwrap_or_default(),
             awaited,
+            has_missed_the_epoch,
             leads,
             outsiders: roster.removed.clone(),
             evicted: roster.evicted.clone(),

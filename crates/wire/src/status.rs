@@ -106,6 +106,9 @@ pub struct LaunchReport {
     pub launch: LaunchId,
     /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
     pub awaited: Option<String>,
+    /// The last epoch was released without the worker, and no member has asked for another yet.
+    #[serde(default)]
+    pub has_missed_the_epoch: bool,
     /// The launch has taken effect, and this master leads it.
     #[serde(default)]
     pub leads: bool,

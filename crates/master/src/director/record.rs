@@ -180,6 +180,12 @@ impl Director {
             .is_some_and(|it| it.roster_version == self.state.roster.version)
     }
 
+    /// Whether the members are still in an epoch that this launch has released without the worker.
+    pub fn trains_without(&self, name: &str) -> bool {
+        self.state.release_since_launch().is_some_and(|release| !release.members.contains(name))
+            && self.members().all(|(_, slot)| self.requested(slot).is_none())
+    }
+
     /// Whether the worker is connected, and does not know the present roster.
     pub fn lacks_roster(&self, name: &str) -> bool {
         self.link_of(name).is_some() && !self.knows_roster(name)
