@@ -381,6 +381,22 @@ def test_plan_holds_under_the_grid(job):
     assert ask(f"plan {job} --epochs 6")["link_bytes"] == pytest.approx(sent, rel=0.05)
 
 
+def assert_plan_holds_on_disks_of(slices, flags=""):
+    job = f"--workers 8 --readers 16 --samples 3200 --sample-size 5000 --disk {slices * 2e6:.0f} {flags}"
+    _, *later = ask(f"bench {job} --epochs 5")["epochs"]
+    sent = sum(epoch["link_bytes"] for epoch in later) / 4
+    assert ask(f"plan {job} --epochs 4")["link_bytes"] == pytest.approx(sent, rel=0.02)
+
+
+@pytest.mark.parametrize("slices", [1.25, 2])
+def test_plan_holds_under_the_grid_on_small_disks(slices):
+    assert_plan_holds_on_disks_of(slices)
+
+
+def test_plan_holds_under_the_grid_on_small_disks_in_rounds():
+    assert_plan_holds_on_disks_of(1.25, "--rounds 2")
+
+
 def test_plan_holds_for_the_first_epoch_of_a_repeated_source():
     job = "--workers 8 --readers 16 --source a=synthetic:samples=2000,size=8000 --repeat a=3 --spare 0.5"
     assert ask(f"plan {job}")["first_epoch"]["payload_bytes"] == pytest.approx(2000 * 8000, rel=0.02)

@@ -98,13 +98,10 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         world.await_the_figures()?;
     }
     match world.scenario.fault_mix {
-        // Between peers, a block for two owners crosses twice, and the judge cannot always tell that from once.
-        FaultMix::None if world.scenario.is_one_pass() || world.scenario.link.peers.is_none() => {
-            check_the_accounts(&world)?
-        }
+        FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
-        FaultMix::None | FaultMix::Random => {}
+        FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
     Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.injection.counts })
@@ -113,10 +110,14 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
 fn check_the_accounts(world: &World) -> Verdict {
     let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
+    // Such a job's workers may fetch and copy as a period ends, which each node hears of a little later.
+    let never_rests = world.scenario.link.peers.is_some() && !world.scenario.is_one_pass();
     let mut recorded = 0;
     for (figures, &sent) in record.epochs.iter().rev().skip(1).rev().zip(&world.judge.link.payload_by_release)
     {
         recorded += figures.payload_bytes;
+        let as_heard = world.judge.link.payload_by_serial.range(..=figures.serial).map(|it| it.1).sum();
+        let sent = if never_rests { as_heard } else { sent };
         ensure!(
             recorded == sent,
             "accounts: up to epoch {} senders sent {sent} bytes of packets, and the record has {recorded}",
@@ -124,9 +125,16 @@ fn check_the_accounts(world: &World) -> Verdict {
         );
     }
     let recorded = Vec::from_iter(record.epochs.iter().map(|figures| figures.peer_bytes));
+    for (period, &bytes) in recorded.iter().enumerate().rev().skip(1) {
+        let received = world.judge.peers.received_by_release.get(&period).copied().unwrap_or(0);
+        ensure!(
+            bytes == received,
+            "accounts: workers got {received} bytes from each other in period {period}, and the record has {bytes}"
+        );
+    }
     let sent = &world.judge.peers.bytes_by_release;
     ensure!(
-        recorded == *sent,
+        recorded == *sent || never_rests,
         "accounts: workers sent each other {sent:?} bytes, and the record has {recorded:?}"
     );
     Ok(())

@@ -264,6 +264,11 @@ fn repairs_for_workers_that_have_left_do_not_hold_up_the_members() {
 }
 
 #[test]
+fn what_peers_copy_after_their_last_reports_counts_towards_the_epoch() {
+    assert_eq!([run(202_000_000_002).err(), run(202_000_000_149).err()], [None, None]);
+}
+
+#[test]
 fn a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck() {
     assert_eq!(run(1_583_016_438).err(), None);
 }

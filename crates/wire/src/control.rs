@@ -278,6 +278,9 @@ pub struct WorkerReport {
     /// What this process has received from them since the release.
     #[serde(default)]
     pub peer_bytes: u64,
+    /// What that came to for the release with this serial, since copies go on until the worker hears of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_peer_bytes: Option<(u64, u64)>,
     /// Present if one is due, and it stands in for a sender that its machine once ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erasure: Option<ErasureReport>,

@@ -266,7 +266,8 @@ impl Worker {
         }
         self.heritage.take_if(|_| state.job.open_serial() > state.spec.epochs_a_pass());
         if state.job.open_serial() != open_serial {
-            self.receiver.peers.received_bytes = 0;
+            let bytes = mem::take(&mut self.receiver.peers.received_bytes);
+            self.receiver.peers.last_received_bytes = (bytes > 0).then_some((open_serial, bytes));
         }
         self.receiver.expect_stream();
         self.needs.restart(now, state.goal_to_report_on());

@@ -67,7 +67,7 @@ pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
         _ if 4 * worst.payload_bytes < 3 * worst.link_bytes => {
             Caveat::TinySamples { mean_bytes: spec.sizes.bytes() / spec.sizes.samples() }
         }
-        _ if followed::is_called_for(job) => Caveat::UnevenSamples {
+        _ if followed::is_possible(job) && followed::has_heavy_samples(job) => Caveat::UnevenSamples {
             largest_bytes: spec.sizes.largest(),
             disk_bytes: ample_disk(spec, job.members.count(), job.disk, will_do) + validation_bytes,
         },

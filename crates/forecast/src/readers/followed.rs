@@ -1,5 +1,5 @@
-//! The forecast of a grid whose largest samples weigh much beside a spare. A worker that is dealt several of their
-//! records cannot keep them all, and fetches. Sums over bands do not show that, so each disk is followed.
+//! The forecast of a grid whose workers cannot keep all the records that they are dealt, since their disks are small
+//! or some samples weigh much beside a spare. Sums over bands do not show what that costs, so each disk is followed.
 
 use rayon::prelude::*;
 use reshuffle_plan::{Budget, Leg, Route, SEGMENTS, SchemeKind, SendingOrder, StorageMap, Stream, layout};
@@ -18,14 +18,18 @@ const MOST_SAMPLES: u64 = 100_000;
 /// Of a slice.
 const HEAVY_SAMPLE: f64 = 0.25;
 
-pub(super) fn is_called_for(job: &Job) -> bool {
+pub(super) fn is_possible(job: &Job) -> bool {
     let (spec, sizes) = (&job.spec, &job.spec.sizes);
     spec.scheme == SchemeKind::Grid
         && spec.has_plain_epochs()
         && !matches!(job.transport, Transport::Peers)
         && !Budget::holds_whole_corpus(job.disk, spec, job.members.count())
         && sizes.samples() <= MOST_SAMPLES
-        && sizes.largest() > 2 * (sizes.bytes() / sizes.samples())
+}
+
+pub(super) fn has_heavy_samples(job: &Job) -> bool {
+    let sizes = &job.spec.sizes;
+    sizes.largest() > 2 * (sizes.bytes() / sizes.samples())
         && sizes.largest() as f64 > HEAVY_SAMPLE * job.slice_bytes()
 }
 

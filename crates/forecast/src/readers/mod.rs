@@ -31,7 +31,7 @@ use crate::{
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     let grid = Grid::new(&job.spec);
     let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
-    if followed::is_called_for(job) {
+    if followed::is_possible(job) && (followed::has_heavy_samples(job) || room.kept_share() < 1.0) {
         return followed::plan_epochs(job, epochs);
     }
     let settled = job.spec.epochs_a_pass();

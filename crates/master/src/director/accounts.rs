@@ -16,6 +16,8 @@ pub struct Accounts {
     pub control_bytes: u64,
     /// What each worker's process has received from other workers since then.
     pub peer_bytes: BTreeMap<Incarnation, u64>,
+    /// The same for the last release's figures.
+    closed_peer_bytes: BTreeMap<Incarnation, u64>,
     /// The sum of the relays' first reports to this master, unless it founded the job.
     pub inherited: Option<Inherited>,
     /// Relays report running totals, so a new master gets the whole epoch's from those that live.
@@ -53,6 +55,20 @@ impl Accounts {
         was_missing
     }
 
+    /// Adds what a process received after its last report for that release.
+    pub fn complete_peer_bytes(
+        &mut self,
+        process: Incarnation,
+        (serial, bytes): (u64, u64),
+        log: &mut Logbook,
+    ) {
+        if let Some(figures) = log.epochs.last_mut().filter(|last| last.serial == serial)
+            && let Some(counted) = self.closed_peer_bytes.remove(&process)
+        {
+            figures.peer_bytes = figures.peer_bytes.saturating_add(bytes.saturating_sub(counted));
+        }
+    }
+
     /// Returns whether it is this relay's first. One that was sent before a turn may come after it.
     fn keep(&mut self, serial: u64, relay: Incarnation, tally: Tally) -> bool {
         let last = self.tallies.get(&(serial, relay));
@@ -75,7 +91,8 @@ impl Accounts {
 
     pub fn close(&mut self, figures: &mut EpochFigures) {
         figures.control_bytes += std::mem::take(&mut self.control_bytes);
-        figures.peer_bytes = std::mem::take(&mut self.peer_bytes).into_values().fold(0, u64::saturating_add);
+        self.closed_peer_bytes = std::mem::take(&mut self.peer_bytes);
+        figures.peer_bytes = self.closed_peer_bytes.values().copied().fold(0, u64::saturating_add);
         figures.set_tally(self.total(figures.serial));
         self.tallies.retain(|&(serial, _), _| serial == figures.serial);
     }
@@ -102,6 +119,18 @@ mod tests {
                 accounts.take_tallies(Incarnation(relay), [(2, Tally::default()), (1, tally)], 2, &mut log);
             (saves, log.epochs[0].link_bytes - CONTROL_BYTES)
         })
+    }
+
+    #[test]
+    fn late_bytes_from_peers_count_once_and_only_with_the_master_that_has_the_earlier_ones() {
+        let (mut accounts, mut log) = (Accounts::default(), log_with(0));
+        accounts.peer_bytes.extend([(Incarnation(1), 100), (Incarnation(2), 200)]);
+        accounts.close(&mut log.epochs[0]);
+        for last in [(0, 999), (1, 130), (1, 130)] {
+            accounts.complete_peer_bytes(Incarnation(1), last, &mut log);
+            Accounts::default().complete_peer_bytes(Incarnation(1), last, &mut log);
+        }
+        assert_eq!(log.epochs[0].peer_bytes, 330);
     }
 
     #[test]

@@ -188,6 +188,9 @@ impl Director {
         }
         if let Some(process) = slot.incarnation.filter(|_| report.release_serial == self.state.serial()) {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
+            if let Some(last) = report.last_peer_bytes {
+                self.accounts.complete_peer_bytes(process, last, &mut self.log);
+            }
         }
         slot.report = Some(report);
     }

@@ -133,11 +133,12 @@ impl Judge {
                     record.payload.release.as_ref().filter(|it| !self.announced.contains(it))
                 {
                     self.announced.push(release.clone());
-                    self.link.released(release.clone(), self.peers.released());
+                    self.link.released(release.clone());
                 }
                 if !is_filling {
-                    self.link.close_period(&mut self.slices)?;
+                    self.link.close_period(&mut self.peers, &mut self.slices)?;
                 }
+                directive.goal.inspect(|goal| self.peers.directed(goal.id));
             }
             Order::Status(_) => {
                 if let Some(number) = self.ballots[&master].proposal_for(from) {

@@ -17,7 +17,7 @@ use reshuffle_wire::{
     repair::Assembler,
 };
 
-use super::{Verdict, ensure, legs::LegWatch, slices::Slices};
+use super::{Verdict, ensure, legs::LegWatch, peers::PeerWatch, slices::Slices};
 use crate::{
     network::{End, Host},
     scenario::{FaultMix, Scenario},
@@ -32,14 +32,16 @@ pub struct LinkWatch {
     pub legs: Option<LegWatch>,
     has_peers: bool,
     last: Option<Release>,
-    /// A release whose period has not ended, since it was early and its slices are not whole; and its
-    /// bytes between peers.
-    open: Option<(Release, u64)>,
+    /// A release whose period has not ended, since it was early and its slices are not whole.
+    open: Option<Release>,
     /// Since the last period ended.
     link_bytes: u64,
     /// In all, up to each release.
     pub payload_by_release: Vec<u64>,
     pub payload_bytes: u64,
+    /// What senders sent straight to workers, by the serial of the coming release as each last heard it.
+    pub payload_by_serial: BTreeMap<u64, u64>,
+    pub serials: BTreeMap<Host, u64>,
     /// How many blocks have carried those.
     pub blocks: u64,
     /// What lost datagrams took on the wire as they were sent again over a connection, once for each worker.
@@ -47,8 +49,9 @@ pub struct LinkWatch {
     resent: BTreeSet<(Host, BlockId, u16)>,
     /// The process that last gave out a key on each host. Frames for datagrams do not name it.
     senders: BTreeMap<Host, Incarnation>,
-    /// Makes blocks of the frames that senders send straight to workers.
-    assembler: Assembler,
+    /// Makes blocks of the frames that senders send straight to workers. Between peers each worker has its own,
+    /// since a block for two crosses twice.
+    assemblers: BTreeMap<Option<Host>, Assembler>,
     /// Absent if faults may let two masters hand it out.
     cap_bits_per_second: Option<u64>,
     /// When all that senders have sent straight to workers would have crossed at that rate.
@@ -57,7 +60,7 @@ pub struct LinkWatch {
 
 impl LinkWatch {
     pub fn new(scenario: &Scenario) -> Self {
-        let (last, link_bytes, payload_by_release, payload_bytes, assembler, free_at) = Default::default();
+        let (last, link_bytes, payload_by_release, payload_bytes, assemblers, free_at) = Default::default();
         let is_faultless = scenario.fault_mix == FaultMix::None;
         let cap_bits_per_second = scenario.link.bits_per_second.filter(|_| is_faultless);
         Self {
@@ -69,11 +72,13 @@ impl LinkWatch {
             link_bytes,
             payload_by_release,
             payload_bytes,
+            payload_by_serial: BTreeMap::new(),
+            serials: BTreeMap::new(),
             blocks: 0,
             resent_bytes: 0,
             resent: BTreeSet::new(),
             senders: BTreeMap::new(),
-            assembler,
+            assemblers,
             cap_bits_per_second,
             free_at,
         }
@@ -95,7 +100,11 @@ impl LinkWatch {
                     let mut resent_bytes = 0;
                     for frame in frames(tail).flatten() {
                         if !frame.sharding.is_for_datagrams() {
-                            self.count_payload(frame);
+                            let (serial, before) =
+                                (self.serials.get(&from.host).copied(), self.payload_bytes);
+                            self.count_payload(frame, self.has_peers.then_some(from.peer));
+                            *self.payload_by_serial.entry(serial.unwrap_or(0)).or_default() +=
+                                self.payload_bytes - before;
                         } else if self.resent.insert((from.peer, frame.sent_by(sender).block, frame.shard)) {
                             resent_bytes += frame.bytes.len();
                         }
@@ -132,7 +141,7 @@ impl LinkWatch {
         let sender = Incarnation(u32::from_le_bytes([key[0], key[1], key[2], key[3]]));
         self.link_bytes += datagram_bytes as u64;
         for frame in frames(plaintext).flatten() {
-            self.count_payload(frame.sent_by(sender));
+            self.count_payload(frame.sent_by(sender), None);
         }
         self.hold_to_the_cap(now, datagram_wire_bytes(datagram_bytes))
     }
@@ -147,8 +156,9 @@ impl LinkWatch {
     }
 
     /// A block's packets count with its last frame.
-    fn count_payload(&mut self, frame: Frame<'_>) {
-        if let Some(block) = self.assembler.accept(Time::ZERO, frame, &Pool::default())
+    fn count_payload(&mut self, frame: Frame<'_>, to: Option<Host>) {
+        if let Some(block) =
+            self.assemblers.entry(to).or_default().accept(Time::ZERO, frame, &Pool::default())
             && let Ok((_, header_bytes)) = Header::parse(&block)
         {
             self.payload_bytes += (block.len() - header_bytes) as u64;
@@ -156,12 +166,13 @@ impl LinkWatch {
         }
     }
 
-    pub fn released(&mut self, release: Release, peer_bytes: u64) {
-        self.open = Some((release, peer_bytes));
+    pub fn released(&mut self, release: Release) {
+        self.open = Some(release);
     }
 
-    pub fn close_period(&mut self, slices: &mut Slices) -> Verdict {
-        let Some((release, peer_bytes)) = self.open.take() else { return Ok(()) };
+    pub fn close_period(&mut self, peers: &mut PeerWatch, slices: &mut Slices) -> Verdict {
+        let Some(release) = self.open.take() else { return Ok(()) };
+        let peer_bytes = peers.close_period();
         let payload_bytes = self.payload_bytes - self.payload_by_release.last().unwrap_or(&0);
         self.payload_by_release.push(self.payload_bytes);
         let link_bytes = std::mem::take(&mut self.link_bytes);

@@ -191,9 +191,13 @@ impl Judge {
                     self.link.legs.iter_mut().for_each(|legs| legs.began(*goal, members, &self.slices));
                     self.waits.began(*goal);
                 }
+                if let Order::RelayAssignment(assignment) = &message.order {
+                    self.link.serials.insert(host, assignment.serial);
+                }
                 if let (true, Host::Worker(worker), Order::Direct(directive)) =
                     (self.fence.admits(at, &message), host, &message.order)
                 {
+                    directive.goal.inspect(|goal| self.peers.obeys(host, goal.id));
                     let entry = directive.record.as_ref().and_then(|patch| self.records.get(patch.number()));
                     let record = entry.map(|entry| &entry.record);
                     record.inspect(|it| self.changes.obeys(host, it.number));
@@ -216,6 +220,7 @@ impl Judge {
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {
                 self.workers[worker].heard_relay(at, body)
             }
+            (Host::Worker(_), Host::Worker(_)) => self.peers.received(at, body),
             _ => {}
         }
         Ok(())

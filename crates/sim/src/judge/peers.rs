@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_node::Time;
 use reshuffle_wire::{
+    control::GoalId,
     message,
     peer::{FromPeer, MAX_CALLERS},
 };
@@ -21,9 +22,13 @@ const ANSWERS_AT_ONCE: u64 = 4;
 pub struct PeerWatch {
     bits_per_second: Option<u64>,
     largest_sample: u64,
-    /// Since the last release.
+    /// Since the last period ended.
     bytes: u64,
     pub bytes_by_release: Vec<u64>,
+    /// The same as they arrived, by the period that their receiver was in.
+    pub received_by_release: BTreeMap<usize, u64>,
+    period_of_goal: BTreeMap<GoalId, usize>,
+    period_of_worker: BTreeMap<Host, usize>,
     /// The connections that each worker has spoken on and not closed.
     open: BTreeMap<Host, BTreeSet<End>>,
     /// When all that each worker has served would have left it at the cap.
@@ -61,12 +66,29 @@ impl PeerWatch {
         Ok(())
     }
 
+    pub fn directed(&mut self, goal: GoalId) {
+        self.period_of_goal.insert(goal, self.bytes_by_release.len());
+    }
+
+    pub fn obeys(&mut self, worker: Host, goal: GoalId) {
+        self.period_of_worker.extend(self.period_of_goal.get(&goal).map(|&period| (worker, period)));
+    }
+
+    pub fn received(&mut self, at: End, body: &[u8]) {
+        if !at.is_from_peer()
+            && let Ok((FromPeer::Blocks(_), _)) = message::decode_head(body)
+            && let Some(&period) = self.period_of_worker.get(&at.host)
+        {
+            *self.received_by_release.entry(period).or_default() += body.len() as u64;
+        }
+    }
+
     pub fn closed(&mut self, at: End) {
         self.open.entry(at.host).and_modify(|open| _ = open.remove(&at));
     }
 
-    /// Returns the bytes since the last release.
-    pub fn released(&mut self) -> u64 {
+    /// Returns the bytes since the last period ended.
+    pub fn close_period(&mut self) -> u64 {
         self.bytes_by_release.push(self.bytes);
         std::mem::take(&mut self.bytes)
     }

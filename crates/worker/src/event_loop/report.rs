@@ -109,6 +109,7 @@ impl Worker {
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
             address: self.server.address(),
             peer_bytes: self.receiver.peers.received_bytes,
+            last_peer_bytes: self.receiver.peers.last_received_bytes,
             erasure: state.zip(self.eraser.as_ref()).and_then(|(state, eraser)| {
                 let serial = state.job.serial() + 1;
                 erasure::is_due_by(&state.spec, serial).then(|| eraser(&state.spec, serial))

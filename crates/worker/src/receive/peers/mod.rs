@@ -76,6 +76,8 @@ pub struct PeerTransport {
     given_up_at: BTreeMap<String, Time>,
     /// The messages of blocks that peers have sent since this was last reset.
     pub received_bytes: u64,
+    /// The serial of the release that they counted towards before, and what they came to.
+    pub last_received_bytes: Option<(u64, u64)>,
 }
 
 struct Exchange {
