@@ -63,8 +63,8 @@ def test_no_file_comes_twice_and_no_dropped_one_returns(up, folder, place):
     assert "taken-down.bin" in line
     first = change(job, "add", *news)
     assert change(job, "add", *news) == first
-    with pytest.raises(AssertionError, match="no file that is new"):
-        change(job, "add", f"again={folder}/a", "--as-copy", "*")
+    again = command("corpus", job.run, "add", f"again={folder}/a", "--as-copy", "*")
+    assert (again.returncode, "no file that is new" in again.stderr) == (2, True)
     assert samples(job, first) == sorted([*corpus.values(), b"late"])
     forget_added_manifests(job)
     assert samples(job, first + 1) == sorted([*corpus.values(), b"late"])
@@ -195,6 +195,43 @@ def test_a_shard_with_new_rows_needs_a_flag_only_if_it_succeeds_one_of_the_jobs(
     write(folder, {"d/x.jsonl": rows([5, 9]), "d/z.jsonl": rows([0, 10])})
     assert "2 of the samples" in command("corpus", job.run, "add", f"d={folder}/d").stderr
     assert ids(job, 0) == sorted([*range(8), 0, 5, 9, 10])
+
+
+def test_an_earlier_train_on_brings_no_dropped_bytes_back(up, folder):
+    write(folder, {"old/x": b"x", "old/y": b"taken down"})
+    job, source = up(1, "--readers", 1, "--source", f"a={folder}"), f"a={folder}"
+    write(folder, {"crawl/p": b"p"})
+    change(job, "add", source, "--train-on", "crawl")
+    drop(job, "a/old/y")
+    write(folder, {"crawl/q": b"q", "crawl/r": b"taken down"})
+    assert f"crawl/r {DROPPED}" in refused(job, source)
+    assert samples(job, change(job, "add", source, "--as-copy", "*")) == [b"p", b"q", b"x"]
+
+
+def test_a_train_on_for_everything_brings_no_copy_or_dropped_file_back(up, folder):
+    write(folder / "a", {name: name.encode() for name in ["cat/x", "cat/y", "dog/x", "dog/y"]})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    drop(job, "a/cat/x")
+    shutil.copytree(folder / "a", folder / "b/train")
+    write(folder, {"b/train/cat/new": b"new", "b/train/dog/newer": b"newer"})
+    epoch = change(job, "add", f"b={folder}/b", "--train-on", "*", "--as-copy", "*")
+    assert samples(job, epoch) == [b"cat/y", b"dog/x", b"dog/y", b"new", b"newer"]
+
+
+def test_a_later_copy_gives_a_corrected_shard_and_is_refused_over_a_grown_one(up, folder):
+    write(folder, {"a/x.jsonl": rows(range(8)), "a/y.jsonl": rows([90]), "a/one.jsonl": rows([24])})
+    job = up(1, "--readers", 1, "--source", f"a={folder}/a")
+    write(folder, {"a/z.jsonl": rows(range(8, 16))})
+    change(job, "add", f"a={folder}/a")
+    drop(job, "a/y.jsonl#0")
+    shutil.copytree(folder / "a", folder / "b")
+    write(
+        folder / "b",
+        {"y.jsonl": rows(range(16, 24)), "z.jsonl": rows(range(8, 17)), "again.jsonl": rows([24])},
+    )
+    line = [f"b={folder}/b", "--as-copy", "*"]
+    assert f"z.jsonl {PARTLY_EQUAL}" in refused(job, *line)
+    assert ids(job, change(job, "add", *line, "--exclude", "z.jsonl")) == [*range(25)]
 
 
 def test_a_folder_of_a_copy_needs_no_flag(up, folder):

@@ -118,7 +118,9 @@ def test_replace_needs_no_corpus_for_a_job_with_a_manifest(site, corpus, pinned,
 
 def test_new_job_writes_nothing_beside_the_changes_of_an_unrelated_job(site, corpus, pinned, tmp_path):
     run_and_drop(site, corpus, "a", *UNNAMED, *pinned)
-    before = set(tmp_path.glob("manifest*"))
+    before = {path: path.read_bytes() for path in tmp_path.glob("manifest*")}
     go_on(site, corpus, "b", 0, *NAMED, *pinned, "--seed", 6, "--new-job")
     # A job that cannot note its epoch there runs all the same.
-    assert set(tmp_path.glob("manifest*")) == before | set(tmp_path.glob("manifest.reached-*"))
+    new = set(tmp_path.glob("manifest*")) - set(before)
+    assert [path.name[:-16] for path in new] in ([], ["manifest.reached-"])
+    assert {path: path.read_bytes() for path in before} == before

@@ -110,6 +110,19 @@ def take_every_free_block(disk):
             os.fsync(file.fileno())
 
 
+def test_a_worker_keeps_its_room_after_a_snapshot(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    write_corpus(tmp_path / "large", 400, 100_000)
+    cluster = up(4, "--spare", 0, corpus=tmp_path / "large")
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    subprocess.run(["btrfs", "-q", "subvolume", "snapshot", disk, disk / "snapshot"], check=True)
+    room = shutil.disk_usage(disk).free
+    for epoch in 1, 2:
+        cluster.epoch(epoch)
+    assert room - shutil.disk_usage(disk).free < 3_000_000
+
+
 @pytest.mark.parametrize("spare", [0, 2])
 def test_a_worker_restarts_where_a_full_disk_refuses_even_its_socket(cleanup, up, tmp_path, spare):
     disk = new_disk(cleanup, tmp_path, 320, "mkfs.xfs", "-q")

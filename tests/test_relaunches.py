@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from cluster import wait_until
+from cluster import wait_until, write_corpus
 from faults.device import Device
-from launches import assert_refused_by_all, train
+from launches import assert_refused_by_all, finish, train
 from test_job_identity import NAMED, run_and_drop, succeed
 from test_job_names import nodes  # noqa: F401
 
@@ -38,6 +38,18 @@ def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpu
     head = site.start("b", *NAMED, NODE_RANK=0, XDG_CACHE_HOME=tmp_path / "empty", **place)
     other = site.start("a", *NAMED, NODE_RANK=1, **place)
     assert (head.exit_code(), other.exit_code()) == (0, 0)
+
+
+def test_a_machine_that_gets_another_name_keeps_to_its_disk(site, tmp_path):
+    """The kernel would refuse a longer file."""
+    corpus, disk = write_corpus(tmp_path / "large", 120, 50_000), 4_000_000
+    line, names = ["--corpus", tmp_path / "large", "--disk", disk], []
+    for epoch, hosts in enumerate(["ab", "cde", "cdb"]):
+        machines = site.launch(hosts, *NAMED, *line, prefix=["prlimit", f"--fsize={disk}"])
+        names.append(dict(zip(hosts, train(machines, epoch, corpus), strict=True)))
+        assert "too large" not in str(machines[0].status()["events"])
+        finish(machines)
+    assert names[0]["b"] != names[2]["b"]
 
 
 @pytest.mark.root

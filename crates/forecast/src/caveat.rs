@@ -56,7 +56,7 @@ pub enum Caveat {
     )]
     TinySamples { mean_bytes: u64 },
     #[error(
-        "samples of some sizes compress so much better than others that an epoch may cost more than half of \
+        "some samples compress so much better than others that an epoch may cost more than half of \
          uncoded delivery; raise --spare, or use --transport peers"
     )]
     UnevenCompression,
@@ -157,7 +157,12 @@ pub fn caveat(
             && workers <= FEW_WORKERS
             && sizes.slice_deviation(workers) > FICKLE_DEVIATION;
         let sure_bytes = disk.unwrap_or((spec.spare * slice_bytes) as u64);
-        return (is_fickle && sure_bytes < sizes.bytes()).then(uneven);
+        if is_fickle && sure_bytes < sizes.bytes() {
+            return Some(uneven());
+        }
+        let may_be_padded =
+            sizes.uncompressed() != *sizes && !model.at_its_most_uneven(sizes).stays_under_half();
+        return may_be_padded.then_some(Caveat::UnevenCompression);
     }
 
     if let Some(slices) = model.disk_slices.take_if(|slices| *slices < 1.0 + model.spare)
@@ -271,6 +276,22 @@ impl Model {
         model
     }
 
+    /// Of samples that were alike before compression, a profile has only the mean and the bounds. This puts each at
+    /// one of the bounds, and keeps the mean.
+    fn at_its_most_uneven(self, all: &SizeProfile) -> Self {
+        let (kept, uncompressed, mut owed) = (self.sizes.len() as u64, all.uncompressed(), 0);
+        let mut sizes = Vec::from_iter((0..kept).map(|index| {
+            let sample = SampleId((2 * index + 1) * all.samples() / (2 * kept));
+            let (least, most) = all.bounds(sample);
+            owed += all.estimate(sample);
+            let stored = if owed >= most { most } else { least };
+            owed = owed.saturating_sub(stored);
+            (uncompressed.estimate(sample), stored)
+        }));
+        sizes.sort_by_key(|&(uncompressed, _)| uncompressed);
+        Self { sizes, ..self }
+    }
+
     /// The most copies of a sample that the disks may hold.
     fn copies(&self) -> f64 {
         self.disk_slices.unwrap_or(0.0).max(1.0 + self.spare).min(self.workers.into())
@@ -378,6 +399,17 @@ mod tests {
         let sizes = SizeProfile::of(12_000, by_kind(8000, 9000)).compressed(by_kind(230, 9000));
         let found = caveat(&ring(sizes), KeyBytes::default(), 8, None, Transport::Relay);
         assert_eq!(found, Some(Caveat::UnevenCompression));
+    }
+
+    /// With one in fifty, `reshuffle plan` has epochs at 0.8 of uncoded delivery.
+    #[test]
+    fn a_few_rows_that_do_not_compress_among_others_of_their_size_are_warned_of() {
+        let with = |stored: fn(u64) -> u64| {
+            let sizes = SizeProfile::of(1000, |_| 60_000).compressed(stored);
+            caveat(&ring(sizes), KeyBytes::default(), 16, None, Transport::Relay)
+        };
+        assert_eq!(with(|it| if it % 50 == 7 { 45_000 } else { 100 }), Some(Caveat::UnevenCompression));
+        assert_eq!(with(|it| 15_000 + it * 7919 % 10_000), None);
     }
 
     /// With the light samples, `reshuffle plan` has epochs over half.

@@ -84,6 +84,11 @@ fn a_disk_with_no_spare_stays_within_its_budget_and_allowance() {
 }
 
 #[test]
+fn keys_that_are_packed_keep_a_disk_with_no_spare_within_its_allowance_too() {
+    assert_eq!(with_no_spare(SLICE_SAMPLES, &[b'k'; 60], 16).0, 0);
+}
+
+#[test]
 fn one_epochs_cuts_keep_a_long_slice_with_long_keys_and_no_spare_within_its_allowance() {
     assert_eq!(with_no_spare(6 * SLICE_SAMPLES, &KEY, 3).0, 0);
 }
