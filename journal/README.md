@@ -409,6 +409,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
+- [A deleted shard left new files, and other finds in pinned corpora](bug-a-deleted-shard-left-new-files.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)

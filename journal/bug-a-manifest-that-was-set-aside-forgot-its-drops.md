@@ -8,4 +8,6 @@
 
 **Fix.** A manifest whose suffix is its own digest leads on to where it lay, as a link does. Moving the files would part them from a job that is running. The new manifest's jobs have another id, and so none of those changes.
 
-**Test.** `test_a_manifest_that_index_has_set_aside_keeps_its_changes`.
+`run` and `up` had advised the copy in the job's folder, or no `--manifest`, and both lost the changes too. With readers they now name this one.
+
+**Tests.** `test_a_manifest_that_index_has_set_aside_keeps_its_changes` and the next.

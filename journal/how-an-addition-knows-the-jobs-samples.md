@@ -44,7 +44,7 @@ A corpus that was shuffled together with new rows and written anew passed too, a
 So a manifest now keeps 8 bytes of the hash before compression. They are sealed by themselves in what was a slot's padding, so the digest and the format's version stay. The offered samples are sorted in memory, 16 million or 400 MB at a time, and the job's manifests are read past them.
 With a manifest of 0.3.0 or earlier, the job's files of compressed rows are read again. If one is gone, a row with the same number and both the same sizes counts as equal, which errs towards asking.
 
-**What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a shard that gives other rows only by its folder or the flags: it is also read as those of the job's are that have its size, lie in its partition, or lie in none and have dropped rows.
+**What it does not see.** Other bytes are other samples: an image that was encoded anew or packed into a tar, a tar entry with another header, or JSON with other spacing. The exception is a shard that gives other rows only by its folder or the flags: it is also read as those of the job's are that have its size, lie in its partition, or lie in none and have dropped rows. One that lies in none is read as all that have dropped or held-out rows.
 
 **What a tester of the rule found.**
 

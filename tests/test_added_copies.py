@@ -5,9 +5,11 @@ import json
 import shutil
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
-from cluster import write_corpus
+from cluster import Cluster, write_corpus
 from recipes import command, read, refusal
 from test_additions import drop, ids, samples
 from test_bad_files import tar_of
@@ -245,6 +247,36 @@ def test_a_subfolder_does_not_become_a_copy_of_its_source_by_a_drop(up, folder):
     drop(job, "a/clip")
     forget_added_manifests(job)
     assert samples(job, 0) == [b"2", b"pick", b"pick"]
+
+
+@pytest.mark.parametrize("first", [0, 10], ids=["dropped", "held out"])
+def test_a_grown_shard_is_known_outside_its_partition(up, folder, first):
+    def shard(path, numbers):
+        (folder / path).parent.mkdir(parents=True)
+        pq.write_table(pa.table({"text": [f"row {it}" for it in numbers]}), folder / path)
+
+    shard("a/lang=de/x.parquet", range(4))
+    shard("a/lang=en/val.parquet", range(10, 14))
+    shard("new/y.parquet", [*range(first, first + 4), 99])
+    job = up(1, "--readers", 1, "--validation", "val.parquet", corpus=folder / "a")
+    drop(job, "lang=de/x.parquet#0")
+    assert (PARTLY_EQUAL if first else PARTLY_DROPPED) in refused(job, f"new={folder}/new")
+
+
+def test_what_described_a_deleted_shard_is_no_new_file(folder):
+    for name in "01":
+        write(
+            folder,
+            {f"{name}/{name}.tar": tar_of({"a.txt": name.encode()}), f"{name}/{name}.tar.idx": b"index"},
+        )
+    write(folder, {"1/_SUCCESS": b""})
+    with Cluster(folder, folder.parent / "run", 1, "--readers", 1) as job:
+        drop(job, "1/1.tar/a")
+    (folder / "1/1.tar").unlink()
+    with Cluster(folder, folder.parent / "run", 1, "--readers", 1) as job:
+        write(folder, {"0/2.tar": tar_of({"a.txt": b"2"})})
+        change(job, "add", f"more={folder}")
+        assert [key for key, _ in read(job, 0)] == ["0/0.tar/a", "more/0/2.tar/a"]
 
 
 @pytest.mark.parametrize(("count", "taken"), [(4, 4), (20, 8)], ids=["a whole shard", "a part of one"])

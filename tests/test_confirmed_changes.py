@@ -419,6 +419,55 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
         assert len(keys_in(job, 0)) == 102
 
 
+def test_the_advice_for_a_replaced_manifest_leads_to_its_changes(tmp_path, pinned, site):
+    with up_in(tmp_path, "old", *pinned) as job:
+        keys_in(job, 0)
+    keys_on(machines := site.launch("a", *pinned), 0)
+    end(machines)
+    with up_in(tmp_path, "other", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    output_of("index", tmp_path / "corpus", "--manifest", pinned[-1])
+    line = ["--corpus", tmp_path / "corpus", *pinned]
+    assert "with a suffix" in refusal("up", *line, "--workers", 1, "--dir", tmp_path / "old")
+    assert "with a suffix" in run_reshuffle("run", *line, "--dir", tmp_path / "a", "--", "true").stderr
+    (aside,) = tmp_path.glob("kept/job." + 16 * "[0-9a-f]")
+    with up_in(tmp_path, "old", *pinned[:-1], aside) as job:
+        assert GONE not in keys_in(job, 1)
+    assert GONE not in keys_on(site.launch("a", *pinned[:-1], aside), 1)
+
+
+@pytest.mark.parametrize("name", [[], ["--job", "named"]], ids=["another copy", "a first name"])
+def test_the_highest_epoch_follows_a_link_and_a_name(tmp_path, pinned, name):
+    link = tmp_path / "latest"
+    link.symlink_to("kept/job")
+    for run, epoch in ("old", 0), ("other", 9):
+        with up_in(tmp_path, run, *pinned[:-1], link) as job:
+            released = keys_in(job, epoch)
+            noted = [f"{epoch + 1}\n"]
+            wait_until(
+                lambda noted=noted: (
+                    [it.read_text() for it in tmp_path.glob("kept/job.reached-" + 16 * "?")] == noted
+                ),
+                "the note",
+            )
+    if not name:
+        link.unlink()
+        link.symlink_to(shutil.copy(tmp_path / "kept/job", tmp_path / "copy"))
+    with up_in(tmp_path, "old", *pinned[:-1], link, *name) as job:
+        keys_in(job, 1)
+        wait_until(
+            lambda: len([*tmp_path.glob("kept/job.reached-" + 16 * "?")]) == 1 + bool(name), "the note"
+        )
+        job.command("corpus", "add", NEWS)
+        assert keys_in(job, 9) == released
+    if name:
+        with up_in(tmp_path, "new", *pinned[:-1], link, "--job", "new") as job:
+            keys_in(job, 0)
+            job.command("corpus", "add", NEWS)
+            assert len(keys_in(job, 1)) == 109
+
+
 def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
     link = tmp_path / "latest"
     link.symlink_to("kept/job")

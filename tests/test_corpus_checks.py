@@ -15,6 +15,7 @@ from test_bad_files import tar_of
 from test_bad_input import assert_refused, run_reshuffle
 from test_corpus_lists import GAP, LINE, SHARDS, TAR, write
 from test_selection import indexed, plan_of, write_files
+from web_store import serving
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -210,6 +211,21 @@ def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
     for flags in [], [], ["--exclude", file]:
         assert_refused(["index", folder, *flags], "0.tar does not have the checksum")
     assert indexed(folder, "--exclude", file, "--train-on", "0.tar")[0] == 1
+
+
+@pytest.mark.parametrize("name", ["1.tar.md5", "MD5SUMS"])
+def test_a_range_or_a_single_shard_is_held_to_its_checksums(folder, name):
+    write(folder, {"0.tar": TAR, "1.tar": TAR, "0.tar.md5": hashlib.md5(TAR).hexdigest().encode()})
+    write(folder, {name: b"0" * 32 + b"  1.tar"})
+    with serving(folder) as server:
+        for corpus in f"{server.url}/{{0..1}}.tar", folder / "1.tar":
+            assert_refused(["index", corpus], "1.tar does not have the checksum")
+    assert indexed(folder / "0.tar")[0] == 1
+
+
+def test_checksums_in_utf_16_are_named(folder):
+    write(folder, {"0.tar": TAR, "0.tar.md5": ("0" * 32).encode("utf-16")})
+    assert_refused(["index", folder], "0.tar.md5 is saved as UTF-8")
 
 
 def test_a_cached_manifest_does_not_hide_checksums_that_came_later(folder, tmp_path):

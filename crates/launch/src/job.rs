@@ -27,6 +27,8 @@ pub struct Request {
     pub new_scheme: SchemeKind,
     /// `--new-job`
     pub accepts_changes: bool,
+    /// Beside `--manifest`.
+    keeps_changes: bool,
 }
 
 /// What a line is to a stored job.
@@ -127,7 +129,13 @@ impl Request {
             corpus: Some(Origin::corpus_of(&corpus.to_record(Path::new("")))),
             typed: Some(as_typed(corpus, &args.location())),
         };
-        Self { origin, scheme: job.scheme, new_scheme: job.scheme(), accepts_changes: args.new_job }
+        Self {
+            origin,
+            scheme: job.scheme,
+            new_scheme: job.scheme(),
+            accepts_changes: args.new_job,
+            keeps_changes: args.manifest.is_some() && job.grid.key().is_some(),
+        }
     }
 
     /// Orders jobs by how likely it is that this line began them. Absent, and so least, if it cannot have.
@@ -216,16 +224,19 @@ impl Request {
         let most = meant.iter().map(|earlier| earlier.machines).max();
         meant.retain(|earlier| Some(earlier.machines) == most);
         if meant.iter().any(|earlier| verdict_on(earlier) == Verdict::Unknown) {
+            let remedy = if self.keeps_changes {
+                reshuffle_program::kept_changes::TO_FIND_THE_MANIFEST
+            } else {
+                "give as --manifest the file `manifest` from the job's folder on a machine that ran its master"
+            };
             ensure!(
                 !self.accepts_changes,
                 "the job has added or dropped samples, and without its manifest nothing shows whether this line still \
-                 gives it; give as --manifest the file `manifest` from the job's folder on a machine that ran its \
-                 master, or begin anew under another --job"
+                 gives it; {remedy}, or begin anew under another --job"
             );
             bail!(
                 "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
-                 give as --manifest the file `manifest` from the job's folder on a machine that ran its master, or \
-                 give --new-job to delete that job and train on what is there; {}",
+                 {remedy}, or give --new-job to delete that job and train on what is there; {}",
                 reshuffle_program::indexing::IF_BEGUN_EARLIER
             );
         }
@@ -283,6 +294,7 @@ mod tests {
             scheme: None,
             new_scheme: Lookahead,
             accepts_changes,
+            keeps_changes: false,
         };
         let verdict_on = |it: &EarlierJob| {
             request

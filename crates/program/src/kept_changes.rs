@@ -32,6 +32,10 @@ pub const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest an
     samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
     For a job without those changes, give a copy of the manifest, or under `run` --new-job";
 
+/// For a line whose `--manifest` is no longer its job's. Any other copy would leave the change files behind.
+pub const TO_FIND_THE_MANIFEST: &str = "give as --manifest the job's own, where its change files are (`reshuffle index` \
+    keeps one that it replaces there, with a suffix), or none if it never had one";
+
 pub struct KeptChanges {
     /// Beside each link on the way to the manifest, since it may be pointed at another copy, and last beside the manifest itself.
     places: Vec<ChangeFiles>,

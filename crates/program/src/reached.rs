@@ -28,7 +28,10 @@ impl Reached {
 
     /// The epoch after the highest that is known to have been released.
     pub fn read(&self) -> Result<Epoch> {
-        let manifest = self.behind_links();
+        self.manifest.through_links().iter().try_fold(0, |most, it| Ok(self.read_at(it)?.max(most)))
+    }
+
+    fn read_at(&self, manifest: &ManifestPlace) -> Result<Epoch> {
         let read = || {
             let Some(bytes) = manifest.read_beside(&self.extension)? else { return Ok(0) };
             serde_json::from_slice(&bytes).ok().with_context(|| {
@@ -40,14 +43,15 @@ impl Reached {
         earlier.map_or_else(read, Ok)
     }
 
+    /// Beside each link on the way too, since it may be pointed at another copy.
     pub fn raise_to(&self, epoch: Epoch) -> Result<()> {
-        if self.read()? >= epoch {
-            return Ok(());
-        }
-        self.behind_links().beside(&self.extension).replace(format!("{epoch}\n").as_bytes())
-    }
-
-    fn behind_links(&self) -> ManifestPlace {
-        self.manifest.through_links().pop().expect("a manifest has a place")
+        let raise = |manifest: &ManifestPlace| match self.read_at(manifest)? >= epoch {
+            true => Ok(()),
+            false => manifest.beside(&self.extension).replace(format!("{epoch}\n").as_bytes()),
+        };
+        let mut places = self.manifest.through_links();
+        let last = places.pop().expect("a manifest has a place");
+        places.iter().for_each(|link| _ = raise(link));
+        raise(&last)
     }
 }

@@ -16,7 +16,7 @@ use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
     corpus::CorpusSpec,
     host, indexing,
-    kept_changes::{COPY_MARK, INHERITED_ADDITIONS},
+    kept_changes::{COPY_MARK, INHERITED_ADDITIONS, TO_FIND_THE_MANIFEST},
     logging,
     pinning::{self, ManifestPlace},
 };
@@ -127,8 +127,13 @@ impl RunFolder {
         let recorded = self.recorded_corpus();
         ensure!(
             recorded.is_none_or(|digest| digest == manifest.digest()),
-            "{} belongs to a job with another manifest than {place}; drop --manifest, or give another --dir",
-            self.path.display()
+            "{} belongs to a job with another manifest than {place}; {}, or give another --dir",
+            self.path.display(),
+            if self.records().any(|it| it.spec.grid.is_some()) {
+                TO_FIND_THE_MANIFEST
+            } else {
+                "drop --manifest"
+            }
         );
         allow_for_changes(&manifest)?;
         pinning::hold_to(spec, &manifest, Strays::Ignore)?;

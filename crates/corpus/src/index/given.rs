@@ -69,8 +69,9 @@ pub fn check_files(
     if let Some(flags) = &other_flags {
         flags.check_names(&mut expected)?;
     }
+    let spent = expected.keys().filter(|path| manifest.is_spent(path)).cloned().collect();
     let Survey { mut own, mut new } =
-        Survey::of(source, selection, indexed, |file| expected.contains_key(&file.path), &meter)?;
+        Survey::of(source, selection, indexed, |file| expected.contains_key(&file.path), &spent, &meter)?;
     if let Some(flags) = &other_flags {
         flags.check_the_rest(source, &new, &expected, &meter)?;
     }

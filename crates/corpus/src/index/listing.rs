@@ -196,6 +196,7 @@ impl Survey {
         selection: &Selection,
         indexed: &Files,
         is_own: impl Fn(&File) -> bool,
+        spent: &BTreeSet<Vec<u8>>,
         meter: &ProgressMeter,
     ) -> Result<Self, CorpusError> {
         let sieve = Sieve::for_indexed(selection, indexed)?;
@@ -205,7 +206,9 @@ impl Survey {
         let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
         if !new.is_empty() {
             // The corpus's own records may leave them out, as those of an earlier save.
-            match Listing::among(own.clone(), Sieve::new(selection)?, source, &[], meter) {
+            let mut anew = Sieve::new(selection)?;
+            anew.exclude = anew.exclude.beside_spent(spent);
+            match Listing::among(own.clone(), anew, source, &[], meter) {
                 Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) => {}
@@ -323,7 +326,8 @@ impl Listing {
         } else {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
             if matches!(selection.format, Format::Auto | Format::Tar) {
-                let tar_indexes = names(tar_indexes::extract(&mut files, &sieve.train_on).iter());
+                let spent = Vec::from_iter(sieve.exclude.spent());
+                let tar_indexes = names(tar_indexes::extract(&mut files, &sieve.train_on, &spent).iter());
                 notices.extend(
                     tar_indexes.map(|names| format!("leaving out {names}: it only describes tar shards")),
                 );

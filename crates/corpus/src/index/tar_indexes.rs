@@ -13,9 +13,15 @@ const ENDINGS: [&str; 5] = [".idx", ".index", STATS_ENDING, ".md5", ".sha256"];
 /// What open_clip and Spark leave in a folder of shards.
 const FOLDER_NOTES: [&str; 2] = ["__len__", "_SUCCESS"];
 
-/// Takes them out of `files`, but for those that `train_on` names.
-pub fn extract(files: &mut Vec<File>, train_on: &Filter) -> Vec<File> {
-    let shards = || files.iter().map(|file| &file.path).filter(|path| FileKind::by_name(path).is_shard());
+/// Takes them out of `files`, but for those that `train_on` names. The `spent` files may have been deleted.
+pub fn extract(files: &mut Vec<File>, train_on: &Filter, spent: &[&[u8]]) -> Vec<File> {
+    let shards = || {
+        files
+            .iter()
+            .map(|file| &file.path[..])
+            .chain(spent.iter().copied())
+            .filter(|path| FileKind::by_name(path).is_shard())
+    };
     let stems: FxHashSet<_> = shards().map(|path| stem(path).to_vec()).collect();
     if stems.is_empty() {
         return Vec::new();

@@ -59,6 +59,7 @@ impl ChangeKeeper {
         let was_busy = self.is_busy;
         if let Ok((errand, outcome)) = self.outcomes.try_recv() {
             self.is_busy = false;
+            self.epochs.was_unnamed |= errand.name.is_none();
             master.finish_errand(now, errand, outcome, out);
         }
         if !self.is_busy {

@@ -15,38 +15,54 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 pub struct EpochKeeper {
     paths: CorpusPaths,
-    notes: Sender<(Reached, Epoch)>,
-    /// Of the last release that it has seen.
-    serial: u64,
+    notes: Sender<Note>,
+    /// The serial of the last release that it has seen, and whether the job had a name then.
+    seen: (u64, bool),
+    /// The job has had no name under this master, so what was noted of it then counts.
+    pub was_unnamed: bool,
+}
+
+struct Note {
+    own: Reached,
+    former: Option<Reached>,
+    epoch: Epoch,
+}
+
+impl Note {
+    fn write(&self) -> anyhow::Result<()> {
+        self.own.raise_to(self.former.as_ref().map_or(Ok(0), Reached::read)?.max(self.epoch))
+    }
 }
 
 impl EpochKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
         let (notes, to_write) = mpsc::channel();
         thread::spawn(move || write_all(&to_write));
-        Self { paths, notes, serial: 0 }
+        Self { paths, notes, seen: (0, false), was_unnamed: false }
     }
 
     pub fn follow(&mut self, job: &Decisions) {
         let (name, epoch) = (job.name.as_ref(), job.first_unreleased());
-        if std::mem::replace(&mut self.serial, job.serial()) != self.serial
+        if std::mem::replace(&mut self.seen, (job.serial(), name.is_some())) != self.seen
+            && job.serial() > 0
             && job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
             && let Some(place) = ManifestPlace::pinned_in(&self.paths)
         {
-            _ = self.notes.send((Reached::of(&place, name, &job.spec), epoch));
+            let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
+            _ = self.notes.send(Note { own: Reached::of(&place, name, &job.spec), former, epoch });
         }
     }
 }
 
 /// Tries the latest note until it is written. A job that never changes need not be able to write there.
-fn write_all(notes: &Receiver<(Reached, Epoch)>) -> Option<()> {
+fn write_all(notes: &Receiver<Note>) -> Option<()> {
     let (mut note, mut pause) = (notes.recv().ok()?, SHORTEST_PAUSE);
     loop {
         match notes.try_recv() {
             Ok(later) => note = later,
             Err(TryRecvError::Disconnected) => return None,
-            Err(TryRecvError::Empty) => match note.0.raise_to(note.1) {
+            Err(TryRecvError::Empty) => match note.write() {
                 Ok(()) => {
                     thread::sleep(SHORTEST_PAUSE);
                     (note, pause) = (notes.recv().ok()?, SHORTEST_PAUSE);

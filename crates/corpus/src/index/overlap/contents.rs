@@ -10,7 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{Offer, Pair, root_of};
 use crate::{
     CorpusError, Manifest,
-    file_kind::{file_name, folder_of, split_compression},
+    file_kind::{FileKind, file_name, folder_of, split_compression},
+    filter::Filter,
     formats::{Extent, Input},
     hashing::{ByPath, IndexedFile},
     manifest::{Files, scan},
@@ -258,25 +259,30 @@ impl Side<'_> {
 
 impl Pair<'_> {
     /// A shard's rows also depend on its folder, its neighbours and the flags. So it is read as the job's own are:
-    /// those of its size, or else those of its partition and those of none that have dropped rows.
+    /// those of its size, or else those of its partition and those of none that have dropped rows. One that lies in no
+    /// partition is read as all that have dropped or held-out rows.
     fn read_as_its_own(&self, files: &ByPath, by_size: bool, each: EachSample) -> Result<(), CorpusError> {
         let root = root_of(self.offer.source.location()).unwrap_or_default();
         let (ours, theirs) = (self.indexed.partitioning(), self.offer.indexed.partitioning());
         let [own_flags, flags] =
             [self.indexed, self.offer.indexed].map(|it| (it.selection.within_a_file(), it.encoding));
         let shape = |it: &IndexedFile| by_size.then_some((it.file.stamp.bytes, it.samples.count));
-        // For each way of reading, one of the files, and whether any has dropped samples.
+        // For each way of reading, one of the files, and whether any has dropped samples, and any is held out.
+        let validation = Filter::new("--validation", &self.indexed.selection.validation)?;
         let mut readings = FxHashMap::<_, BTreeMap<_, _>>::default();
         for (path, own) in self.files.iter().filter(|it| it.1.copy.is_some()) {
             let reading = (seal(&ours.values(path), 0), own.note.conversion);
-            let alike = readings.entry(shape(own)).or_default().entry(reading).or_insert((path, false));
+            let alike =
+                readings.entry(shape(own)).or_default().entry(reading).or_insert((path, false, false));
+            alike.2 |= validation.matches(path);
             alike.1 |= self.dropped.contains_key(path);
         }
         for (path, offered) in files.iter().filter(|it| it.1.copy.is_some() || by_size) {
             let full_path = [&root[..], path].concat();
             let values = theirs.values(path);
             let reading = (seal(&values, 0), offered.note.conversion);
-            for (own_reading, &(own_path, has_dropped)) in readings.get(&shape(offered)).into_iter().flatten()
+            for (own_reading, &(own_path, has_dropped, has_held_out)) in
+                readings.get(&shape(offered)).into_iter().flatten()
             {
                 // Under another value of a column they are other rows. But no drop is undone by moving a file.
                 let own_values = ours.values(own_path);
@@ -290,7 +296,11 @@ impl Pair<'_> {
                     folder_of(own_path).split(|&it| it == b'/').filter(|it| it.contains(&b'='));
                 let is_related = (has_dropped || !own_values.is_empty())
                     && partitions.all(|own| full_path.split(|&it| it == b'/').any(|it| it == own));
-                if !by_size && !is_related {
+                let has_left_its_partition = (has_dropped || has_held_out)
+                    && values.is_empty()
+                    && !own_values.is_empty()
+                    && FileKind::by_name(path) == FileKind::by_name(own_path);
+                if !by_size && !is_related && !has_left_its_partition {
                     continue;
                 }
                 let source = Renamed { source: self.offer.source, file: &offered.file };

@@ -10,29 +10,45 @@ use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, extension, file_name, folder_of, hash_of_checksums},
-    formats::{NamedHash, read_pieces},
+    formats::{Input, NamedHash, read_pieces},
     parallel::on_threads,
     source::File,
 };
 
 /// Enough for half a million shards.
 const MOST_BYTES: u64 = 64 << 20;
+/// What is looked for where the corpus names its files: in the first shard's folder, and after each shard's name.
+const LISTS: [&str; 2] = ["SHA256SUMS", "MD5SUMS"];
+const ENDINGS: [&str; 2] = [".sha256", ".md5"];
 
 /// What a checksum file says of one shard.
 struct Claim<'a> {
-    list: &'a File,
+    list: Vec<u8>,
     shard: &'a File,
     hash: String,
-    digits: Vec<u8>,
+    /// Absent if the list cannot be decoded.
+    digits: Option<Vec<u8>>,
 }
 
 impl Vetting<'_> {
     pub fn find_wrong_checksum(&self) -> Verdict {
-        if !self.files.iter().any(|it| self.needs_a_checksum(it)) {
-            return Ok(None);
-        }
+        let shards = || self.files.iter().filter(|it| self.needs_a_checksum(it));
+        let Some(first) = shards().next() else { return Ok(None) };
         let threads = self.source.useful_concurrency();
-        let claims = on_threads(threads, self.records.iter().collect(), |list| self.claims_in(list))?;
+        let mut claims =
+            on_threads(threads, self.records.iter().collect(), |list| self.claims_in(self.input(list)))?;
+        if !self.source.is_a_whole_folder() {
+            let look_for = |path: Vec<u8>| match self.source.companion(&path)? {
+                Some((source, list)) => self.claims_in(Input::new(&*source, &list, self.meter)),
+                None => Ok(Vec::new()),
+            };
+            let lists = LISTS.iter().map(|it| [folder_of(&first.path), it.as_bytes()].concat());
+            let own = ENDINGS.iter().map(|it| [&first.path, it.as_bytes()].concat());
+            claims.extend(on_threads(threads, lists.chain(own).collect(), look_for)?);
+            let ending = claims.iter().flatten().find_map(|it| it.list.strip_prefix(&first.path[..]));
+            let others = shards().skip(1).filter_map(|it| Some([&it.path, ending?].concat())).collect();
+            claims.extend(on_threads(threads, others, look_for)?);
+        }
         // One hash of a shard is enough.
         let by_shard = BTreeMap::from_iter(claims.into_iter().flatten().map(|it| (&it.shard.path, it)));
         Ok(on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?
@@ -45,42 +61,56 @@ impl Vetting<'_> {
         self.kind(&file.path) == FileKind::Tar && !self.is_waived(&file.path)
     }
 
-    fn claims_in<'a>(&'a self, list: &'a File) -> Result<Vec<Claim<'a>>, CorpusError> {
+    fn claims_in(&self, input: Input) -> Result<Vec<Claim<'_>>, CorpusError> {
         // GNU's tools write the hash before the name, and BSD's after it.
         static LINE: LazyLock<Regex> = LazyLock::new(|| {
             let (gnu, bsd) =
                 (r"([[:xdigit:]]+)[ \t]*\*?(?:\./)?(.*)", r"[\w-]+ ?\((?:\./)?(.*)\) ?= ([[:xdigit:]]+)");
             Regex::new(&format!(r"(?mR-u)^(?:\xef\xbb\xbf)?(?:{bsd}|{gnu})$")).unwrap()
         });
+        let list = input.file;
         let Some(hash) = hash_of_checksums(file_name(&list.path)) else { return Ok(Vec::new()) };
         let length = NamedHash::new(&hash).map(|it| it.finish().len());
         let namesake = self.file(&list.path[..list.path.len() - extension(&list.path).len() - 1]);
-        let text =
-            if_readable(self.input(list).read(0..list.stamp.bytes.min(MOST_BYTES)))?.unwrap_or_default();
+        let text = if_readable(input.read(0..list.stamp.bytes.min(MOST_BYTES)))?.unwrap_or_default();
+        let claim = |shard, digits| Claim { list: list.path.clone(), shard, hash: hash.clone(), digits };
+        if text.starts_with(b"\xff\xfe") {
+            let beside = self
+                .files
+                .iter()
+                .filter(|it| namesake.is_none() && folder_of(&it.path) == folder_of(&list.path));
+            return Ok(beside
+                .chain(namesake)
+                .filter(|it| self.needs_a_checksum(it))
+                .map(|it| claim(it, None))
+                .collect());
+        }
         let claims = LINE.captures_iter(&text).filter_map(|line| {
             let (name, digits) =
                 (line.get(1).or(line.get(4))?.as_bytes(), line.get(2).or(line.get(3))?.as_bytes());
             let shard = namesake.or_else(|| self.file(&[folder_of(&list.path), name].concat()))?;
-            (Some(digits.len()) == length && self.needs_a_checksum(shard)).then(|| Claim {
-                list,
-                shard,
-                hash: hash.clone(),
-                digits: digits.into(),
-            })
+            (Some(digits.len()) == length && self.needs_a_checksum(shard))
+                .then(|| claim(shard, Some(digits.into())))
         });
         Ok(claims.collect())
     }
 
     fn hold_to(&self, Claim { list, shard, hash, digits }: &Claim) -> Verdict {
-        let mut hash = NamedHash::new(hash).expect("a claim has a known hash");
+        let (list, mut hash) =
+            (self.source.name(list), NamedHash::new(hash).expect("a claim has a known hash"));
+        let doubt = |problem| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), problem);
+        let Some(digits) = digits else {
+            return Ok(Some(doubt(format!(
+                "cannot be checked until {list} is saved as UTF-8, and not as UTF-16"
+            ))));
+        };
         let read = read_pieces(&mut self.input(shard).reader(), shard.stamp.bytes, |piece| {
             hash.update(piece);
             Ok(())
         });
         let differs = !digits.eq_ignore_ascii_case(hash.finish().as_bytes());
-        Ok(if_readable(read)?.filter(|()| differs).map(|()| {
-            let problem = format!("does not have the checksum that {} gives", self.source.name(&list.path));
-            Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), problem)
-        }))
+        Ok(if_readable(read)?
+            .filter(|()| differs)
+            .map(|()| doubt(format!("does not have the checksum that {list} gives"))))
     }
 }

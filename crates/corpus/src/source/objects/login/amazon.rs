@@ -181,7 +181,19 @@ fn unindented_files() -> Option<EnvConfigFiles> {
     let usual = || Some(env::home_dir()?.join(".aws/credentials").into());
     let text = fs::read_to_string(env::var_os("AWS_SHARED_CREDENTIALS_FILE").or_else(usual)?).ok()?;
     text.lines().any(|line| line.starts_with([' ', '\t'])).then(|| {
-        let flat = Vec::from_iter(text.lines().map(str::trim_start)).join("\n");
+        // A line that is indented further than the key above it belongs to that key.
+        let mut key_indent = usize::MAX;
+        let flat = Vec::from_iter(text.lines().map(|line| {
+            let bare = line.trim_start();
+            match (bare.chars().next(), line.len() - bare.len()) {
+                (None | Some('#' | ';'), _) => {}
+                (_, indent) if indent > key_indent => return line,
+                (Some('['), _) => key_indent = usize::MAX,
+                (_, indent) => key_indent = indent,
+            }
+            bare
+        }))
+        .join("\n");
         let files = EnvConfigFiles::builder().include_default_config_file(true);
         files.with_contents(EnvConfigFileKind::Credentials, flat).build()
     })
