@@ -407,6 +407,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [A checkpoint named no epoch](bug-a-checkpoint-named-no-epoch.md)
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
+- [A cut belonged to a sample, and not to its item](bug-a-cut-belonged-to-a-sample.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)

@@ -5,6 +5,7 @@
 **Cause.** The text had members, counts and a job. [The first fix](bug-resumes-without-pytorch.md) knew only the very object, on one connection. To compare texts instead would refuse a program that saves at the same step of each epoch, and miss a new process.
 
 **Fix.** Made as the guide says, from the last slice's own `members`, the text ends in that slice's epoch. `after=` passes it on. `Worker.epoch` and `reshuffle slice` refuse it for any other.
+With readers, `part.checkpoint` names it after `from_step=` (`test_with_readers_a_slices_checkpoint_is_refused_in_another_epoch`).
 A count of 0 leaves nothing out, and names none.
 
 A text from bare names or an earlier release cannot name one: it is the same for every epoch, so a wrong program and a right one make the same calls. The first fix stays for those.

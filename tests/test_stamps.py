@@ -396,6 +396,57 @@ def test_with_rounds_trainers_with_no_group_resume_from_unequal_counts(up, worke
     assert in_parallel(resume, range(2)) == [4, 8]
 
 
+@pytest.mark.parametrize("kind", ["dataset", "loader", "stateful"])
+@pytest.mark.parametrize("global_batch", [None, 16])
+def test_with_rounds_trainers_resume_though_only_one_has_saved_since_a_resume(
+    up, tmp_path, kind, global_batch
+):
+    write_corpus(tmp_path / "web", SAMPLES, 200)
+
+    def launch(states, stop):
+        job = start(up, tmp_path, "--rounds", 3)
+        on_rank = partial(read, job, kind, stop=stop, global_batch=global_batch)
+        return zip(*in_parallel(lambda rank: on_rank(states[rank], local=(rank, 2)), range(2)), strict=True)
+
+    first, older = launch([None, None], 3)
+    second, newer = launch(older, 2)
+    third, _ = launch([older[0], newer[1]], None)
+    assert_each_once(chain(*first, second[1], *third))
+
+
+def test_with_readers_a_slices_checkpoint_is_refused_in_another_epoch(up, tmp_path):
+    rest = (job := start(up, tmp_path)).connect("w0").epoch(0, from_step=12)
+    saved = json.loads(json.dumps(rest.checkpoint))
+    assert len(job.connect("w0").epoch(0, checkpoint=saved)) == len(rest)
+    with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
+        job.connect("w0").epoch(1, checkpoint=saved)
+
+
+@pytest.mark.parametrize("readers", [(), ("--readers", 12)])
+def test_the_jax_guides_resumes_on_other_machines_and_then_on_the_same(up, tmp_path, readers):
+    write_corpus(tmp_path / "web", SAMPLES, 200)
+    batch, trained = 6, []
+
+    def launch(machines, steps, **rest):
+        parts = list(up(machines, *readers, corpus=tmp_path / "web").epoch(0, **rest).values())
+        trained.extend(it for part in parts for it in part.keys[batch * steps.start : batch * steps.stop])
+        return parts
+
+    part, _ = parts = launch(2, range(5))
+    if readers:
+        rest = {"from_step": min(it.steps[5 * batch] for it in parts)}
+    else:
+        rest = {
+            "checkpoint": reshuffle.checkpoint(part.members, 5 * batch, after=part.checkpoint, job=part.job)
+        }
+    part, *_ = launch(3, range(4), **rest)
+    checkpoint, *same = json.loads(json.dumps([part.checkpoint, part.job, part.members]))
+    part, *_ = launch(3, range(4, 10), checkpoint=checkpoint)
+    assert [part.job, part.members] == same
+    assert_each_once(map(number_of, trained))
+    assert "the steps done in it, `part.checkpoint`" in (ROOT / "docs/jax.md").read_text()
+
+
 def open_apart(socket, global_batch, state=None, tail="uneven"):
     dataset = Dataset(socket, tail=tail, transform=number_of, elastic=True, timeout=30)
     loader = EpochLoader(

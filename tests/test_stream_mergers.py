@@ -1,8 +1,11 @@
 """A `Stream` resumes within an item that a stage has merged, also once some of its samples are dropped."""
 
 import json
+import random
+import weakref
+from contextlib import suppress
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, cycle, islice
 
 import pytest
 
@@ -77,6 +80,57 @@ def test_a_drop_inside_a_merged_item_that_pack_has_cut_loses_and_repeats_no_toke
         assert tokens_after(state, job, merger, pack)[:50] == owed[:50], merger
 
 
+@pytest.mark.parametrize("shift", [0, 10**6], ids=["whole", "rewritten"])
+@pytest.mark.parametrize("samples", [1, 2])
+def test_a_drop_just_after_a_cut_item_repeats_no_token(up, tmp_path, samples, shift):
+    def merger(pairs):
+        held, last = next(pairs)
+        for item, mark in pairs:
+            if len(held) == 30 or item == tokens_of(long_one):
+                yield [it + shift for it in held], last
+                held = []
+            held, last = held + item, mark
+
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=1)[0], reshuffle.pack(7, 1)
+    long_one = order.pop(samples)
+    state = state_after_a_batch(job, merger, pack)
+    drop(job, [long_one])
+    assert (
+        tokens_after(state, job, merger, pack) == [it + shift for it in chain(*map(tokens_of, order))][7:35]
+    )
+
+
+def test_a_cut_in_an_items_padding_loses_no_token_of_the_sample_that_takes_its_place(up, tmp_path):
+    def merger(pairs):
+        return ((item + [SEPARATOR] * 10, mark) for item, mark in by_count(pairs))
+
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=1)[0], reshuffle.pack(36, 1)
+    state = state_after_a_batch(job, merger, pack)
+    drop(job, order[:1])
+    assert tokens_after(state, job, merger, pack)[:50] == [*chain(*map(tokens_of, order[3:]))]
+
+
+def test_untrained_1_repeats_nothing_where_the_cut_is_found(up, tmp_path):
+    job, stages = start(up, tmp_path), (by_count, reshuffle.pack(15, 1))
+    state = state_after_a_batch(job, *stages)
+    assert tokens_after(state, job, *stages, untrained=1) == tokens_after(state, job, *stages)
+
+
+def test_a_stream_with_no_pack_keeps_no_item_that_its_stages_have_let_go(up, tmp_path):
+    class Image:
+        def __init__(self):
+            alive.add(self)
+
+    def decode(pairs):
+        return ((Image(), mark) for _, mark in pairs)
+
+    def count_at_each_batch(pairs):
+        return ((len(alive), mark) for _, mark in islice(pairs, 50, None, 50))
+
+    alive = weakref.WeakSet()
+    assert max(islice(open_stream(start(up, tmp_path), decode, count_at_each_batch), 3)) <= 2
+
+
 def check_a_filter_that_changes(job, change):
     def stage(pairs):
         return ((change(item), mark) for item, mark in pairs if item[0] // 10 != order[0])
@@ -101,7 +155,7 @@ def test_a_stage_that_filters_and_tokenises_resumes_after_a_drop(up, tmp_path):
 
 def as_of_0_3_0(state):
     fields = json.loads(state["stream"])
-    for name in "cuts_merged_item", "cut_item_tokens", "cut_place":
+    for name in "cuts_merged_item", "cut_digest", "cut_place":
         del fields["positions"]["w0/0"][name]
     return state | {"stream": json.dumps(fields)}
 
@@ -176,3 +230,65 @@ def test_other_ranks_refuse_a_cut_in_a_sample_that_a_merger_had_left_alone(up, t
     state = state_after_a_batch(job, *stages, elastic=True)
     with pytest.raises(reshuffle.PositionUnknown, match="merged"):
         open_stream(job, *stages, elastic=True, local=(0, 2)).load_state_dict(state)
+
+
+def drawn_stages(rng):
+    """A merger by length or by count, with any separators and padding; and whether it keeps samples whole."""
+    kind, pads, shift = (
+        rng.choice(["at most", "at least", "count", "turns"]),
+        rng.random() < 0.3,
+        rng.choice([0, 0, 10**6]),
+    )
+    before, after = rng.choice([([], []), ([SEPARATOR], []), ([], [SEPARATOR])])
+
+    def joined(items):
+        item = [token for it in items for token in (*before, *(own + shift for own in it), *after)]
+        return item + [SEPARATOR] * (50 - len(item)) * pads
+
+    def merger(pairs):
+        held, last, counts = [], None, cycle([2, 4, 3] if kind == "turns" else [3])
+        count = next(counts)
+        for item, mark in pairs:
+            if kind == "at most" and sum(map(len, [*held, item])) > 18:
+                yield joined(held), last
+                held = []
+            held, last = [*held, item], mark
+            if kind != "at most" and (sum(map(len, held)) > 12 if kind == "at least" else len(held) == count):
+                yield joined(held), last
+                held, count = [], next(counts)
+
+    def uneven(pairs):
+        return ((item[: 2 + item[0] // 10 % 9], mark) for item, mark in pairs)
+
+    def most(pairs):
+        return (pair for pair in pairs if pair[0][0] // 10 % 5)
+
+    return [uneven, most, merger, reshuffle.pack(rng.randint(5, 20), 1)], not shift
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_any_merger_resumes_after_any_drop_with_each_token_once(up, tmp_path, seed):
+    order, rng, saves = read(job := start(up, tmp_path), "dataset")[0], random.Random(seed), []
+    for stages, is_whole in (drawn_stages(rng) for _ in range(40)):
+        stream, steps = open_stream(job, *stages), rng.randint(1, 20)
+        trained = [it for batch in islice(stream, steps) for it in batch[0]]
+        stream.commit(steps)
+        stream.close()
+        saves.append((stages, is_whole, trained, stream.state_dict()))
+    drop(job, dropped := rng.sample(order, 50))
+    owed = [token for it in order if it % 5 and it not in dropped for token in tokens_of(it)[: 2 + it % 9]]
+    for stages, is_whole, trained, state in saves:
+        with suppress(*[] if is_whole else [reshuffle.PositionUnknown]):
+            kept = [it for it in trained if it != SEPARATOR and it % 10**6 // 10 not in dropped]
+            tokens = [it % 10**6 for it in kept + tokens_after(state, job, *stages)]
+            assert tokens == owed[: len(tokens)]
+
+
+def test_other_ranks_raise_if_they_merge_a_sample_that_was_cut(up, tmp_path):
+    job, pack = start(up, tmp_path), reshuffle.pack(5, 1)
+    state = state_after_a_batch(job, pack, elastic=True)  # as if the merger had yet to merge anything
+    (stream := open_stream(job, by_count, pack, elastic=True, local=(0, 2))).load_state_dict(state)
+    with pytest.raises(reshuffle.PositionUnknown, match="untrained=1"):
+        next(iter(stream))
+    stream.load_state_dict(state, untrained=1)
+    assert next(iter(stream))[0, 0] % 10 == 0

@@ -1,11 +1,13 @@
-"""Where `pack` has cut an item of several samples, in a form that holds after one of those is dropped.
+"""Where `pack` has cut an item, and where to go on in the item that the stages make in its place.
 
-A merger is the program's own code, so its samples are found in the item by their tokens.
+A merger is the program's own code, so after a drop that may be any other item. The count holds if it begins
+with the same tokens, which a digest shows. Otherwise its samples must be found in it, whole and in order.
 """
 
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from reshuffle.errors import PositionUnknown
@@ -57,36 +59,59 @@ def place_of(used: int, spans: Spans, first_draw: int) -> Sequence[int]:
 
 @dataclass
 class Cut:
-    """That of a resumed iterator, which first draws the item's samples again."""
+    """That of an iterator, which first draws the item's samples again. It has no draws if nothing was cut."""
 
-    draws: int
-    item_tokens: int
-    """0 in a state of 0.3.0, which does not say whether the item's earlier draws were merged or rejected."""
-    used_tokens: int
-    place: Sequence[int]
+    draws: int = 0
+    used_tokens: int = 0
+    digest: int | None = None
+    """Of the used tokens. A state of 0.3.0 has none, and does not say whether the item was merged."""
+    may_be_merged: bool = False
+    place: Sequence[int] = ()
     """The draws up to the sample that was cut, and the tokens from its start. Empty if they are not known."""
-    has_lost_samples: bool = False
+    may_repeat: bool = False
+    """Whether the program would rather begin the item again than be refused."""
+    lost: set[int] = field(default_factory=set)
+    """The draws whose samples have been dropped since, as marks count them."""
+    found_at: int = 0
+    """The draws up to the end of the item that now has the cut."""
+    divided: set[int] = field(default_factory=set)
+    """The draws, from 0, of the samples that other ranks had cut."""
     rules_out_mergers: bool = False
-    """Whether such a state has resumed in a way that is right only if they were rejected."""
+    """Whether a state of 0.3.0 has resumed in a way that is right only if no stage merges."""
+    has_pack: bool = False
+    """Whether the stream is known to have a `pack`, which a stage may hide."""
 
     def used_of(
         self, tokens: Any, ingredients: Sequence[Ingredient], draws: range, is_of_one: Callable[[], bool]
     ) -> int:
-        """How many tokens are done with, of an item that the stages have made of what is left.
+        """How many tokens are done with, of an item that begins among the cut one's draws.
 
         Args:
             is_of_one: Tells whether only the item's last sample has gone into it.
         """
-        if draws.start >= self.draws:
+        if self.found_at:
             return 0
-        if (draws, len(tokens)) == (range(self.draws), self.item_tokens) and not self.place:
+        if draws == range(self.draws) and not self.lost:
             return self.used_tokens
         if self.place and (spans := spans_in(tokens, ingredients)):
+            self.found_at = draws.stop * (draws.stop >= self.place[0])
             return self._used_by_place(len(tokens), spans)
-        if draws.stop > self.draws and is_of_one():
+        if not self.may_be_merged and (draws.stop <= self.draws or self.draws in self.lost):
+            return self.used_tokens * (draws.stop == self.draws)
+        is_later = draws.stop > self.draws
+        if len(self.lost) == self.draws or (is_later and span_of_last(tokens, ingredients)):
+            return 0
+        if self.digest == zlib.crc32(tokens[: self.used_tokens].tobytes()):
+            self.found_at = draws.stop
+            return self.used_tokens
+        # It is a later sample, or one that a stage had rejected. In that case the cut must show further on.
+        if (is_later or (draws.stop < self.draws and not self.lost)) and is_of_one():
+            return 0
+        if self.may_repeat:
+            self.found_at = draws.stop
             return 0
         if (
-            not self.item_tokens
+            self.digest is None
             and draws.stop == self.draws
             and self.used_tokens < len(tokens)
             and is_of_one()
@@ -94,16 +119,17 @@ class Cut:
             self.rules_out_mergers = True
             return self.used_tokens
         raise PositionUnknown(
-            "pack() had used a part of an item that a stage may have merged from several samples, and one of "
-            "those has been dropped since. The item does not have them whole and in order, or the state is "
-            "of 0.3.0, so its rest cannot be found. To train on that item from its start, which repeats at "
+            "pack() had used a part of an item that a stage may have merged from several samples, and that "
+            "item is now another, as after a drop. It does not have its samples whole and in order, or the "
+            "state is of 0.3.0, so its rest cannot be found. To train on it from its start, which repeats at "
             f"most {self.used_tokens} tokens, pass untrained=1 to load_state_dict()"
         )
 
     def _used_by_place(self, length: int, spans: Spans) -> int:
-        (cut_in, offset), lead, end = self.place, spans[min(spans)].start, 0
-        for drawn, span in spans.items():
-            if drawn >= cut_in:  # A separator may lead each sample, as one does the first.
-                return max(span.start + (offset if drawn == cut_in else -lead), end)
-            end = span.stop
-        return length
+        (cut_in, offset), lead = self.place, spans[min(spans)].start
+        done = max((it.stop for drawn, it in spans.items() if drawn < cut_in), default=0)
+        following = min((it.start for drawn, it in spans.items() if drawn > cut_in), default=None)
+        if cut_in in spans:  # The cut may have been in padding, whose place other samples have taken.
+            return min(max(spans[cut_in].start + offset, done), length if following is None else following)
+        # A separator may lead each sample, as one does the first.
+        return length if following is None else max(following - lead, done)

@@ -6,6 +6,7 @@ stage's next batch depends only on what it holds, the batches are the same as wi
 
 import math
 import operator
+import zlib
 from bisect import bisect_left, insort
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator, MutableSequence, Sequence
@@ -60,29 +61,34 @@ def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any
         return [partial(_note_hidden_mergers, partial(_note_mergers, it)) for it in stages]
     before = next((at for at, it in enumerate(stages) if isinstance(it, _Pack)), 0)
     rest = (replace(it, earlier=stages[:before]) if isinstance(it, _Pack) else it for it in stages[before:])
-    return [*(partial(_note_mergers, it) for it in stages[:before]), *rest]
+    return [*(partial(_note_mergers, it, has_pack=True) for it in stages[:before]), *rest]
 
 
-def _note_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
+def _note_mergers(
+    stage: Callable[[Any], Any], pairs: Iterator[Any], *, has_pack: bool = False
+) -> Iterator[Any]:
     """A filter also reads several items for one, but it passes on the last as it is."""
-    read: deque[tuple[Any, StreamMark, int]] = deque()
+    # Each item's id, mark and length. Items may be large, so they are kept alive only for a `pack`.
+    read: deque[tuple[int, StreamMark, int]] = deque()
 
     def inputs() -> Iterator[Any]:
         for item, mark in pairs:
-            if not mark._ingredients and mark._owed is None:
+            if not mark._ingredients and mark._owed is None and (has_pack or mark._resumed_cut.has_pack):
                 mark._ingredients = [(mark._drawn, [_as_it_is(item)])]
-            read.append((item, mark, operator.length_hint(item)))
+            read.append((id(item), mark, operator.length_hint(item)))
             yield item, mark
 
     for pair in stage(inputs()):
         (item, mark), sources = checked_pair(pair, StreamMark), []
         while read and read[0][1]._drawn <= mark._drawn:
             sources.append(read.popleft())
-        is_as_read = not sources or (item is sources[-1][0] and operator.length_hint(item) == sources[-1][2])
+        is_as_read = not sources or (id(item), operator.length_hint(item)) == sources[-1][::2]
         if mark._owed is None and not is_as_read:
             mark._is_merged |= len(sources) > 1
-            mark._ingredients = [it for _, source, _ in sources for it in source._ingredients]
-            if len(mark._ingredients) == 1:
+            # An item of which any sample was not kept gets no form, so that it passes for no single one.
+            known = [source._ingredients for _, source, _ in sources]
+            mark._ingredients = [*chain(*known)] if all(known) else [(mark._drawn, [])]
+            if len(mark._ingredients) == 1 and mark._ingredients[0][1]:
                 mark._ingredients[0][1].append(_as_it_is(item))
         yield pair
 
@@ -167,7 +173,7 @@ class _Pack(_HoldingStage):
         batch_tokens = room = self.batch_size * self.length
         pieces: list[Any] = []
         # Behind a merger, an item of one sample counts as merged too: other ranks would join it to others.
-        has_merger = False
+        has_merger, samples = False, 0
         for item, mark, draws in items:
             tokens, used = np.asarray(item), mark._resumed_tokens
             if tokens.ndim != 1 or tokens.dtype.kind in "OSU":
@@ -176,10 +182,12 @@ class _Pack(_HoldingStage):
                     f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
                 )
             if mark._resumed_cut:
-                used = self._used_before(mark._resumed_cut, tokens, mark, draws)
+                used = self._used_before(mark._resumed_cut, tokens, mark, draws, mark._samples - samples)
+                samples = mark._samples
             is_merged = mark._is_merged or has_merger
             spans = spans_in(tokens, mark._ingredients) if is_merged else {}
             has_merger = has_merger or (len(spans) > 1 and all(spans.values()))
+            digest, digested = 0, 0
             while len(tokens) - used >= room:
                 pieces.append(tokens[used : used + room])
                 used += room
@@ -188,31 +196,34 @@ class _Pack(_HoldingStage):
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
                 after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
                 after._is_merged, after._item_tokens = is_merged, len(tokens) if cut else 0
-                after._cut_place = place_of(cut, spans, draws.start) if cut else ()
+                if cut:
+                    digest, digested = zlib.crc32(tokens[digested:cut].tobytes(), digest), cut
+                    after._cut_place, after._cut_digest = place_of(cut, spans, draws.start), digest
                 yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)
                 room -= len(tokens) - used
 
-    def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range) -> int:
-        """How many of an item's tokens were trained on before the resume."""
-        ingredients = mark._ingredients
+    def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range, samples: int) -> int:
+        """How many tokens were trained on before the resume, of an item that took so many samples."""
+        cut.has_pack = True
 
         def is_of_one() -> bool:
-            return bool(span_of_last(tokens, ingredients)) or self._is_made_again(tokens, mark)
+            if samples == 1 or span_of_last(tokens, mark._ingredients):
+                return True
+            cut.rules_out_mergers = False  # the trial decides that, since one for each item costs too much
+            return self._is_made_again(tokens, mark)
 
-        if cut.rules_out_mergers and len(draws) > 1 and not span_of_last(tokens, ingredients):
-            if not is_of_one():
-                raise PositionUnknown(
-                    "a stage merges samples, and a state of 0.3.0 does not say where pack() had cut such an "
-                    "item, as a resume on other ranks or after a drop needs. To train on that item from its "
-                    "start, resume from the same checkpoint, and pass untrained=1 to load_state_dict()"
-                )
-            cut.rules_out_mergers = False  # it filters and rewrites; a trial of each item would cost too much
-        return (
-            cut.used_of(tokens, ingredients, draws, is_of_one)
-            if cut.has_lost_samples
-            else mark._resumed_tokens
+        if draws.start < cut.draws:
+            return cut.used_of(tokens, mark._ingredients, draws, is_of_one)
+        if (cut.divided.isdisjoint(draws) and not cut.rules_out_mergers) or is_of_one():
+            return mark._resumed_tokens
+        if cut.may_repeat:
+            return 0
+        raise PositionUnknown(
+            "a stage merges samples, so pack() cannot go on where it had cut one on other ranks, or under "
+            "0.3.0 before a drop. To train on that item from its start, resume from the same checkpoint, "
+            "and pass untrained=1 to load_state_dict()"
         )
 
     def _is_made_again(self, tokens: Any, mark: StreamMark) -> bool:

@@ -27,16 +27,19 @@ class StreamMark:
     _skipped_to: int = field(default=0, repr=False)
     # Whether a stage may have made the last item out of several samples.
     _is_merged: bool = field(default=False, repr=False, compare=False)
-    # The length of the item that `_used_tokens` were counted in, and the `Cut.place` of those.
+    # The length of the item that `_used_tokens` were counted in, and their `Cut.place` and `Cut.digest`.
     _item_tokens: int = field(default=0, repr=False, compare=False)
     _cut_place: Sequence[int] = field(default=(), repr=False, compare=False)
+    _cut_digest: int | None = field(default=None, repr=False, compare=False)
     # Before `pack`: the samples that have gone into the item, and the cut that the iterator began at.
     _ingredients: Sequence[Ingredient] = field(default=(), repr=False, compare=False)
     _resumed_cut: Cut | None = field(default=None, repr=False, compare=False)
+    # How many of the draws were samples, and not holes.
+    _samples: int = field(default=0, repr=False, compare=False)
 
     def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
         held = self._issuer, self._drawn, self._key, 0, self._owed, self._used_tokens
-        cut = self._is_merged, self._item_tokens, self._cut_place
+        cut = self._is_merged, self._item_tokens, self._cut_place, self._cut_digest
         return StreamMark(*(*held, batch, skipped, skipped_to, *cut))
 
     def _follows(self, other: "StreamMark | None") -> bool:

@@ -151,7 +151,8 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        part = Slice(self.socket, native, checkpoint and checkpoint.partition("@")[2])
+        tie = f"{native.job}@{epoch}" if from_step else checkpoint and checkpoint.partition("@")[2]
+        part = Slice(self.socket, native, tie)
         self._resumed = (epoch, checkpoint, part.checkpoint) if saved_in and part.checkpoint else None
         return part
 

@@ -20,7 +20,7 @@ from torch.utils.data import get_worker_info
 
 from reshuffle import DividedTwice, Error, Progress, SampleDropped, Slice, SliceExpired, StateMismatch, Worker
 from reshuffle._changes import ChangeWatch
-from reshuffle._checkpoint import MAX_COUNT
+from reshuffle._checkpoint import MAX_COUNT, at_step
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _state, _survivors
 from reshuffle.torch._base import WorkerDataset, waits_for_members
@@ -384,7 +384,7 @@ class Dataset(WorkerDataset[T]):
         _survivors.note_slice(self._socket, part)
         if part._table and not self._cursor.get().has_epoch:
             self._has_rounds = self._job_in_time().rounds > 1
-        self._resume(part, saved if state or checkpoint else None, is_same_slice=bool(state))
+        self._resume(part, state or (saved if checkpoint else None), is_same_slice=bool(state))
         self._loaded_state, self._loader_resumes, self._resumed_from = None, None, saved
         own = self._view().positions
         if dropped := len(own.dropped()):
@@ -459,11 +459,16 @@ class Dataset(WorkerDataset[T]):
             here = _state.Division(job.id, epoch, state["checkpoint"], among, *counted)
             if here != _state.Division.saved_in(state).in_outline:
                 return _state.checkpoint_for(state, here, job.readers), None
-            if job.rounds > 1 and here.tail != "uneven":  # spare the link the earlier rounds
+            if job.readers and job.rounds > 1 and here.tail != "uneven":  # spare the link the earlier rounds
+                begun_at, reached = int(state["checkpoint"] or 0), []
                 with suppress(StateMismatch):
-                    rest = _state.checkpoint_for(state, here, job.readers)
-                    if ranks.by_worker or choice.is_rest(job, int(rest or 0)):
-                        return rest, None
+                    reached = [int(_state.checkpoint_for(state, here, job.readers) or 0)]
+                steps = *reached, begun_at
+                first = steps[0] if ranks.by_worker else choice.first_step(job, *steps)
+                if first in reached:
+                    return at_step(first), None
+                if first != begun_at:
+                    state = _state.in_whole_epoch(state, job.readers)
         return (state["checkpoint"], state) if members in (None, state["members"]) else (None, None)
 
     def _resume(self, part: Slice, state: _state.State | None, *, is_same_slice: bool) -> None:

@@ -22,21 +22,25 @@ class RestOrWhole:
 
     def __init__(self, worker: Worker, epoch: int) -> None:
         self._worker, self._epoch = worker, epoch
-        self._step: int | None = None
-        self._is_rest = self._ranks_differ = False
+        self._steps: tuple[int, ...] = ()
+        self._chosen, self._ranks_differ = 0, False
         self._polled_s = 0.0
 
-    def is_rest(self, job: Job, step: int) -> bool:
-        self._is_rest = job.first_step == step if job.epoch == self._epoch else not self._ranks_differ
-        self._step, self._polled_s = step, 0.0
-        return self._is_rest
+    def first_step(self, job: Job, *steps: int) -> int:
+        """The step to ask from: one of these, of which the first is best; or else 0, which suits any rank."""
+        if job.epoch == self._epoch:
+            self._chosen = job.first_step if job.first_step in steps else 0
+        else:
+            self._chosen = 0 if self._ranks_differ else steps[0]
+        self._steps, self._polled_s = steps, 0.0
+        return self._chosen
 
     def check_wait(self, progress: Progress) -> None:
-        if self._step is None or progress.waited_s < self._polled_s + POLL_S:
+        if not self._steps or progress.waited_s < self._polled_s + POLL_S:
             return
         self._ranks_differ |= TO_ASK_ALIKE in progress.waiting_for
-        was_rest = self._is_rest
+        chosen = self._chosen
         with suppress(Timeout):
-            if (job := self._worker.job(timeout=0)) and self.is_rest(job, self._step) != was_rest:
+            if (job := self._worker.job(timeout=0)) and self.first_step(job, *self._steps) != chosen:
                 raise AskAgain
         self._polled_s = progress.waited_s

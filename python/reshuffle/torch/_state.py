@@ -171,6 +171,20 @@ def checkpoint_for(state: State, division: Division, readers: int | None) -> str
     return text.partition("@")[0]
 
 
+def in_whole_epoch(state: State, readers: int) -> State:
+    """The same place, counted from the epoch's first step, if the ranks' turns allow that."""
+    first, ranks = int(state["checkpoint"]), state["local_ranks"][0] * len(state["members"])
+    before, beyond = (first, 0) if state["tail"].startswith("steps") else divmod(first * readers, ranks)
+    if beyond:
+        return state
+    whole = {**state, "checkpoint": None, "start": state["start"] + before}
+    if is_by_rank(state):
+        return for_ranks(whole, {rank: it + before for rank, it in json.loads(state["trained"]).items()})
+    return (
+        whole if state["trained"] is None else whole | {"trained": min(state["trained"] + before, MAX_COUNT)}
+    )
+
+
 def _steps_taken(state: State, readers: int) -> int:
     first, trained, ranks = int(state["checkpoint"] or 0), int(state["trained"]), state["local_ranks"]
     meaning = Meaning.parse(state["tail"])

@@ -6,7 +6,6 @@ import uuid
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterator
-from dataclasses import replace
 from typing import Any, NamedTuple
 
 import torch
@@ -32,7 +31,7 @@ class _Run(NamedTuple):
 class Source:
     """Draws the samples that a position owes, and then all that follow it."""
 
-    def __init__(self, epochs: Epochs, start: Position, *, divides_old_cut: bool) -> None:
+    def __init__(self, epochs: Epochs, start: Position, cut: Cut) -> None:
         self.issuer = uuid.uuid4().int
         self.drawn = 0
         self.skipped, self.skipped_to = start.skipped, 0
@@ -40,11 +39,7 @@ class Source:
         self._epochs, self._start = epochs, start
         self._owed = [(epoch, index) for epoch, indices in start.owed.items() for index in indices]
         self._runs: list[_Run] = []
-        self._cut = Cut(0, 0, 0, (), rules_out_mergers=True) if divides_old_cut else None
-        if start.cuts_merged_item or start.has_old_cut:
-            epoch, index = self._owed[-1]
-            used = start.used_tokens.get(epoch, {}).get(index, 0)
-            self._cut = Cut(len(self._owed), start.cut_item_tokens, used, start.cut_place)
+        self._cut, self._samples = cut, 0
         epochs.pace.epoch, epochs.pace.batches = start.epoch, start.batches
 
     def pairs(self, transforms: "Transforms") -> Generator[tuple[Any, StreamMark], None, None]:
@@ -55,7 +50,7 @@ class Source:
                 self._note_losses_before(draws[epoch, index])
                 self.drawn = draws[epoch, index] + 1
                 used = self._start.used_tokens.get(epoch, {}).get(index) or share.used_tokens.get(index, 0)
-                yield item, StreamMark(self.issuer, self.drawn, key, used, _resumed_cut=self._cut)
+                yield item, self._mark(key, used)
         self._note_losses_before(len(self._owed))
         while True:
             share = self._epochs.share(self.epoch)
@@ -80,7 +75,9 @@ class Source:
         for draw in [*draws, *range(mark._drawn, len(self._owed))]:
             epoch, index = self._place(draw)
             owed.setdefault(epoch, []).append(index)
-            if used := (draw == last and mark._used_tokens) or start.used_tokens.get(epoch, {}).get(index):
+            is_passed = draw < self._cut.draws and mark._drawn >= (self._cut.found_at or self._cut.draws)
+            earlier = 0 if is_passed else start.used_tokens.get(epoch, {}).get(index)
+            if used := (draw == last and mark._used_tokens) or earlier:
                 used_tokens.setdefault(epoch, {})[index] = used
         epoch, index = self._place(last)
         epoch, index = max((epoch, index + 1), (start.epoch, start.index), (mark._skipped_to, 0))
@@ -95,15 +92,20 @@ class Source:
             members,
             *counts,
             cuts_merged_item=is_merged,
-            cut_item_tokens=mark._item_tokens,
+            cut_digest=mark._cut_digest,
             cut_place=list(mark._cut_place),
         )
         return self._epochs.with_steps(position)
 
+    def _mark(self, key: str, used_tokens: int) -> StreamMark:
+        cut, self._samples = self._cut, self._samples + 1
+        if used_tokens:
+            cut.divided.add(self.drawn - 1)
+        return StreamMark(self.issuer, self.drawn, key, used_tokens, _resumed_cut=cut, _samples=self._samples)
+
     def _note_losses_before(self, draw: int) -> None:
-        """A count of a merged item's tokens does not hold once one of its samples has been dropped."""
-        if self._cut and not self._epochs.never_read.issuperset(self._owed[self.drawn : draw]):
-            self._cut.has_lost_samples, self._start = True, replace(self._start, used_tokens={})
+        missing = range(self.drawn, min(draw, self._cut.draws))
+        self._cut.lost.update(it + 1 for it in missing if self._owed[it] not in self._epochs.never_read)
 
     def _rest_of(self, share: Share, transforms: "Transforms") -> Iterator[tuple[Any, StreamMark]]:
         run = _Run(max(self.drawn, len(self._owed)), share.epoch, self._index)
@@ -112,7 +114,7 @@ class Source:
             self._index = index + 1
             self.drawn = run.draw + self._index - run.first_index
             used = share.used_tokens.get(index, 0)
-            yield item, StreamMark(self.issuer, self.drawn, key, used, _resumed_cut=self._cut)
+            yield item, self._mark(key, used)
             if self.epoch != share.epoch:
                 return
 

@@ -9,6 +9,7 @@ from typing import Any
 from reshuffle import StateMismatch
 from reshuffle._changes import stamped, unstamped
 from reshuffle._checkpoint import MAX_COUNT
+from reshuffle._cuts import Cut
 
 VERSION = 1
 # An index beyond the end of any share.
@@ -34,8 +35,8 @@ class Position:
     """In a job with readers, for the epochs of `members`: the step of the first sample that is needed."""
     cuts_merged_item: bool = False
     """Whether `used_tokens` counts in an item that was made of several samples."""
-    cut_item_tokens: int = 0
-    """The length of the item that `pack` has cut, if that is known."""
+    cut_digest: int | None = None
+    """See `Cut.digest`."""
     cut_place: list[int] = field(default_factory=list)
     """See `Cut.place`."""
 
@@ -46,12 +47,20 @@ class Position:
     @property
     def has_old_cut(self) -> bool:
         """Whether 0.3.0 saved it within an item of several draws, which may be a merged one."""
-        return bool(self.used_tokens) and not self.cut_item_tokens and sum(map(len, self.owed.values())) > 1
+        return bool(self.used_tokens) and self.cut_digest is None and sum(map(len, self.owed.values())) > 1
+
+    def cut(self) -> Cut:
+        owed = ((epoch, index) for epoch, indices in self.owed.items() for index in indices)
+        for draws, (epoch, index) in enumerate(owed, 1):
+            if used := self.used_tokens.get(epoch, {}).get(index):
+                return Cut(
+                    draws, used, self.cut_digest, self.cuts_merged_item or self.has_old_cut, self.cut_place
+                )
+        return Cut()
 
     def at_items_start(self) -> "Position":
         """The same, unless it may be within a merged item."""
-        may_be = self.cuts_merged_item or self.has_old_cut
-        return replace(self, used_tokens={}, cuts_merged_item=False) if may_be else self
+        return replace(self, used_tokens={}, cuts_merged_item=False) if self.cut().may_be_merged else self
 
     def first_needed(self, epoch: int) -> int:
         return self.owed[epoch][0] if epoch in self.owed else self.first_undrawn(epoch)

@@ -86,7 +86,9 @@ class Stream:
             _check_reader()
         stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
-        source = Source(epochs, start, divides_old_cut=self._divides_old_cut)
+        cut = replace(start.cut(), may_repeat=self._may_repeat, rules_out_mergers=self._divides_old_cut)
+        cut.has_pack = bool(cut.draws) or any(it.used_tokens for it in self._rests.values())
+        source = Source(epochs, start, cut)
         self._ledger.begin(source)
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
@@ -165,13 +167,15 @@ class Stream:
                 f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
                 f"which were trained on. To fix it, {TO_COMMIT}. To go on after all of them, pass untrained=0"
             )
-        if untrained:
-            saved = replace(saved, positions={at: it.at_items_start() for at, it in saved.positions.items()})
         if saved.layout != (layout := self._layout()):
             if not self.dataset._elastic:
                 raise StateMismatch(
                     f"the state was saved with these ranks on each worker: {dict(saved.layout)}, not "
                     f"{dict(layout)}; resume on the same, or make the dataset with elastic=True"
+                )
+            if untrained:
+                saved = replace(
+                    saved, positions={at: it.at_items_start() for at, it in saved.positions.items()}
                 )
             first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
             self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
@@ -185,6 +189,7 @@ class Stream:
                 "Load each rank's own state, or call stream.gather() on all ranks before state_dict()"
             )
         self._epoch_steps.update(saved.epoch_steps)
+        self._may_repeat = bool(untrained)
 
     @property
     def epoch(self) -> int:
@@ -204,7 +209,7 @@ class Stream:
 
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
-        self._rests, self._divides_old_cut = rests, False
+        self._rests, self._divides_old_cut, self._may_repeat = rests, False, False
         self._epoch_steps: dict[int, EpochOrder] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
