@@ -420,6 +420,7 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
 
 
 def test_the_advice_for_a_replaced_manifest_leads_to_its_changes(tmp_path, pinned, site):
+    pinned = ["--scheme", "uncoded", *pinned]
     with up_in(tmp_path, "old", *pinned) as job:
         keys_in(job, 0)
     keys_on(machines := site.launch("a", *pinned), 0)

@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import os
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -232,8 +233,8 @@ def test_a_page_in_place_of_a_manifests_headers_is_waited_out(monkeypatch, folde
 
 
 def test_another_services_nested_setting_is_not_taken(monkeypatch, folder, tmp_path):
-    with serving(folder) as other, bucket(monkeypatch, {"a.jsonl": LINE}) as store:
-        (tmp_path / "config").write_text(f"[default]\nendpoint_url = {store.url}\n")
+    with serving(folder) as other, bucket(monkeypatch, {"a.jsonl": LINE}):
+        (tmp_path / "config").write_text(f"[default]\nendpoint_url = {os.environ['AWS_ENDPOINT_URL']}\n")
         (tmp_path / "keys").write_text(f"[default]\ndynamodb =\n  endpoint_url = {other.url}\n")
         monkeypatch.delenv("AWS_ENDPOINT_URL")
         monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
