@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 
 import pytest
 from torch.utils.data import DataLoader
@@ -167,6 +167,20 @@ def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
     cluster = up(5, "--readers", 5, *sources, *flags.split(), corpus=tmp_path)
     train(cluster, corpus, range(6), early_start=True)
     assert max(passes(cluster, corpus, range(4, 6))) < most
+
+
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_many_small_sources_fit_two_mean_rounds_of_disk(up, transport):
+    """A row of each source would weigh four mean rounds."""
+    sources = [("--source", f"s{it}=synthetic:samples=16,size=20000,seed={it}") for it in range(16)]
+    flags = ["--readers", 4, "--rounds", 16, "--spare", 0, "--disk", 2 * 8 * 20_000]
+    cluster = up(2, *chain(*sources), *flags, "--transport", transport)
+    for epoch, step in [(0, 0), (1, 0), (2, 0), (5, 22)]:
+        parts = cluster.epoch(epoch, from_step=step).values()
+        keys = [key for samples in in_parallel(read, parts) for key, _ in samples]
+        assert len(keys) == len(set(keys)) == 256 - 4 * step
+    for figures in cluster.status()["epochs"][:2] * (transport != "multicast"):
+        assert figures["link_bytes"] <= 1.05 * 256 * 20_000
 
 
 def passes_with_shuffled_reads(cluster, corpus):

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NarrowId, SizeProfile,
-    grid::{GridSpec, Source, Weight},
+    grid::{GridSpec, Source, Weight, heaviest_round_of_rows},
 };
 
 /// Advice may fail in one epoch of a million.
@@ -149,6 +149,17 @@ impl JobSpec {
         drawn
     }
 
+    /// How often so many readers read samples of each size in the heaviest round, if each lot's rows are rounded up.
+    fn drawn_in_whole_rows(&self, rounds: u64, readers: u32) -> Vec<(f64, f64)> {
+        let mut drawn = Vec::new();
+        for (lot, steps) in self.grid.iter().flat_map(|grid| grid.most_steps_by_lot(&self.sizes)) {
+            let share = steps.div_ceil(rounds) as f64 * f64::from(readers) / (lot.end - lot.start) as f64;
+            drawn
+                .extend(self.sizes.runs(lot).map(|(run, size)| (share * (run.end - run.start) as f64, size)));
+        }
+        drawn
+    }
+
     /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
     pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
         let samples = self.sizes.samples();
@@ -158,12 +169,20 @@ impl JobSpec {
         let slices = room as f64 / self.epoch_bytes().max(1) as f64 * f64::from(readers) / f64::from(own);
         // A round of few samples can weigh far over the mean, and one that outweighs the disk stops the job.
         let drawn = self.drawn_sizes();
-        let of_a_reader = drawn.iter().map(|(times, _)| times).sum::<f64>() / f64::from(readers);
-        let all_fit = |&rounds: &u64| {
-            let count = (of_a_reader / rounds as f64).ceil() * f64::from(own);
+        let of_a_reader = self.grid.as_ref().map_or(steps, |grid| grid.most_steps(&self.sizes)) as f64;
+        let fits = |drawn: &[(f64, f64)], count: f64, rounds: u64| {
             let is_sure = count * self.sizes.largest() as f64 <= room as f64;
-            let chance = if is_sure { 0.0 } else { chance_of_outweighing(&drawn, count, room as f64) };
+            let chance = if is_sure { 0.0 } else { chance_of_outweighing(drawn, count, room as f64) };
             chance * rounds as f64 * f64::from(workers) <= FREAK_EPOCH_CHANCE
+        };
+        let all_fit = |&rounds: &u64| {
+            let rows = self.drawn_in_whole_rows(rounds, own);
+            let (count, bytes) = rows
+                .iter()
+                .fold((0.0, 0.0), |(count, bytes), (times, size)| (count + times, bytes + times * size));
+            let most_bytes = heaviest_round_of_rows(room as f64 / slices / rounds as f64, room as f64);
+            fits(&drawn, (of_a_reader / rounds as f64).ceil() * f64::from(own), rounds)
+                && fits(&rows, count * f64::min(1.0, most_bytes / bytes), rounds)
         };
         let least = ((2.0 / slices).ceil() as u64).max(3).max(u64::from(self.rounds()) + 1);
         let Some(rounds) = (least..=steps.min(GridSpec::MAX_ROUNDS.into())).find(all_fit) else {

@@ -344,3 +344,27 @@ fn an_ample_disk_needs_no_room_for_dropped_samples() {
     let after = spec.changed(&CorpusChange::Drop((40..80).map(SampleId).collect()), None).unwrap();
     assert_eq!([spec, after].map(|it| it.ample_disk(4)), [200, 105]);
 }
+
+/// Whole rows of so many sources would outweigh most of these disks, and come close to the others.
+#[test]
+fn the_flags_that_are_advised_for_a_disk_fit_it_though_sources_are_many() {
+    let sources = Vec::from_iter((0..32).map(|it| (192, ["1", "1.5", "0.7"][it % 3])));
+    let sizes = SizeProfile::of(32 * 192, |sample| 1000 + sample / 8);
+    for disk in (6..40).map(|it| it * 25_000) {
+        let advice = JobSpec { sizes: sizes.clone(), ..job(16, 1, 2.0, &sources) }.flags_that_fit(disk, 2);
+        let [.., rounds, _, spare] = Vec::from_iter(advice.split(' '))[..] else {
+            panic!("no advice for {disk}")
+        };
+        let spec = JobSpec {
+            sizes: sizes.clone(),
+            ..job(16, rounds.parse().unwrap(), spare.parse().unwrap(), &sources)
+        };
+        for number in 0..6 {
+            let mut bytes = BTreeMap::new();
+            for it in epoch(&Grid::new(&spec), number) {
+                *bytes.entry((it.reader / 8, it.round)).or_insert(0) += 1000 + it.sample.0 / 8;
+            }
+            assert!(bytes.values().all(|&it| it <= disk), "{disk}{advice}");
+        }
+    }
+}

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Holding, RecordId, SampleId, SizeProfile, Stream};
 
-/// The first five fields never change, and each of the others keeps its state to its own module.
+/// The first six fields never change, and each of the others keeps its state to its own module.
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
     pub(super) stream: Stream,
@@ -30,6 +30,8 @@ pub struct DiskPlan {
     pub(super) has_xors: bool,
     /// See [`Share::has_rounds`].
     pub(super) has_rounds: bool,
+    /// See [`Share::is_round_of_steps`].
+    pub(super) is_round_of_steps: bool,
 
     pub(super) accounts: Accounts,
     pub(super) arrivals: Arrivals,
@@ -64,6 +66,7 @@ impl DiskPlan {
             has_fixed_packets: share.has_fixed_packets,
             has_xors,
             has_rounds: share.has_rounds,
+            is_round_of_steps: share.is_round_of_steps,
             arrivals: Arrivals::default(),
             cohorts: Cohorts::of(
                 accounts.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),

@@ -30,6 +30,8 @@ pub struct Share {
     pub weights: Vec<(u64, Weight)>,
     /// Whether the slice is only one round of what trainers read.
     pub has_rounds: bool,
+    /// Whether that is a [round of steps](crate::grid::Grid::has_rounds_of_steps), whose samples only the worker knows.
+    pub is_round_of_steps: bool,
     /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
     pub validation: Vec<SampleId>,
 }
@@ -49,6 +51,7 @@ impl Share {
         kept: Vec::new(),
         weights: Vec::new(),
         has_rounds: false,
+        is_round_of_steps: false,
         validation: Vec::new(),
     };
 

@@ -114,7 +114,7 @@ impl DiskPlan {
             return self.needs_by_segment(is_usable);
         }
         let (accounts, totals) = (&self.accounts, self.totals());
-        let wanted = if totals.awaited() * 2 <= totals.offered() {
+        let wanted = if self.is_round_of_steps || totals.awaited() * 2 <= totals.offered() {
             Wanted::Only(accounts.sorted_if_any(totals.awaited(), |entry| entry.awaited))
         } else {
             Wanted::AllBut(accounts.sorted_if_any(totals.declined(), |it| it.offered && !it.awaited))

@@ -215,6 +215,12 @@ impl Lot {
         epochs.map_or(0..0, |epochs| self.rows_after(epochs)..self.rows_after(epochs + 1))
     }
 
+    /// The share of a pass that the epoch's first round reads. No other reads more.
+    pub(super) fn first_rounds_share(&self, epoch: Epoch, rounds: u32) -> f64 {
+        let read = self.rows_of(epoch);
+        (read.end - read.start).div_ceil(rounds.into()) as f64 / f64::from(self.rows())
+    }
+
     /// For each round of the epoch, what it reads of each pass. A round's share is rounded up, since some readers of
     /// a mixture come to a row before the others.
     pub(super) fn read_in(&self, epoch: Epoch, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {

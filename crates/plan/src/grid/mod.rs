@@ -55,6 +55,7 @@ pub type Tick = u64;
 pub struct Grid {
     readers: u32,
     rounds: u32,
+    spare: f64,
     order_key: RandomKey,
     sizes: SizeProfile,
     lots: Vec<Lot>,
@@ -69,13 +70,25 @@ pub struct Stretch {
     pub rows: Range<u32>,
 }
 
+/// In a mixture it takes up to half of a disk's room beyond the mean round. The other half is left for uneven sizes.
+pub(crate) fn heaviest_round_of_rows(mean_bytes: f64, disk_bytes: f64) -> f64 {
+    mean_bytes.midpoint(disk_bytes)
+}
+
 impl Grid {
     /// The job must have readers, and be [valid](JobSpec::is_valid).
     pub fn new(spec: &JobSpec) -> Self {
         let settings = spec.grid.as_ref().expect("the job has readers");
         let &GridSpec { readers, rounds, order_seed, .. } = settings;
         let (order_key, sizes) = (RandomKey::new(order_seed, "grid order"), spec.sizes.uncompressed());
-        let mut grid = Self { readers, rounds, order_key, sizes: spec.sizes.clone(), lots: Vec::new() };
+        let mut grid = Self {
+            readers,
+            rounds,
+            spare: spec.spare,
+            order_key,
+            sizes: spec.sizes.clone(),
+            lots: Vec::new(),
+        };
         // Sources share the disk only with those that joined with them, or growth would change old slices.
         let (sources, mut copies) = (settings.sources_of(&sizes), Vec::new());
         for joined in sources.chunk_by(|(one, _), (other, _)| one.added_at.or(other.added_at).is_none()) {
@@ -145,6 +158,22 @@ impl Grid {
 
     pub fn order(&self, epoch: Epoch) -> Order<'_> {
         Order::new(self, epoch)
+    }
+
+    /// Whether each round of the epoch is the samples of equally many steps, and not whole rows. That is so where a row
+    /// or so of each source would be too much for the disks. See journal/bug-rounds-that-did-not-fit.md.
+    pub fn has_rounds_of_steps(&self, epoch: Epoch) -> bool {
+        let begun = || self.lots.iter().filter(|lot| lot.content().first_epoch <= epoch);
+        if self.rounds == 1 || begun().all(|lot| lot.content().source == 0) {
+            return false;
+        }
+        let bytes = |share: &dyn Fn(&Lot) -> f64| -> f64 {
+            begun().map(|lot| share(lot) * self.sizes.estimate_range(lot.content().ids.clone()) as f64).sum()
+        };
+        let epoch_bytes = bytes(&|lot| lot.content().weight.as_f64());
+        let mean_bytes = epoch_bytes / f64::from(self.rounds);
+        bytes(&|lot| lot.first_rounds_share(epoch, self.rounds))
+            > heaviest_round_of_rows(mean_bytes, 2.0 * mean_bytes + self.spare * epoch_bytes)
     }
 
     /// All that the epoch reads, by round, then lot, then tick.

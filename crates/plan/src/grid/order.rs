@@ -19,7 +19,8 @@ pub struct Drawn {
     /// Which pass over its lot this is.
     pub tick: Tick,
     pub step: Step,
-    /// The one that delivers it. In a mixture, up to one row of each source comes in a round before its step's.
+    /// The one that delivers it. In a mixture, up to one row of each source comes in a round before its step's,
+    /// unless the epoch [has rounds of steps](Grid::has_rounds_of_steps).
     pub round: u32,
     pub reader: Reader,
     pub band: BandIx,
@@ -33,6 +34,7 @@ pub struct Order<'a> {
     decks: Vec<Deck<'a>>,
     /// For each round, the steps that can be read once it is whole.
     steps_by_round: Vec<Step>,
+    has_rounds_of_steps: bool,
 }
 
 /// Rows that a reader shuffles together: what one round reads of one pass over a source.
@@ -67,8 +69,13 @@ impl<'a> Order<'a> {
         }
         let by_round = |round: usize| delivered[round..].iter().step_by(rounds).copied();
         let mix = Mix::new(by_round(rounds - 1), grid.readers, key.named("mix"));
-        let steps_by_round = (0..rounds).map(|round| mix.steps_within(by_round(round))).collect();
-        Self { mix, readers: grid.readers, decks, steps_by_round }
+        let has_rounds_of_steps = grid.has_rounds_of_steps(epoch);
+        let end_of = |round: usize| match has_rounds_of_steps {
+            true => (mix.steps() as usize * (round + 1) / rounds).max(1) as Step,
+            false => mix.steps_within(by_round(round)),
+        };
+        let steps_by_round = (0..rounds).map(end_of).collect();
+        Self { mix, readers: grid.readers, decks, steps_by_round, has_rounds_of_steps }
     }
 
     /// The same for every reader.
@@ -118,7 +125,8 @@ impl<'a> Order<'a> {
         let (before, pass, first) = &deck.lots[deck.lots.partition_point(|lot| lot.0 <= place) - 1];
         let ((band, row), tick) = (pass.row(first + place - before), pass.tick);
         let sample = band.sample(tick, row, reader)?;
-        Some(Drawn { sample, tick, step, round: deck.round, reader, band: band.index(), row })
+        let round = if self.has_rounds_of_steps { self.round_of(step) } else { deck.round };
+        Some(Drawn { sample, tick, step, round, reader, band: band.index(), row })
     }
 }
 

@@ -19,9 +19,9 @@ use smallvec::SmallVec;
 
 use self::{clocks::Clocks, sender::SegmentPlanner, timetable::Timetable, worker::ShareBuilder};
 use crate::{
-    Broadcast, Budget, DiskLimit, Epoch, JobSpec, Layout, Leg, Membership, RecordId, Route, SampleId,
-    SendingOrder, Share, StorageMap, Stream, WorkerIx,
-    grid::{Dealing, Grid},
+    Broadcast, Budget, DiskLimit, Epoch, Holding, JobSpec, Layout, Leg, Membership, RecordId, Route,
+    SampleId, SendingOrder, Share, StorageMap, Stream, WorkerIx,
+    grid::{Dealing, Grid, Reader},
     scheme::{distinct, merge_holdings},
     threads::{in_parallel, threads_for},
 };
@@ -41,6 +41,7 @@ struct LegPlan {
     of: (Epoch, Leg),
     clocks: Clocks,
     timetable: Timetable,
+    has_rounds_of_steps: bool,
 }
 
 impl LegPlan {
@@ -48,8 +49,21 @@ impl LegPlan {
         cache.take_if(|plan| plan.of != (epoch, leg));
         cache.get_or_insert_with(|| {
             let clocks = Clocks::new(grid, epoch, leg);
-            Self { of: (epoch, leg), timetable: Timetable::new(grid, &clocks), clocks }
+            let has_rounds_of_steps = grid.has_rounds_of_steps(epoch);
+            Self { of: (epoch, leg), timetable: Timetable::new(grid, &clocks), clocks, has_rounds_of_steps }
         })
+    }
+
+    /// What these readers draw in the steps of the round, as far as the bands have ticked by this leg.
+    fn round_of_steps(&self, grid: &Grid, readers: &[Reader]) -> Vec<Holding> {
+        let (epoch, Leg { round, .. }) = self.of;
+        let order = grid.order(epoch);
+        let steps = order.rounds().nth(round as usize).unwrap_or_default();
+        let drawn = order.slice(readers, steps.start).take_while(|it| it.step < steps.end);
+        drawn
+            .filter(|it| self.clocks.of(grid.band(it.band)).is_some_and(|clock| it.tick <= clock.tick))
+            .map(|it| Holding::of(it.sample, Some(0)))
+            .collect()
     }
 }
 
@@ -70,7 +84,9 @@ impl Layout for GridLayout {
     }
 
     fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {
-        let draws = LegPlan::cached(&mut self.plan, &self.grid, epoch, leg).clocks.draws(&self.grid, sample);
+        let plan = LegPlan::cached(&mut self.plan, &self.grid, epoch, leg);
+        // Only its reader works out in which round of steps a sample is due, so nobody can be waited for.
+        let draws = plan.clocks.draws(&self.grid, sample).filter(|_| !plan.has_rounds_of_steps);
         distinct(draws.map(|(_, reader)| self.dealing.worker(reader)))
     }
 
@@ -95,6 +111,10 @@ impl Layout for GridLayout {
             share.holdings.extend(part.holdings);
             share.arrivals.extend(part.arrivals);
             share.last_uses.extend(part.last_uses);
+        }
+        if plan.has_rounds_of_steps {
+            share.is_round_of_steps = true;
+            share.holdings.extend(plan.round_of_steps(grid, readers));
         }
         share.holdings = merge_holdings(share.holdings);
         if stream == Stream::Everything {

@@ -48,8 +48,13 @@ impl<'a> ShareBuilder<'a> {
 
     pub fn add(&mut self, band: Band) {
         let Some(clock) = self.plan.clocks.of(band) else { return };
+        // A round of steps is due sample by sample. So a band that gains nothing from its tick is fetched as it is
+        // due, and the rows of the others stay for their steps as far as there is room.
+        if self.plan.has_rounds_of_steps && band.shape().rows() == 1 {
+            return;
+        }
         for (tick, row) in clock.due_rows() {
-            self.hold_row(band, tick, row, 0);
+            self.hold_row(band, tick, row, self.plan.has_rounds_of_steps.into());
         }
         match self.share.stream {
             Stream::Step if self.plan.timetable.run(band, Blocks::Fill).is_none() => {
