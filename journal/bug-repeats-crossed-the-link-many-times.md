@@ -2,10 +2,18 @@
 
 Found by a tester of the promises, with 8 workers and a `--repeat` of 4.
 
-**An early start under `peers`** cost 2.7 passes, since it was not split into a stream of each sample and an exchange of the repeats. Now it is, and costs 1.01. A read that comes to a repeat before that exchange fetches it.
+**An early start under `peers`** cost 2.7 passes, since it was not split into a stream of each sample and an exchange of the repeats. Now it is, and costs 1.01.
+
+That fix ended the early start, as a tester of the workers found: an epoch was released only in its last leg, after 16 s in place of 0.1. It is now released in the first.
+A read that comes to a repeat before the exchange waits for it, since to fetch would bring the extra passes back. The simulation's limit on a read's wait therefore leaves that leg out, where 5 of 2,000 jobs passed it. To copy repeats while the stream runs, a peer would have to answer "not yet". That was not tried.
 
 **The rest of an epoch** cost 2.55 passes on empty disks, since each worker fetched its own part. A rest that weighs over a pass now comes as one plain stream, followed under `peers` by that exchange. It costs 1.01.
 
-**Left.** No stream has a rest in reading order, so one that starts early is still fetched.
+**A rest that starts early** was still fetched, since no stream had its order. The goal now names its first step, and a sample goes out with its first turn that some reader has yet to take. That costs 1.01.
+Under `peers` that stream goes to the first readers of the whole epoch, so there such a rest is released once it is over.
 
-**Tests.** `test_an_early_start_sends_a_repeated_source_once`, `test_the_rest_of_an_epoch_sends_a_repeated_source_once`.
+**A fractional `--repeat`** under `peers`, found by a tester of the disks, cost over 1.05 passes on new disks. The first leg had one tick of each band, and so the end of one pass and the start of the next, which share samples.
+It now has each sample's first draw (`Clocks::between_peers`), and costs 1.01.
+
+**Tests.** `test_an_early_start_sends_a_repeated_source_once`, `test_the_rest_of_an_epoch_sends_a_repeated_source_once`, `test_between_peers_a_repeated_source_starts_early`,
+`test_a_rest_that_starts_early_sends_a_repeated_source_once`, `test_a_fractional_repeat_costs_one_pass_on_new_disks`.

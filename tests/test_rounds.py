@@ -217,6 +217,33 @@ def test_the_rest_of_an_epoch_sends_a_repeated_source_once(up, tmp_path, transpo
     train(cluster, corpus, range(4, 5))
 
 
+@pytest.mark.parametrize(("transport", "step"), [("relay", 10), ("relay", 71), ("peers", 10)])
+def test_a_rest_that_starts_early_sends_a_repeated_source_once(up, tmp_path, transport, step):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport, "--rate", "20Mbit")
+    parts = cluster.epoch(3, from_step=step, members=cluster.workers, early_start=True).values()
+    assert in_parallel(read, parts) == [planned(cluster, corpus, part)[2 * step :] for part in parts]
+    assert passes(cluster, corpus, range(3, 4))[0] < 1.05
+    train(cluster, corpus, range(4, 5))
+
+
+@pytest.mark.parametrize("repeat", [1.5, 2.3])
+def test_a_fractional_repeat_costs_one_pass_on_new_disks(up, tmp_path, repeat):
+    corpus = {f"b/{key}": it for key, it in write_corpus(tmp_path / "b", 400, 20_000).items()}
+    flags = ["--source", f"b={tmp_path / 'b'}", "--repeat", f"b={repeat}", "--transport", "peers"]
+    cluster = up(4, "--readers", 8, *flags, corpus=tmp_path)
+    train(cluster, corpus, range(5, 7))
+    first, second = passes(cluster, corpus, range(5, 7))
+    assert first < 1.05
+    assert second < 0.05
+
+
+def test_between_peers_a_repeated_source_starts_early(up, tmp_path):
+    """At this rate a pass takes over four minutes."""
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "200kbit")
+    for part in cluster.epoch(0, early_start=True).values():
+        assert part[0] == corpus[part.keys[0]]
+
+
 def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):
     cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "20Mbit")
     train(cluster, corpus, range(2), early_start=True)

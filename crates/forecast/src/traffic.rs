@@ -75,6 +75,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
         leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
+        first_step: None,
         early_start: None,
     });
     let spec = job.spec.clone();

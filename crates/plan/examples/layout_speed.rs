@@ -35,7 +35,7 @@ fn main() {
     for (stream, order) in [
         (Stream::Step, SendingOrder::Any),
         (Stream::Fill, SendingOrder::Any),
-        (Stream::Fill, SendingOrder::Reading),
+        (Stream::Fill, SendingOrder::Reading(0)),
     ] {
         timed(&format!("1/{SEGMENTS} of a sender's {stream:?}, order {order:?}"), || {
             layout.broadcasts(&map, route(stream, 100), order, 7, &mut |_| {})

@@ -20,7 +20,8 @@ pub struct Route {
 pub enum SendingOrder {
     Any,
     /// Segment `k` carries the `k`-th part of every slice, so that trainers can begin meanwhile.
-    Reading,
+    /// With readers, it leaves out what is read only before this step.
+    Reading(crate::grid::Step),
 }
 
 /// Who trains on, holds and is sent what, under one membership. Methods take `&mut self` only to keep caches.

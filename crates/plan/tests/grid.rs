@@ -368,3 +368,21 @@ fn the_flags_that_are_advised_for_a_disk_fit_it_though_sources_are_many() {
         }
     }
 }
+
+#[test]
+fn a_stream_from_a_step_leaves_out_all_earlier_draws_but_a_row_of_each_source() {
+    let grid = Grid::new(&job(10, 1, 2.0, &MIXTURE));
+    for number in 0..4 {
+        let (order, drawn) = (grid.order(number), epoch(&grid, number));
+        for step in (1..order.steps()).step_by(13) {
+            let mut needless = 0;
+            for it in &drawn {
+                let whereabouts = grid.lots()[grid.lot_of(it.sample)].locate(it.tick, it.sample);
+                let is_left_out = order.is_read_before(step, it.tick, &whereabouts);
+                assert!(it.step < step || !is_left_out);
+                needless += usize::from(it.step < step && !is_left_out);
+            }
+            assert!(needless <= 10 * MIXTURE.len());
+        }
+    }
+}

@@ -153,7 +153,8 @@ fn a_wiped_worker_fetches_a_slice_at_most_and_heals() {
 #[test]
 fn holes_and_few_workers_cost_next_to_no_fetches() {
     for (samples, readers, workers) in [(1, 4, 2), (7, 3, 3), (100, 64, 5), (1999, 24, 4), (5000, 7, 7)] {
-        let mut job = Job { order: SendingOrder::Reading, ..Job::new(spec(samples, readers, 2.0), workers) };
+        let mut job =
+            Job { order: SendingOrder::Reading(0), ..Job::new(spec(samples, readers, 2.0), workers) };
         assert_eq!(job.epoch(Stream::Fill, 5), Cost { sent: samples as usize, fetched: 0 });
         let fetched: usize = (6..16).map(|epoch| job.epoch(Stream::Step, epoch).fetched).sum();
         assert!(fetched as u64 <= 10 + samples / 20, "{fetched} of {samples}");
@@ -181,7 +182,7 @@ fn rounds_and_weights_take_several_legs_and_no_fetches() {
             };
             let grid = spec.grid.as_mut().unwrap();
             (grid.sources, grid.rounds) = (weights.iter().map(source).collect(), rounds);
-            let mut job = Job { order: SendingOrder::Reading, ..Job::new(spec, 12) };
+            let mut job = Job { order: SendingOrder::Reading(0), ..Job::new(spec, 12) };
             assert_eq!(job.epoch(Stream::Fill, first).fetched, 0);
             for epoch in first + 1..first + 6 {
                 let cost = job.epoch(Stream::Step, epoch);

@@ -186,7 +186,9 @@ impl Tables {
                 bytes = 0;
             }
         };
-        let order = if goal.early_start.is_some() { SendingOrder::Reading } else { SendingOrder::Any };
+        let order = goal
+            .early_start
+            .map_or(SendingOrder::Any, |_| SendingOrder::Reading(goal.first_step.unwrap_or(0)));
         self.layout.broadcasts(&self.map, goal.route(), order, segment, add);
         if !items.is_empty() {
             batches.push(Batch::new(BatchKind::Stream(chunk), items));

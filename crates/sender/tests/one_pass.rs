@@ -215,6 +215,7 @@ impl Rig {
             leg,
             pace,
             yields_room: false,
+            first_step: None,
             early_start: None,
         };
         self.order(Order::StartGoal { goal, members: members.clone(), serial: 1 });

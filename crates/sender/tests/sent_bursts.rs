@@ -287,6 +287,7 @@ fn pursue(id: GoalId, epoch: u64) -> Order {
             leg: Default::default(),
             pace: Default::default(),
             yields_room: false,
+            first_step: None,
             early_start: None,
         },
         members,

@@ -59,6 +59,7 @@ fn first_goal(stream: Stream) -> Goal {
         leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
+        first_step: None,
         early_start: None,
     }
 }

@@ -36,6 +36,7 @@ fn main() {
         leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
+        first_step: None,
         early_start: None,
     });
     // Sizes from 10 kB to 10 MB.

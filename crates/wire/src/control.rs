@@ -57,6 +57,9 @@ pub struct Goal {
     /// If present, and the job has no rounds, the stream is plain and goes in reading order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub early_start: Option<EarlyStart>,
+    /// With readers, where the rest of an epoch begins, and so that order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_step: Option<u32>,
 }
 
 /// How far an early start has got.

@@ -63,6 +63,7 @@ fn directive() -> FromMaster {
         leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
+        first_step: None,
         early_start: None,
     });
     FromMaster {

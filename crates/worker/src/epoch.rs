@@ -315,7 +315,7 @@ impl EpochState {
 
     /// The same, while a stream in reading order brings that slice.
     pub fn arriving_steps(&self) -> Option<&reshuffle_plan::grid::StepTable> {
-        self.released_steps().filter(|it| self.is_filling() && it.steps.start == 0 && self.spec.rounds() == 1)
+        self.released_steps().filter(|_| self.is_filling() && self.spec.rounds() == 1)
     }
 
     /// Where that stream has the slice, if the job has no readers.
@@ -582,7 +582,7 @@ impl EpochState {
             if self.exchange_id() == exchange_was { cache.plan().handed_over() } else { Vec::new() };
         let is_filling = self.target.as_ref().is_some_and(|target| target.is_filling);
         // Only the plan from before an early release can tell which samples were ours already.
-        if !is_filling || has_rounds || self.newcomers.is_empty() {
+        if !is_filling || !self.spec.has_plain_epochs() || self.newcomers.is_empty() {
             self.newcomers = plan.newcomers;
         }
         let mut outgoing_bytes = released.iter().copied().map(least_size).fold(0, u64::saturating_add);

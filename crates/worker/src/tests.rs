@@ -37,6 +37,7 @@ fn to_epoch_8() -> Option<Goal> {
         leg: Default::default(),
         pace: Default::default(),
         yields_room: false,
+        first_step: None,
         early_start: None,
     })
 }

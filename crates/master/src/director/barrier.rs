@@ -32,7 +32,8 @@ impl Director {
         // Under a goal that yields room, a worker may drop the slice that it has reported.
         let goal = self
             .goal()
-            .filter(|goal| self.phase == Phase::Directing && !goal.yields_room && self.ends_a_round())?;
+            .filter(|goal| self.phase == Phase::Directing && !goal.yields_room)
+            .filter(|&goal| self.ends_a_round() || self.may_start_early(goal))?;
         if !self.members().all(|(_, slot)| self.asks_for_the_goal(slot) && slot.kept_for.is_none()) {
             return None;
         }
@@ -187,7 +188,17 @@ impl Director {
             let itinerary = Itinerary::new(&self.spec(), epoch);
             let leg = self.leg_for(stream, &itinerary);
             next_leg = leg_after(leg, stream, &itinerary);
-            Goal { id: GoalId(self.goals_set), epoch, stream, leg, pace, yields_room, early_start }
+            let first_step = state.coming().map(|it| it.first_step()).filter(|&step| step > 0);
+            Goal {
+                id: GoalId(self.goals_set),
+                epoch,
+                stream,
+                leg,
+                pace,
+                yields_room,
+                early_start,
+                first_step,
+            }
         });
         // A sender that was held up at the end of the last stream would take 4 s to win its share back.
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
@@ -246,14 +257,11 @@ impl Director {
     }
 
     /// Whether the rest of an epoch repeats samples so often that to send each once costs less than all fetches.
-    /// No stream has a rest in reading order, so trainers that start early still fetch.
     fn is_over_a_pass(&self, rest: &Portion) -> bool {
         let spec = self.spec();
         let Some(grid) = &spec.grid else { return false };
         let left = 1.0 - f64::from(rest.first_step()) / grid.most_steps(&spec.sizes) as f64;
         left * spec.epoch_bytes() as f64 > spec.sizes.bytes() as f64
-            && self.members().all(|(_, slot)| !slot.asks_early())
-            && !self.state.is_filling
     }
 
     /// Whether workers hold the layout from which a step leads to this epoch.

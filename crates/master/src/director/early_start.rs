@@ -42,6 +42,8 @@ impl Director {
             _ => self.goal().is_some_and(|goal| goal.epoch == coming.epoch && goal.early_start.is_some()),
         };
         let is_jump = match self.stream_to(&coming) {
+            // It goes to the first readers of the whole epoch, so those of the rest would fetch all of it again.
+            Stream::Owners if self.log.link.peers.is_some() && !self.lays_a_layout(&coming) => false,
             Stream::Fill | Stream::Owners | Stream::Rest => true,
             Stream::Everything | Stream::Exchange => {
                 coming.checkpoint.is_some() || !self.follows_the_layout(coming.epoch)

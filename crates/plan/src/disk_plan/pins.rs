@@ -67,7 +67,11 @@ impl DiskPlan {
 
     /// Whether a trainer that wants this sample has to wait for the stream.
     pub fn is_on_its_way(&self, record: impl Into<RecordId>) -> bool {
-        self.pins.follow_the_stream && self.awaits(record.into())
+        let record = record.into();
+        // With rounds, reads have a rule of their own for what later legs bring.
+        let is_a_repeat =
+            || self.precedes_repeats && !self.has_rounds && !self.is_in_slice(record) && !self.holds(record);
+        self.pins.follow_the_stream && (self.awaits(record) || is_a_repeat())
     }
 
     pub fn unpin(&mut self, record: impl Into<RecordId>) {

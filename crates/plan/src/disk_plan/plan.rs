@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Holding, RecordId, SampleId, SizeProfile, Stream};
 
-/// The first six fields never change, and each of the others keeps its state to its own module.
+/// The first seven fields never change, and each of the others keeps its state to its own module.
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
     pub(super) stream: Stream,
@@ -32,6 +32,8 @@ pub struct DiskPlan {
     pub(super) has_rounds: bool,
     /// See [`Share::is_round_of_steps`].
     pub(super) is_round_of_steps: bool,
+    /// See [`Share::precedes_repeats`].
+    pub(super) precedes_repeats: bool,
 
     pub(super) accounts: Accounts,
     pub(super) arrivals: Arrivals,
@@ -67,6 +69,7 @@ impl DiskPlan {
             has_xors,
             has_rounds: share.has_rounds,
             is_round_of_steps: share.is_round_of_steps,
+            precedes_repeats: share.precedes_repeats,
             arrivals: Arrivals::default(),
             cohorts: Cohorts::of(
                 accounts.iter().filter_map(|(record, it)| Some((it.departure?, sizes.estimate(record)))),

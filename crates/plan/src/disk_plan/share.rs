@@ -32,6 +32,8 @@ pub struct Share {
     pub has_rounds: bool,
     /// Whether that is a [round of steps](crate::grid::Grid::has_rounds_of_steps), whose samples only the worker knows.
     pub is_round_of_steps: bool,
+    /// Whether the rest of the slice comes with [`Leg::REPEATS`](crate::Leg::REPEATS).
+    pub precedes_repeats: bool,
     /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
     pub validation: Vec<SampleId>,
 }
@@ -52,6 +54,7 @@ impl Share {
         weights: Vec::new(),
         has_rounds: false,
         is_round_of_steps: false,
+        precedes_repeats: false,
         validation: Vec::new(),
     };
 

@@ -262,7 +262,9 @@ impl Lot {
                 first_row += self.band(band).shape().rows();
             }
         }
-        Pass { lot: self, tick, turns }
+        let mut first_rows = vec![0; turns.len()];
+        turns.iter().for_each(|turn| first_rows[turn.band as usize] = turn.first_row);
+        Pass { lot: self, tick, turns, first_rows }
     }
 }
 
@@ -272,6 +274,8 @@ pub(super) struct Pass<'a> {
     pub tick: Tick,
     /// A fresh order of the bands. Empty where the order makes no difference, and they keep the lot's.
     turns: Vec<Turn>,
+    /// The same, by band.
+    first_rows: Vec<u32>,
 }
 
 struct Turn {
@@ -290,6 +294,18 @@ impl<'a> Pass<'a> {
                 (band, row - band.first_row())
             }
         }
+    }
+
+    pub fn has(&self, band: Band) -> bool {
+        std::ptr::eq(self.lot, band.lot())
+    }
+
+    /// The row of the pass with which one of its bands begins.
+    pub fn first_row_of(&self, band: Band) -> u32 {
+        self.first_rows
+            .get((band.index() - self.lot.first_band) as usize)
+            .copied()
+            .unwrap_or(band.first_row())
     }
 
     /// How many of the lot's fillers are in so many first rows of the pass.

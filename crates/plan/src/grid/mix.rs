@@ -60,6 +60,12 @@ impl Mix {
         (u64::from(step) * turns.len() as u64).div_ceil(self.steps().max(1).into()) as u32
     }
 
+    /// Whether all readers have taken the turn before this step.
+    pub fn is_over_before(&self, step: Step, turn: Turn) -> bool {
+        let turns = &self.turns[self.turns.partition_point(|turns| turns.end <= turn)];
+        u64::from(turn - turns.start + 1) * u64::from(self.steps()) <= u64::from(step) * turns.len() as u64
+    }
+
     /// How many steps need no more than so many rows of each source.
     pub fn steps_within(&self, rows: impl Iterator<Item = u32>) -> Step {
         let steps = |(turns, rows): (&Range<Turn>, u32)| {

@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{
-    BandIx, Grid, Reader, Step, Tick,
+    BandIx, Grid, Reader, Step, Tick, Whereabouts,
     lot::Pass,
     mix::{Mix, Turn},
 };
@@ -117,6 +117,23 @@ impl<'a> Order<'a> {
             let drawn = cells.filter_map(move |cell| self.draw((cell % width) as Reader, turn, line as Step));
             drawn.map(|it| (it.sample, it.tick))
         })
+    }
+
+    /// Whether every reader has taken, before this step, the turn in which a pass draws a sample. Only for one round.
+    pub fn is_read_before(
+        &self,
+        step: Step,
+        tick: Tick,
+        &Whereabouts { band, row, reader }: &Whereabouts,
+    ) -> bool {
+        let turn_in = |deck: &Deck| {
+            let (before, pass, first) =
+                deck.lots.iter().find(|(_, pass, _)| pass.tick == tick && pass.has(band))?;
+            let place = (before + pass.first_row_of(band) + row).checked_sub(*first)?;
+            let of_rows = deck.of_rows.with_key(deck.key.with(reader.into()));
+            (place < of_rows.size()).then(|| deck.first_turn + of_rows.inverse(place))
+        };
+        self.decks.iter().find_map(turn_in).is_some_and(|turn| self.mix.is_over_before(step, turn))
     }
 
     fn draw(&self, reader: Reader, turn: Turn, step: Step) -> Option<Drawn> {

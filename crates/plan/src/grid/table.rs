@@ -41,14 +41,17 @@ pub struct StepTable {
 impl StepTable {
     /// How many samples of the slice come before a step.
     pub fn positions_before(&self, step: Step) -> usize {
-        let samples_before = |step: Step| {
-            let cells = u64::from(step) * self.readers.len() as u64;
-            cells as usize - self.holes.partition_point(|&hole| hole < cells)
-        };
-        samples_before(step.clamp(self.steps.start, self.steps.end)) - samples_before(self.steps.start)
+        self.samples_before(step.clamp(self.steps.start, self.steps.end))
+            - self.samples_before(self.steps.start)
     }
 
-    /// What these segments of a stream in reading order carry of a whole slice.
+    /// The same, counted from the epoch's start.
+    fn samples_before(&self, step: Step) -> usize {
+        let cells = u64::from(step) * self.readers.len() as u64;
+        cells as usize - self.holes.partition_point(|&hole| hole < cells)
+    }
+
+    /// What these segments of a stream in reading order carry of the slice.
     pub fn positions(&self, segments: Range<u32>) -> impl Iterator<Item = usize> {
         let all = 0..self.positions_before(self.steps.end) as u32;
         let first_of = |segment| first_where(all.clone(), |it| self.segment(it as usize) >= Some(segment));
@@ -61,6 +64,7 @@ impl StepTable {
 
     /// The segment that carries this position. Absent if the slice has no such position.
     pub fn segment(&self, position: usize) -> Option<u32> {
+        let position = position + self.samples_before(self.steps.start);
         let is_later = |hole: u32| self.holes[hole as usize] - u64::from(hole) > position as u64;
         let cell = position + first_where(0..self.holes.len() as u32, is_later) as usize;
         if !self.segments.is_empty() {

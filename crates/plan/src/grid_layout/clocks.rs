@@ -18,6 +18,8 @@ pub(super) struct Clocks {
     passes_due: Vec<SmallVec<[Tick; 2]>>,
     /// For each lot, the last pass that has begun.
     last_passes: Vec<Option<Tick>>,
+    /// Of all that is due, each sample has gone only to its first reader.
+    pub has_only_first_draws: bool,
 }
 
 #[derive(Clone)]
@@ -55,7 +57,16 @@ impl Clocks {
             passes_due.push(passes);
             last_passes.push(clocks().map(|clock| clock.tick).max());
         }
-        Self { bands, passes_due, last_passes }
+        Self { bands, passes_due, last_passes, has_only_first_draws: false }
+    }
+
+    /// Between peers, the leg before [`Leg::REPEATS`] has each sample of its round once. One tick of each band would
+    /// have some twice, if the round begins in the middle of a pass.
+    pub fn between_peers(grid: &Grid, epoch: Epoch, leg: Leg) -> Self {
+        let precedes_repeats =
+            leg.is_first() && stretches_by_leg(grid, epoch).any(|(leg, _)| leg.round == 0 && leg.number > 0);
+        let clocks = Self::new(grid, epoch, if precedes_repeats { Leg::REPEATS } else { leg });
+        Self { has_only_first_draws: precedes_repeats, ..clocks }
     }
 
     pub fn of(&self, band: Band) -> Option<&Clock> {
@@ -65,14 +76,20 @@ impl Clocks {
     /// The passes in which the round reads the sample by this leg, each with its reader.
     pub fn draws(&self, grid: &Grid, sample: SampleId) -> impl Iterator<Item = (Tick, Reader)> {
         let lot = grid.lot_of(sample);
-        self.passes_due[lot].iter().filter_map(move |&tick| {
+        let draws = self.passes_due[lot].iter().filter_map(move |&tick| {
             let Whereabouts { band, row, reader } = grid.lots()[lot].locate(tick, sample);
             self.of(band)?.is_due(tick, row).then_some((tick, reader))
-        })
+        });
+        draws.take(if self.has_only_first_draws { 1 } else { usize::MAX })
     }
 
     /// The reader that was last given the sample.
     pub fn keeper(&self, grid: &Grid, sample: SampleId) -> Option<Reader> {
+        if self.has_only_first_draws
+            && let Some((_, reader)) = self.draws(grid, sample).next()
+        {
+            return Some(reader);
+        }
         let lot = grid.lot_of(sample);
         (0..=self.last_passes[lot]?).rev().take(2).find_map(|tick| {
             let Whereabouts { band, row, reader } = grid.lots()[lot].locate(tick, sample);

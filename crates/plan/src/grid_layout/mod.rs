@@ -38,25 +38,29 @@ pub(crate) struct GridLayout {
 }
 
 struct LegPlan {
-    of: (Epoch, Leg),
+    of: Route,
     clocks: Clocks,
     timetable: Timetable,
     has_rounds_of_steps: bool,
 }
 
 impl LegPlan {
-    fn cached<'a>(cache: &'a mut Option<Self>, grid: &Grid, epoch: Epoch, leg: Leg) -> &'a Self {
-        cache.take_if(|plan| plan.of != (epoch, leg));
+    fn cached<'a>(cache: &'a mut Option<Self>, grid: &Grid, route: Route) -> &'a Self {
+        cache.take_if(|plan| plan.of != route);
         cache.get_or_insert_with(|| {
-            let clocks = Clocks::new(grid, epoch, leg);
+            let Route { stream, epoch, leg } = route;
+            let clocks = match stream {
+                Stream::Owners | Stream::Exchange => Clocks::between_peers(grid, epoch, leg),
+                _ => Clocks::new(grid, epoch, leg),
+            };
             let has_rounds_of_steps = grid.has_rounds_of_steps(epoch);
-            Self { of: (epoch, leg), timetable: Timetable::new(grid, &clocks), clocks, has_rounds_of_steps }
+            Self { of: route, timetable: Timetable::new(grid, &clocks), clocks, has_rounds_of_steps }
         })
     }
 
     /// What these readers draw in the steps of the round, as far as the bands have ticked by this leg.
     fn round_of_steps(&self, grid: &Grid, readers: &[Reader]) -> Vec<Holding> {
-        let (epoch, Leg { round, .. }) = self.of;
+        let Route { epoch, leg: Leg { round, .. }, .. } = self.of;
         let order = grid.order(epoch);
         let steps = order.rounds().nth(round as usize).unwrap_or_default();
         let drawn = order.slice(readers, steps.start).take_while(|it| it.step < steps.end);
@@ -79,20 +83,26 @@ impl Layout for GridLayout {
     }
 
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
-        let clocks = Clocks::new(&self.grid, epoch, leg);
+        let clocks = Clocks::between_peers(&self.grid, epoch, leg);
         samples.iter().map(|&sample| Some(self.dealing.worker(clocks.keeper(&self.grid, sample)?))).collect()
     }
 
     fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {
-        let plan = LegPlan::cached(&mut self.plan, &self.grid, epoch, leg);
+        let plan =
+            LegPlan::cached(&mut self.plan, &self.grid, Route { stream: Stream::Exchange, epoch, leg });
         // Only its reader works out in which round of steps a sample is due, so nobody can be waited for.
         let draws = plan.clocks.draws(&self.grid, sample).filter(|_| !plan.has_rounds_of_steps);
         distinct(draws.map(|(_, reader)| self.dealing.worker(reader)))
     }
 
-    fn share(&mut self, Route { stream, epoch, leg }: Route, worker: WorkerIx, held: &[RecordId]) -> Share {
+    fn share(
+        &mut self,
+        route @ Route { stream, epoch, .. }: Route,
+        worker: WorkerIx,
+        held: &[RecordId],
+    ) -> Share {
         let (grid, readers) = (&self.grid, self.dealing.readers(worker));
-        let plan = LegPlan::cached(&mut self.plan, grid, epoch, leg);
+        let plan = LegPlan::cached(&mut self.plan, grid, route);
         let samples = self.spec.sizes.samples() / u64::from(grid.readers()) * readers.len() as u64;
         let threads = threads_for(samples.div_ceil(SAMPLES_A_THREAD));
         // A band that is not scattered has a range of ids, so the threads' holdings are then in order once joined.
@@ -116,6 +126,13 @@ impl Layout for GridLayout {
             share.is_round_of_steps = true;
             share.holdings.extend(plan.round_of_steps(grid, readers));
         }
+        if plan.clocks.has_only_first_draws {
+            share.precedes_repeats = true;
+            let keeper = |holding: &Holding| plan.clocks.keeper(grid, holding.record.greatest_sample());
+            share
+                .holdings
+                .retain(|it| keeper(it).is_some_and(|reader| self.dealing.worker(reader) == worker));
+        }
         share.holdings = merge_holdings(share.holdings);
         if stream == Stream::Everything {
             share = share.with_whole_corpus(self.spec.sizes.samples());
@@ -131,21 +148,21 @@ impl Layout for GridLayout {
     fn broadcasts(
         &mut self,
         map: &StorageMap,
-        Route { stream, epoch, leg }: Route,
+        route @ Route { stream, epoch, .. }: Route,
         order: SendingOrder,
         segment: u32,
         emit: &mut dyn FnMut(Broadcast),
     ) {
         let (reads_one_pass, grid, dealing) = (self.spec.has_plain_epochs(), &self.grid, &self.dealing);
-        let (plan, sizes) = (LegPlan::cached(&mut self.plan, grid, epoch, leg), &self.spec.sizes);
+        let (plan, sizes) = (LegPlan::cached(&mut self.plan, grid, route), &self.spec.sizes);
         let planner = SegmentPlanner { grid, dealing, sizes, plan, map, segment, reads_one_pass };
-        match stream {
-            Stream::Rest | Stream::Exchange => {}
-            Stream::Step => planner.step(emit),
-            _ if order == SendingOrder::Reading && self.spec.rounds() == 1 => {
-                planner.in_reading_order(stream, &grid.order(epoch), emit)
+        match (stream, order) {
+            (Stream::Rest | Stream::Exchange, _) => {}
+            (Stream::Step, _) => planner.step(emit),
+            (_, SendingOrder::Reading(first_step)) if self.spec.rounds() == 1 => {
+                planner.in_reading_order(stream, &grid.order(epoch), first_step, emit)
             }
-            Stream::Fill | Stream::Everything | Stream::Owners => planner.plain(stream, emit),
+            (Stream::Fill | Stream::Everything | Stream::Owners, _) => planner.plain(stream, emit),
         }
     }
 }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::{LegPlan, clocks::Clock, timetable::Blocks};
 use crate::{
     Broadcast, Bundle, Mask, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx, bits,
-    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Time, Whereabouts, at},
+    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Step, Time, Whereabouts, at},
     scheme::distinct,
     segments::HEADER_BYTES,
 };
@@ -79,11 +79,23 @@ impl SegmentPlanner<'_> {
 
     /// A plain stream to an epoch of one round. A sample that is read twice comes for the first time, and what is held
     /// without being read is spread over the stream.
-    pub fn in_reading_order(&self, stream: Stream, order: &Order, emit: &mut dyn FnMut(Broadcast)) {
-        let first_tick = |sample| self.plan.clocks.draws(self.grid, sample).next().map(|(tick, _)| tick);
+    pub fn in_reading_order(
+        &self,
+        stream: Stream,
+        order: &Order,
+        first_step: Step,
+        emit: &mut dyn FnMut(Broadcast),
+    ) {
+        let ticks = |sample| self.plan.clocks.draws(self.grid, sample).map(|(tick, _)| tick);
+        let first_tick = |sample| {
+            let lot = &self.grid.lots()[self.grid.lot_of(sample)];
+            ticks(sample).find(|&tick| {
+                first_step == 0 || !order.is_read_before(first_step, tick, &lot.locate(tick, sample))
+            })
+        };
         let is_first = |&(sample, tick): &_| self.reads_one_pass || first_tick(sample) == Some(tick);
         let read = order.in_segment(self.segment).filter(is_first);
-        let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| first_tick(it).is_none());
+        let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| ticks(it).next().is_none());
         read.map(|(sample, _)| sample)
             .chain(unread)
             .filter_map(|it| self.to_holders(stream, it))
