@@ -72,12 +72,14 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
-    let place = args.manifest.or_else(|| ManifestPlace::pinned_in(&status.corpus));
+    // The change files lie beside the job's own manifest, and not beside a copy.
+    let pinned = ManifestPlace::pinned_in(&status.corpus).filter(|_| spec.grid.is_some() && !status.leads);
+    let pinned = pinned.filter(|it| args.manifest.is_none() || it.open_existing().is_ok());
     ensure!(
-        spec.grid.is_none() || !status.corpus.pinned.is_empty() || !args.run.may_be_outdated(&status),
+        spec.grid.is_none() || pinned.is_some() || !args.run.may_be_outdated(&status),
         "no leader answers, and another of the job's masters may have added or dropped samples; start the job"
     );
-    let spec = &match place.filter(|_| spec.grid.is_some() && !status.leads) {
+    let spec = &match pinned.or(args.manifest).filter(|_| spec.grid.is_some() && !status.leads) {
         Some(place) => with_kept_changes(spec, &status, &place)?,
         None => spec.clone(),
     };
@@ -99,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
     let worker = members.index_of(&args.worker);
     let worker =
         worker.with_context(|| format!("{} is not a member; name one, or give --members", args.worker))?;
-    let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), &text)).transpose()?;
+    let checkpoint = args.checkpoint.map(|text| checkpoint_of(spec.id(), args.epoch, &text)).transpose()?;
     match spec.grid {
         Some(_) => ensure!(checkpoint.is_none(), "a job with readers resumes at a step; give --from-step"),
         None => ensure!(args.from_step.is_none(), "only a job with readers has steps; give --checkpoint"),
@@ -134,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.
 fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> Result<JobSpec> {
-    let kept = KeptChanges::beside(place).look_up(status.job.as_ref(), spec)?;
+    let kept = KeptChanges::beside(place).look_up_for(&status.corpus, status.job.as_ref(), spec)?;
     Ok(kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept)))
 }
 
@@ -149,11 +151,16 @@ fn had_other_members(status: &Status, epoch: Epoch) -> bool {
 }
 
 /// `reshuffle.checkpoint` ends its text with `@` and the job's id, or those that it may be, if it knows any.
-fn checkpoint_of(job: JobId, text: &str) -> Result<Checkpoint> {
-    let (stages, tied_to) = text.split_once('@').map_or((text, None), |(stages, job)| (stages, Some(job)));
+/// Another `@` and its epoch may follow.
+fn checkpoint_of(job: JobId, epoch: Option<Epoch>, text: &str) -> Result<Checkpoint> {
+    let mut parts = text.splitn(3, '@');
+    let (stages, tied_to) = (parts.next().unwrap_or(text), parts.next());
     ensure!(
         tied_to.is_none_or(|ids| ids.split(',').any(|id| id == job.to_string())),
         "the checkpoint is of another job than this one, {job}; give that job's folder"
     );
+    if let Some((own, epoch)) = parts.next().zip(epoch) {
+        ensure!(own == epoch.to_string(), "the checkpoint is of epoch {own}; give --epoch {own}");
+    }
     stages.parse().context("invalid value for --checkpoint")
 }

@@ -86,7 +86,9 @@ class Stream:
             _check_reader()
         stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
-        source = Source(epochs, start)
+        cut = replace(start.cut(), may_repeat=self._may_repeat, rules_out_mergers=self._divides_old_cut)
+        cut.has_pack = bool(cut.draws) or any(it.used_tokens for it in self._rests.values())
+        source = Source(epochs, start, cut)
         self._ledger.begin(source)
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
@@ -154,7 +156,7 @@ class Stream:
 
         Args:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
-                out was trained on. 1 begins a merged item again, if a drop has hidden where `pack` cut it.
+                out was trained on. 1 begins a merged item again, if it cannot go on where `pack` cut it.
         """
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
@@ -171,13 +173,15 @@ class Stream:
                     f"the state was saved with these ranks on each worker: {dict(saved.layout)}, not "
                     f"{dict(layout)}; resume on the same, or make the dataset with elastic=True"
                 )
+            if untrained:
+                saved = replace(
+                    saved, positions={at: it.at_items_start() for at, it in saved.positions.items()}
+                )
             first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
             self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
+            self._divides_old_cut = any(it.has_old_cut for it in saved.positions.values())
         elif self._rank in saved.positions:
-            own = saved.positions[self._rank]
-            if untrained and own.cuts_merged_item:
-                own = replace(own, used_tokens={}, cuts_merged_item=False)
-            self._begin_at(own, saved.rests, saved.drawn.get(self._rank))
+            self._begin_at(saved.positions[self._rank], saved.rests, saved.drawn.get(self._rank))
             self._gathered = replace(saved, uncommitted=0)
         else:
             raise PositionUnknown(
@@ -185,6 +189,7 @@ class Stream:
                 "Load each rank's own state, or call stream.gather() on all ranks before state_dict()"
             )
         self._epoch_steps.update(saved.epoch_steps)
+        self._may_repeat = bool(untrained)
 
     @property
     def epoch(self) -> int:
@@ -204,7 +209,7 @@ class Stream:
 
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
-        self._rests = rests
+        self._rests, self._divides_old_cut, self._may_repeat = rests, False, False
         self._epoch_steps: dict[int, EpochOrder] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
