@@ -400,12 +400,20 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
+- [A `chmod` kept a lost manifest from being made again](bug-one-time-of-a-file-misled.md)
+- [A head that began alone gave out an address on the wrong network](bug-the-head-guessed-its-network.md)
+- [A job that moved through a pool of machines was refused](bug-a-pool-of-machines-made-a-tie.md)
+- [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
+- [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
+- [A sender that staged again was taken for lost](bug-a-staging-sender-ended-its-launch.md)
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
+- [Torchrun ignored SIGTERM while its store was frozen](bug-a-frozen-store-held-up-the-end.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)

@@ -10,20 +10,10 @@ It failed with `--replace` on the line too, so that flag is no safe sign. The tw
 
 **With no shared place,** the later launch has empty folders and no address of the earlier one. No message or file passes between them, so each runs exactly as it would alone, where it must go on.
 
-## `--replace` on machines that have no manifest
-
-If neither the folder, the cache nor `--manifest` has it, a machine cannot see that a file has changed.
-**Tried:** leaving the stop to a machine that has it. A sound line on two of three machines, without the former head, then stopped nothing and gave up. Not tried: having the running master check the corpus before it obeys.
-
 ## A job of 0.3.0 with an excluded validation shard, on new disks
 
 A requeued unnamed job and a new one have the same line, cache and empty disks. Only the command sees the checkpoint.
 **Tried:** letting the cached manifest stand. The checkpoint then loads, but a new job gets that very manifest, and [validates on the excluded shard](bug-checks-that-were-skipped.md). A refusal is the lesser harm. Indexing now names the manifest that it set aside.
-
-## A sender that is slow to stage again
-
-It is silent until it has staged, like one that is lost. **Tried:** it told the masters whenever the count of staged bytes rose, and `run` took that for an answer.
-The test's launch then lasted some 40 s, at a `--launch-timeout` of 10 s, but the reports ceased before the sender joined, and the launch still ended. Why was not traced, and the change was taken out.
 
 ## Histories that look the same
 

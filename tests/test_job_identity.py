@@ -416,3 +416,41 @@ def test_a_signal_just_after_the_heads_leaves_the_command_its_time_to_save(site,
     other.process.terminate()
     other.process.wait(120)
     assert (tmp_path / "saved").exists()
+
+
+def resume_with_no_manifest(site, *flags):
+    shutil.rmtree(site.folder / "cache")
+    (site.folder / "a/mine/manifest").unlink()
+    machine = site.start("a", "--job", "mine", *flags, command=["true"])
+    assert machine.exit_code() == 0, machine.log.read_text()
+
+
+@pytest.mark.parametrize("change", ["rewritten", "chmod", "copied with its times"])
+def test_a_lost_manifest_is_made_again_though_the_times_in_a_grown_corpus_mislead(
+    site, corpus, tmp_path, change
+):
+    go_on(site, corpus, "a", 0, "--job", "mine")
+    write_later(tmp_path / "corpus/class3/new.bin", b"new")
+    old = tmp_path / "corpus" / min(corpus)
+    write_later(copy := tmp_path / "copy", b"")
+    if change == "rewritten":
+        old.write_bytes(corpus[min(corpus)])
+    elif change == "chmod":
+        old.chmod(0o600)
+    else:
+        shutil.copy2(old, copy).rename(old)
+    resume_with_no_manifest(site)
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+@pytest.mark.parametrize("excluded", ["class3/bad.bin", "bad/bad.bin"])
+def test_a_lost_manifest_is_made_again_though_an_excluded_file_is_gone(
+    site, corpus, tmp_path, excluded, has_grown
+):
+    (bad := tmp_path / "corpus" / excluded).parent.mkdir(exist_ok=True)
+    bad.write_bytes(b"bad")
+    go_on(site, corpus, "a", 0, "--job", "mine", "--exclude", excluded)
+    bad.unlink()
+    if has_grown:
+        write_later(tmp_path / "corpus/class3/new.bin", b"new")
+    resume_with_no_manifest(site, "--exclude", excluded)

@@ -642,6 +642,20 @@ def test_a_tie_between_two_memberships_is_refused(site, corpus):
     assert_refused_by_all(site.launch("ac", command=["true"]), "remember different launches")
 
 
+def test_a_job_that_has_moved_through_a_pool_resumes_its_last_launch(site, corpus):
+    flags = ("--job", "mine")
+    for hosts in ["abcd", "cd", "ab"]:
+        run_an_epoch(site, corpus, hosts, *flags)
+    assert run_an_epoch(site, corpus, "da", *flags)[0] == ["w1", "w0"]
+
+
+def test_a_later_launch_that_began_again_settles_no_tie(site, corpus):
+    for hosts, epoch in [("abcd", 0), ("cd", 1), ("ab", 0)]:
+        train(machines := site.launch(hosts, "--job", "mine"), epoch, corpus)
+        finish(machines)
+    assert_refused_by_all(site.launch("da", "--job", "mine", command=["true"]), "remember different launches")
+
+
 def test_machines_that_remember_the_same_names_from_different_launches_are_no_tie(site, corpus):
     for hosts in ["abc", "dbc", "defc"]:
         run_an_epoch(site, corpus, hosts)

@@ -527,6 +527,23 @@ def test_a_head_that_knows_its_name_as_loopback_and_begins_alone_can_be_joined(n
     train([head, other], 1, corpus)
 
 
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_a_head_that_has_guessed_the_wrong_network_moves_to_that_of_a_later_machine(
+    network, corpus, transport
+):
+    def start(host):
+        return network.start(host, "--machines", "1:2", "--head", "a", "--transport", transport, **SOON)
+
+    network.sh("a", "ip link add eth1 up type veth peer stub; ip link set stub up")
+    network.sh("a", "ip addr add 10.8.0.1/24 dev eth1; ip route add default dev eth1")
+    network.set_names("a", a="127.0.1.1")
+    train([head := start("a")], 0, corpus)
+    other = start("b")
+    wait_until(lambda: "keep-command" in other.nodes(), "the command of the second machine runs")
+    train([head, other], 1, corpus)
+    network.sh("a", "ss -ltn > ports; ! grep 10.8.0.1 ports")
+
+
 def test_a_head_that_is_told_to_be_localhost_can_be_reached(network, corpus):
     heads = enumerate([("a", "localhost"), ("b", "a")])
     train(

@@ -3,8 +3,6 @@
 import contextlib
 import math
 import shutil
-import signal
-import threading
 import time
 from itertools import islice
 from pathlib import Path
@@ -21,16 +19,11 @@ from cluster import (
     wait_until,
     write_corpus,
 )
-from launches import train
-from memory_bucket import bucket
 from reshuffle.torch._stream import laggards, share
 from streams import open_stream, write_documents
-from test_job_identity import write_later
 from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
-from test_named_launch import go_on
 from test_other_users import socket_of_another_user
-from test_shares import write_rows
 from test_stream_ranks import on_ranks
 from test_two_masters import slices_within
 
@@ -81,47 +74,6 @@ def test_a_member_whose_folder_is_of_a_lost_run_is_taken_in(up):
     shutil.move(lost.nodes["w2"]["dir"], job.nodes["w2"]["dir"])
     job.restart("w2")
     assert all(slices_within(job, 1, job.workers, 20)), job.status()["next"]["blocked"]
-
-
-def test_replace_from_a_new_head_stops_no_launch_for_a_line_that_is_refused(network, corpus, tmp_path):
-    train(machines := network.launch("abcd", *NAMED, "--senders", 1), 0, corpus)
-    (tmp_path / "corpus" / min(corpus)).write_bytes(b"changed")
-    shutil.rmtree(tmp_path / "cache")
-    for machine in network.launch("dcba", *NAMED, "--senders", 1, "--replace", "--launch-timeout", "15s"):
-        machine.exit_code()
-    assert "has replaced this one" not in machines[0].log.read_text()
-
-
-def test_a_lost_manifest_is_made_again_though_the_times_in_a_grown_corpus_mislead(site, corpus, tmp_path):
-    go_on(site, corpus, "a", 0, *NAMED)
-    write_later(tmp_path / "corpus/class3/new.bin", b"new")
-    write_later(tmp_path / "corpus" / min(corpus), corpus[min(corpus)])
-    shutil.rmtree(tmp_path / "cache")
-    (tmp_path / "a/mine/manifest").unlink()
-    machine = site.start("a", *NAMED, command=["true"])
-    assert machine.exit_code() == 0, machine.log.read_text()
-
-
-def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, monkeypatch):
-    samples, is_slow = write_rows(folder), threading.Event()
-    objects, one_at_a_time = {path.name: path.read_bytes() for path in folder.iterdir()}, threading.Lock()
-
-    def delay(request):
-        if request.path.endswith(".gz"):
-            with one_at_a_time:
-                time.sleep(3 * is_slow.is_set())
-
-    with bucket(monkeypatch, objects, interfere=delay):
-        flags = ("--scheme", "uncoded", "--spare", 0, "--transport", "relay", "--senders", 1)
-        machines = site.launch("ab", *flags, "--launch-timeout", "10s", RESHUFFLE_CORPUS="s3://bucket")
-        train(machines, 0, samples)
-        is_slow.set()
-        shutil.rmtree(site.folder / "cache/reshuffle/staged")
-        machines[0].nodes()["sender"].send_signal(signal.SIGKILL)
-        try:
-            train(machines, 5, samples)
-        finally:
-            is_slow.clear()
 
 
 def outrun_a_rank_with_no_memory(rank, worker):

@@ -131,7 +131,12 @@ impl LastLaunch {
 
     /// Has the launch end itself, which takes the operator's credentials.
     pub fn ask_to_end(&self, security: &Security) {
-        let request = ToMaster::EndLaunch { launch: self.id };
+        self.ask_to_end_if(security, false);
+    }
+
+    /// Likewise, but perhaps only `after_a_check` of the job's files.
+    pub fn ask_to_end_if(&self, security: &Security, after_a_check: bool) {
+        let request = ToMaster::EndLaunch { launch: self.id, after_a_check };
         operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
     }
 }

@@ -28,6 +28,8 @@ const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 pub struct Nodes {
     nodes: Vec<Supervised>,
+    /// The one that they give to other machines.
+    address: IpAddr,
     /// A node that refuses its input at once has been given a wrong one. After a restart the cause is more likely
     /// to pass: the corpus's store is down, or a port is not yet free.
     bear_refusals_for: Duration,
@@ -76,7 +78,7 @@ impl Nodes {
             }
             nodes.push(node);
         }
-        let mut nodes = Self { nodes, bear_refusals_for: launch.args.launch_timeout };
+        let mut nodes = Self { nodes, address: start.address, bear_refusals_for: launch.args.launch_timeout };
         nodes.keep_running()?;
         Ok(nodes)
     }
@@ -84,6 +86,27 @@ impl Nodes {
     /// Starts the nodes that are down. Fails with the line of one that will not run.
     pub fn keep_running(&mut self) -> Result<()> {
         self.nodes.iter_mut().try_for_each(|node| node.keep_running(self.bear_refusals_for))
+    }
+
+    /// For a head that had to guess its address. The master listens on all, and the others start again with this one.
+    pub fn move_to(&mut self, address: IpAddr, start: &Start) {
+        if std::mem::replace(&mut self.address, address) == address
+            || start.address.is_loopback()
+            || address.is_ipv4() != start.address.is_ipv4()
+        {
+            return;
+        }
+        let mut moved = start.clone();
+        moved.masters.iter_mut().filter(|it| it.ip() == start.address).for_each(|it| it.set_ip(address));
+        for node in self.nodes.iter_mut().filter(|node| node.entry.role != Role::Master.name()) {
+            for (flag, value) in [("--master", moved.master_list()), ("--advertise", host_of(address))] {
+                if let Some(at) = node.entry.argv.iter().position(|it| it == flag) {
+                    node.entry.argv[at + 1] = value;
+                }
+            }
+            node.mark_as_rejoining();
+            (node.state, node.died_at) = (State::Down { until: Instant::now() }, Some(Instant::now()));
+        }
     }
 
     pub fn stop_worker(&mut self) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Manifest, Sharing};
+use reshuffle_corpus::{Manifest, Sharing, waits_for_a_store};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
     advice::Adviser, host, indexing::index_again, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging,
@@ -56,6 +56,8 @@ struct Findings {
     unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
+    /// The wait for a machine that cannot read the store, and when to ask the store again.
+    cut_off: Option<(Wait, Instant)>,
     /// The disks of which the user has heard what the forecast says.
     advised_on: Vec<DiskLimit>,
 }
@@ -151,7 +153,7 @@ impl Launch {
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
-        let mut to_prepare = None;
+        let (mut to_prepare, mut is_stuck, mut stuck_host) = (None, false, None);
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(*start),
@@ -161,6 +163,7 @@ impl Launch {
                 }
                 Some(FromHead::Prepare(preparation)) => {
                     found.earlier.set_may_go_on(preparation.last_may_go_on);
+                    stuck_host.clone_from(&preparation.waits_for_the_store);
                     to_prepare = Some(preparation);
                 }
                 Some(_) => {}
@@ -170,11 +173,19 @@ impl Launch {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
                         match self.prepare(preparation, found, meeting)? {
+                            Readiness::Indexing if is_stuck != waits_for_a_store() => {
+                                is_stuck = !is_stuck;
+                                meeting.attendee.report(if is_stuck {
+                                    Stage::WaitsForTheStore
+                                } else {
+                                    Stage::Waiting
+                                });
+                            }
                             Readiness::Indexing => {}
                             Readiness::Awaits(line) => awaited = Some(line),
                             Readiness::Reached(stage) => {
                                 meeting.attendee.report(stage);
-                                to_prepare = None;
+                                (to_prepare, is_stuck) = (None, false);
                             }
                         }
                     }
@@ -183,6 +194,7 @@ impl Launch {
                     }
                 }
             }
+            self.bear_with(stuck_host.as_deref().filter(|_| !is_stuck), &mut found.cut_off)?;
             let silence = meeting.attendee.silence();
             if silence >= LOOK_UP_EVERY && looked_up_at.elapsed() >= LOOK_UP_EVERY {
                 self.look_for_the_head_again(meeting)?;
@@ -193,6 +205,30 @@ impl Launch {
                 None => wait = Wait::new(self.args.launch_timeout),
             }
         }
+    }
+
+    /// An outage is waited out, however long. But if the store answers here, it is the `stuck_host` that is cut off.
+    fn bear_with(&self, stuck_host: Option<&str>, cut_off: &mut Option<(Wait, Instant)>) -> Result<()> {
+        let Some(host) = stuck_host else {
+            *cut_off = None;
+            return Ok(());
+        };
+        let (wait, ask_at) =
+            cut_off.get_or_insert_with(|| (Wait::new(self.args.launch_timeout), Instant::now()));
+        if Instant::now() >= *ask_at {
+            let location = self.args.location();
+            match Signals::kept_from_threads(|| thread::spawn(move || location.answers()))
+                .join()
+                .unwrap_or(false)
+            {
+                true => wait.go_on(&format!(
+                    "the machine {host:?} to reach the corpus's store, which answers others"
+                ))?,
+                false => *wait = Wait::new(self.args.launch_timeout),
+            }
+            *ask_at = Instant::now() + LOOK_UP_EVERY;
+        }
+        Ok(())
     }
 
     /// The last launch, if this line may be of its job. Only those that read the corpus know before the start.

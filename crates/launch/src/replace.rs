@@ -98,6 +98,15 @@ impl LaunchFlags {
         self.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
     }
 
+    /// On a master's machine of the `running` launch, for a machine that would replace it and lacks the manifest.
+    pub(crate) fn make_way_if_sound(&self, running: &LastLaunch, manifest: &Path) -> Result<()> {
+        let kept = Manifest::open(manifest).ok();
+        if kept.is_none() || self.has_the_jobs_files(running, kept, None)? {
+            running.ask_to_end(&self.security.load(&[Role::Operator])?);
+        }
+        Ok(())
+    }
+
     /// For the job's own line. Fails if a file has changed under a launch that is still at work.
     fn has_the_jobs_files(
         &self,
@@ -121,7 +130,13 @@ impl LaunchFlags {
         }
         let corpus = self.selection.of(&self.location());
         let mut at_hand = kept.into_iter().chain(given).chain(pinning::in_the_cache(&corpus));
-        let Some(manifest) = at_hand.find(|it| self.gives(earlier, it)) else { return Ok(true) };
+        let Some(manifest) = at_hand.find(|it| self.gives(earlier, it)) else {
+            // A master's machine has it, unless its `run` is among the silent.
+            if report.silent.is_empty() && self.security.has(Role::Operator)? {
+                earlier.ask_to_end_if(&self.security.load(&[Role::Operator])?, true);
+            }
+            return Ok(!report.silent.is_empty());
+        };
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
         let is_unmounted =

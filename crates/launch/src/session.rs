@@ -3,7 +3,8 @@
 use std::{
     env,
     path::Path,
-    sync::atomic::Ordering,
+    sync::{Arc, atomic::Ordering},
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -39,10 +40,11 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
+const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes are killed when it is dropped.
 pub struct Session<'a> {
-    launch: &'a Launch,
+    launch: &'a Arc<Launch>,
     start: &'a Start,
     record: LastLaunch,
     attendee: &'a mut Attendee,
@@ -64,11 +66,13 @@ pub struct Session<'a> {
     has_told_of_end: bool,
     /// The latest from a master that led. The others' machines may have left by the time of the report.
     status: Option<Status>,
+    /// The last check of the corpus for a launch that would replace this one, and how many have been asked for.
+    check: (Option<JoinHandle<()>>, u64),
 }
 
 impl<'a> Session<'a> {
     pub fn start(
-        launch: &'a Launch,
+        launch: &'a Arc<Launch>,
         start: &'a Start,
         attendee: &'a mut Attendee,
         signals: &'a mut Signals,
@@ -106,6 +110,7 @@ impl<'a> Session<'a> {
             have_all_ended: false,
             has_told_of_end: false,
             status: None,
+            check: (None, 0),
         })
     }
 
@@ -242,6 +247,14 @@ impl<'a> Session<'a> {
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
+        if let Some(address) = self
+            .situation
+            .roll
+            .head_address
+            .filter(|_| self.start.is_head && self.launch.args.interface.is_none())
+        {
+            self.nodes.move_to(address, self.start);
+        }
         self.nodes.keep_running()?;
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
         let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
@@ -259,6 +272,7 @@ impl<'a> Session<'a> {
                     evicted: report.evicted.clone(),
                 });
             }
+            self.check_for_a_successor(report.checks_asked);
             let is_first_away = self.situation.roll.lost_masters.contains(&0)
                 || self.start.beside_masters.first().is_some_and(|name| report.silent.contains(name));
             self.inherits_the_report =
@@ -274,6 +288,23 @@ impl<'a> Session<'a> {
         if !self.have_all_ended {
             self.others_ran_at = self.attendee.now();
         }
+    }
+
+    fn check_for_a_successor(&mut self, asked: u64) {
+        let is_due =
+            ![0, self.check.1].contains(&asked) && self.check.0.as_ref().is_none_or(JoinHandle::is_finished);
+        if is_due && self.start.roles.has(NodeKind::Master) {
+            let (launch, record) = (self.launch.clone(), self.record.clone());
+            let check = move || {
+                if let Err(error) = launch.args.make_way_if_sound(&record, &launch.folder.manifest()) {
+                    logging::warning(&format!("{error:#}"));
+                    thread::sleep(CHECK_AGAIN_AFTER);
+                }
+            };
+            self.check.0 = Some(Signals::kept_from_threads(|| thread::spawn(check)));
+        }
+        // Whoever has asked during a check asks again, unless it has given up.
+        self.check.1 = asked;
     }
 
     fn permit(&mut self) -> Permit {
@@ -298,7 +329,7 @@ impl<'a> Session<'a> {
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
-        let (mut was_stopping, mut failure) = (false, None);
+        let (mut was_stopping, mut failure, mut torchrun_ends_by) = (false, None, None);
         loop {
             if let Err(error) = self.tend() {
                 failure.get_or_insert((error, self.attendee.now()));
@@ -308,6 +339,17 @@ impl<'a> Session<'a> {
                 if received.is_to_stop() {
                     self.signalled_at = Some(self.attendee.now());
                 }
+                if received.signal == Signal::TERM && self.launch.place.runs_torchrun {
+                    torchrun_ends_by.get_or_insert(
+                        self.attendee.now() + self.launch.args.launch_timeout.max(STOP_WITHIN),
+                    );
+                }
+            }
+            if torchrun_ends_by.take_if(|by| self.attendee.now() >= *by).is_some() {
+                logging::warning(
+                    "killing torchrun, which has ignored SIGTERM, as it does while its store is frozen",
+                );
+                keeper.kill();
             }
             let told_ago = self.signalled_at.map(|at| self.attendee.now() - at);
             let is_stopping = told_ago.is_some_and(|ago| ago < self.launch.args.launch_timeout);

@@ -4,9 +4,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
+use reshuffle_program::indexing::STILL_STAGING;
 use reshuffle_wire::{
     access::Role,
-    status::{OUT_OF_REACH, Presence, Status, WorkerStatus},
+    status::{NodeStatus, OUT_OF_REACH, Presence, Status, WorkerStatus},
 };
 
 use super::{
@@ -188,8 +189,10 @@ impl Stalls {
         }
         // Under `peers` a job can do without a sender, and trainers may be waiting for another's long validation.
         let do_all_wait = at_work().all(|worker| worker.has_waiting_trainer);
+        let answers =
+            |it: &NodeStatus| it.presence == Presence::Live || it.problem.as_deref() == Some(STILL_STAGING);
         for role in self.own_roles.iter().filter(|_| do_all_wait) {
-            if !status.nodes.iter().any(|node| node.role == role.name() && node.presence == Presence::Live) {
+            if !status.nodes.iter().any(|node| node.role == role.name() && answers(node)) {
                 reasons
                     .push((format!("trainers wait, and no {role} answers; {REMEDY}"), self.launch_timeout));
             }

@@ -81,9 +81,9 @@ impl Master {
                 }
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }
-            ToMaster::EndLaunch { launch } => {
+            ToMaster::EndLaunch { launch, after_a_check } => {
                 if self.config.launch == Some(launch) {
-                    self.launch.note_replaced();
+                    self.launch.note_replaced(after_a_check);
                 }
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }

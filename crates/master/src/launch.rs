@@ -36,6 +36,7 @@ pub struct LaunchNotes {
     /// The workers whose machines' commands have ended.
     ended: BTreeSet<String>,
     is_replaced: bool,
+    checks_asked: u64,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
     survey: Survey,
@@ -57,8 +58,9 @@ impl LaunchNotes {
         self.ended.contains(worker)
     }
 
-    pub fn note_replaced(&mut self) {
-        self.is_replaced = true;
+    pub fn note_replaced(&mut self, after_a_check: bool) {
+        self.is_replaced |= !after_a_check;
+        self.checks_asked += u64::from(after_a_check);
     }
 
     /// Notes that the `run` of this worker's machine has asked.
@@ -168,6 +170,7 @@ impl Master {
             was_removed,
             changed,
             is_replaced: notes.is_replaced,
+            checks_asked: notes.checks_asked,
         }
     }
 

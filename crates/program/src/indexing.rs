@@ -10,7 +10,9 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience};
+use reshuffle_corpus::{
+    Activity, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience,
+};
 use reshuffle_folder::{create_parents, overwrite};
 
 use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
@@ -148,19 +150,28 @@ pub fn try_to_remake(
     // A manifest that is damaged further on still says how many samples the corpus had before it grew.
     let damaged =
         Manifest::open(path).ok().filter(|it| it.digest() == digest && !matches!(remade, Ok(Some(_))));
-    match damaged.map(|it| index_the_oldest(corpus, it.sizes().all_samples())) {
-        Some(Ok(oldest)) if oldest.digest() == digest => {
-            reshuffle_corpus::take_back(path, digest, &[oldest.path().into()])
-        }
+    match damaged.map(|it| index_the_oldest(corpus, it.sizes().all_samples(), &|it| it.digest() == digest)) {
+        Some(Ok(Some(oldest))) => reshuffle_corpus::take_back(path, digest, &[oldest.path().into()]),
         _ => remade,
     }
 }
 
 /// The manifest of the oldest files that hold so many samples. It lies in the cache.
-pub(crate) fn index_the_oldest(corpus: &CorpusSpec, samples: u64) -> Result<Manifest, CorpusError> {
+pub(crate) fn index_the_oldest(
+    corpus: &CorpusSpec,
+    samples: u64,
+    is_the_jobs: &dyn Fn(&Manifest) -> bool,
+) -> Result<Option<Manifest>, CorpusError> {
     let path = corpus.default_manifest_path().with_added_extension(format!("first-{samples}"));
     with_progress(|progress| {
-        reshuffle_corpus::index_the_oldest(&corpus.location, &path, &corpus.selection, samples, progress)
+        reshuffle_corpus::index_the_oldest(
+            &corpus.location,
+            &path,
+            &corpus.selection,
+            samples,
+            is_the_jobs,
+            progress,
+        )
     })
 }
 
@@ -186,17 +197,26 @@ fn take_back(corpus: &CorpusSpec, path: &Path, digest: [u8; 32]) -> Option<Manif
 }
 
 /// For a sender, which goes on without what the store does not give now.
-pub fn stage(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Reports, corpus, manifest)
+pub fn stage(corpus: &CorpusSpec, manifest: &Manifest, activity: &Activity) -> Result<(), CorpusError> {
+    activity.during(|| stage_with(Patience::Reports, corpus, manifest, activity))
 }
 
 /// For a command that prepares a job, and waits for the store.
 pub fn stage_all(corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
-    stage_with(Patience::Waits, corpus, manifest)
+    stage_with(Patience::Waits, corpus, manifest, &Activity::default())
 }
 
-fn stage_with(patience: Patience, corpus: &CorpusSpec, manifest: &Manifest) -> Result<(), CorpusError> {
+fn stage_with(
+    patience: Patience,
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    activity: &Activity,
+) -> Result<(), CorpusError> {
     with_progress(|progress| {
+        let progress = &|so_far| {
+            activity.note_progress();
+            progress(so_far)
+        };
         let (sharing, folder) = (corpus.sharing.as_ref(), corpus.staging_path());
         reshuffle_corpus::stage(sharing, &corpus.location, manifest, &folder, patience, progress)
     })

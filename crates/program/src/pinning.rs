@@ -274,6 +274,6 @@ impl LostManifest<'_> {
             return Ok(Some(manifest));
         }
         let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        Ok(Some(index_the_oldest(&corpus, self.samples)?).filter(self.is_the_jobs))
+        index_the_oldest(&corpus, self.samples, self.is_the_jobs)
     }
 }

@@ -161,7 +161,12 @@ pub enum ToMaster {
         has_ended: bool,
     },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
-    EndLaunch { launch: LaunchId },
+    EndLaunch {
+        launch: LaunchId,
+        /// The asker lacks the job's manifest. A master's machine is to hold the corpus to that, and then decide.
+        #[serde(default)]
+        after_a_check: bool,
+    },
     /// From a `reshuffle run`, again and again: other machines have taken the place of the masters at these addresses,
     /// so no ballot waits for their ledgers. Answered by `Alive`.
     ExcuseLedgers { launch: LaunchId, masters: Vec<String> },

@@ -130,6 +130,9 @@ pub struct LaunchReport {
     pub was_removed: bool,
     /// A later launch has asked this one to end.
     pub is_replaced: bool,
+    /// How often one has asked that, on condition that the job's files are unchanged.
+    #[serde(default)]
+    pub checks_asked: u64,
     /// For a machine that is joining, until its worker is heard: the job's settings, if it has added or dropped samples.
     #[serde(default)]
     pub changed: Option<JobSpec>,

@@ -2,7 +2,7 @@ use std::num::NonZeroU16;
 
 use anyhow::{Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
-use reshuffle_program::{flags, host, indexing, job_corpus::JobManifests};
+use reshuffle_program::{flags, host, job_corpus::JobManifests};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::{access::Role, status::StoreTraffic};
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     let (sharing, staging) = (corpus.sharing.as_ref(), corpus.staging_path());
     let open = || reshuffle_corpus::open_among(sharing, &corpus.location, manifest.clone(), &staging);
     let shared = sharing.and_then(|_| open().ok());
-    match indexing::stage(&corpus, &manifest) {
+    match search.stage(&manifest) {
         // A mount, a store or a file may come back, and a sender that refuses its input is not started again.
         // Reads stage what is missing, or say why they cannot.
         Err(

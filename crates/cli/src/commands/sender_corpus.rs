@@ -3,12 +3,13 @@
 
 use std::{
     path::PathBuf,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::{Activity, CorpusError, Manifest};
 use reshuffle_program::{corpus::CorpusSpec, indexing};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
@@ -19,6 +20,7 @@ use reshuffle_wire::{
 
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_secs(1);
+const TELL_OF_STAGING_EVERY: Duration = Duration::from_secs(2);
 
 type Digest = [u8; 32];
 
@@ -72,6 +74,22 @@ impl ManifestSearch {
             wanted = self.rest(&problem, wanted, began.elapsed())?;
             logged = problem;
         }
+    }
+
+    /// Stages the rows. While that gets on, the masters hear of it, so that nobody takes this sender for lost.
+    pub fn stage(&self, manifest: &Manifest) -> Result<(), CorpusError> {
+        let activity = &Activity::default();
+        thread::scope(|scope| {
+            let (_under_way, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(TELL_OF_STAGING_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    if activity.is_getting_on() {
+                        self.ask_the_masters(indexing::STILL_STAGING);
+                    }
+                }
+            });
+            indexing::stage(&self.corpus, manifest, activity)
+        })
     }
 
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.

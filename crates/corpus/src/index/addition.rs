@@ -24,7 +24,7 @@ use crate::{
     hashing::{ByPath, Checkpoint, IndexedFile},
     manifest::{Files, Origin, beside},
     progress::ProgressMeter,
-    source::{self, Patience, Storage},
+    source::{self, FileTime, Patience, Storage},
 };
 
 /// A place whose new files are to join a job.
@@ -102,13 +102,19 @@ impl Adding<'_> {
             let Some(offer) = offer else {
                 return Ok(Some(self.keep(&self.copy_of(whole)?)?).filter(|it| it.digest() == digest));
             };
-            let mut new = self.sift(offer)?.new;
-            newer_files(offer.source, new.clone(), samples)?.for_each(|path| _ = new.remove(&path));
-            let draft = match self.cut_out(whole, offer.indexed, new)? {
-                Some(draft) if draft.digest() == digest => draft,
-                _ => self.index_by_paths_alone(whole, offer, samples, extends)?,
-            };
-            (draft.digest() == digest).then(|| self.keep(&draft)).transpose()
+            let all_new = self.sift(offer)?.new;
+            for &by in FileTime::all_in(self.location) {
+                let mut new = all_new.clone();
+                newer_files(offer.source, new.clone(), samples, by)?.for_each(|path| _ = new.remove(&path));
+                let draft = match self.cut_out(whole, offer.indexed, new)? {
+                    Some(draft) if draft.digest() == digest => draft,
+                    _ => self.index_by_paths_alone(whole, offer, samples, extends, by)?,
+                };
+                if draft.digest() == digest {
+                    return self.keep(&draft).map(Some);
+                }
+            }
+            Ok(None)
         })
     }
 
@@ -237,6 +243,7 @@ impl Adding<'_> {
         offer: Offer,
         samples: u64,
         extends: &[usize],
+        by: FileTime,
     ) -> Result<Manifest, CorpusError> {
         let mut new = training_files(offer)?;
         for JobSource { manifest, .. } in extends.iter().filter_map(|&it| self.sources.get(it)) {
@@ -244,7 +251,7 @@ impl Adding<'_> {
                 IndexedFile::all_in(manifest, files)?.keys().for_each(|path| _ = new.remove(path));
             }
         }
-        newer_files(offer.source, new.clone(), samples)?.for_each(|path| _ = new.remove(&path));
+        newer_files(offer.source, new.clone(), samples, by)?.for_each(|path| _ = new.remove(&path));
         let left_out = offer.files.keys().filter(|it| !new.contains_key(*it)).cloned().collect();
         let (options, meter) =
             (&IndexOptions { left_out, ..self.options.clone() }, &ProgressMeter::new(self.progress));

@@ -15,23 +15,42 @@ use crate::{
     mixture::with_manifests,
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{self, Patience, Source, Storage},
+    source::{self, FileTime, Patience, Source, Storage},
 };
 
-/// Indexes the oldest files that hold so many `samples`, validation included. Times may mislead, so the caller must
-/// compare the result with its job.
+/// Indexes the oldest files that hold so many `samples`, validation included. Times may mislead, so each kind is
+/// tried until the result `is_the_jobs`.
 pub fn index_the_oldest(
     location: &Location,
     manifest_path: &Path,
     selection: &Selection,
     samples: u64,
+    is_the_jobs: &dyn Fn(&Manifest) -> bool,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Option<Manifest>, CorpusError> {
+    for &by in FileTime::all_in(location) {
+        match index_by_age(location, manifest_path, selection, samples, by, progress) {
+            Ok(manifest) if is_the_jobs(&manifest) => return Ok(Some(manifest)),
+            Err(error) if error.is_transient() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+fn index_by_age(
+    location: &Location,
+    manifest_path: &Path,
+    selection: &Selection,
+    samples: u64,
+    by: FileTime,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let mut options =
         IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     // Machines that share a cache must not see each other's first pass at `manifest_path`.
     let whole =
-        index_what_passes(location, &beside(manifest_path, ".whole"), &mut options, samples, progress)?;
+        index_what_passes(location, &beside(manifest_path, ".whole"), &mut options, samples, by, progress)?;
     if whole.sizes().all_samples() <= samples {
         return Ok(whole);
     }
@@ -45,7 +64,7 @@ pub fn index_the_oldest(
     for (number, (location, part)) in parts.iter().enumerate() {
         match (source::connect(location, Patience::Waits)?, part.origin()) {
             (Storage::Files(source), Origin::Files(indexed)) => {
-                files.extend(dated(&*source, number, IndexedFile::all_in(part, indexed)?)?)
+                files.extend(dated(&*source, number, IndexedFile::all_in(part, indexed)?, by)?)
             }
             _ => in_files = in_files.saturating_sub(part.sizes().all_samples()),
         }
@@ -59,6 +78,7 @@ pub fn index_the_oldest(
         let options = IndexOptions { left_out, ..options.clone() };
         Indexing { source: &*source, path, options: &options, meter: &meter }.run(Manifest::open(old).ok())
     };
+    let manifest_path = &beside(manifest_path, &format!("-{by:?}"));
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
     match location {
         Location::Mixture(sources) => {
@@ -82,6 +102,7 @@ fn index_what_passes(
     path: &Path,
     options: &mut IndexOptions,
     samples: u64,
+    by: FileTime,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let is_refusal =
@@ -90,7 +111,7 @@ fn index_what_passes(
         Err(error) if is_refusal(&error) => error,
         outcome => return outcome,
     };
-    let names = names_by_age(location, &options.selection, &ProgressMeter::new(progress))?;
+    let names = names_by_age(location, &options.selection, by, &ProgressMeter::new(progress))?;
     // A search from the newest end, in steps that double and then halve. No file that passes is hashed twice.
     let (mut too_few, mut too_many, mut step) = (0, names.len(), 1);
     while too_few + 1 < too_many {
@@ -110,13 +131,14 @@ fn index_what_passes(
 fn names_by_age(
     location: &Location,
     selection: &Selection,
+    by: FileTime,
     meter: &ProgressMeter,
 ) -> Result<Vec<(SystemTime, String)>, CorpusError> {
     let mut names = Vec::new();
     match source::connect(location, Patience::Waits)? {
         Storage::Files(source) => {
             let dated = |file: source::File| {
-                Ok::<_, CorpusError>((source.written_at(&file.path)?, source.name(&file.path)))
+                Ok::<_, CorpusError>((source.written_at(&file.path, by)?, source.name(&file.path)))
             };
             names = on_threads(
                 source.useful_concurrency(),
@@ -129,6 +151,7 @@ fn names_by_age(
                 names.extend(names_by_age(
                     &source.location,
                     &sources.selection_for(source, selection),
+                    by,
                     meter,
                 )?);
             }
@@ -144,8 +167,9 @@ pub(super) fn newer_files(
     source: &dyn Source,
     files: ByPath,
     samples: u64,
+    by: FileTime,
 ) -> Result<impl Iterator<Item = Vec<u8>>, CorpusError> {
-    Ok(all_but_the_oldest(dated(source, 0, files)?, samples).map(|it| it.path))
+    Ok(all_but_the_oldest(dated(source, 0, files, by)?, samples).map(|it| it.path))
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -157,9 +181,14 @@ struct DatedFile {
     samples: u64,
 }
 
-fn dated(source: &dyn Source, part: usize, files: ByPath) -> Result<Vec<DatedFile>, CorpusError> {
+fn dated(
+    source: &dyn Source,
+    part: usize,
+    files: ByPath,
+    by: FileTime,
+) -> Result<Vec<DatedFile>, CorpusError> {
     on_threads(source.useful_concurrency(), files.into_values().collect(), |it: IndexedFile| {
-        let written_at = source.written_at(&it.file.path)?;
+        let written_at = source.written_at(&it.file.path, by)?;
         Ok(DatedFile { written_at, part, path: it.file.path, samples: it.samples.count })
     })
 }

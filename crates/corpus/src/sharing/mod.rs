@@ -23,6 +23,8 @@ mod reader;
 mod server;
 mod shelf;
 mod task;
+
+pub use activity::Activity;
 mod view;
 
 pub use deal::Deal;

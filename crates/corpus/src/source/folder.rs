@@ -14,7 +14,7 @@ use std::{
 
 use rayon::prelude::*;
 
-use super::interface::{Companion, File, Source, Stamp};
+use super::interface::{Companion, File, FileTime, Source, Stamp};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
@@ -254,10 +254,16 @@ impl Source for Folder {
     }
 
     /// The change time, since a copy or a move may keep the time of modification.
-    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError> {
+    fn written_at(&self, path: &[u8], by: FileTime) -> Result<SystemTime, CorpusError> {
         let path = self.full_path(path);
         let metadata = fs::metadata(&path).map_err(|cause| CorpusError::reading(&path, cause))?;
-        Ok(UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32))
+        Ok(match by {
+            FileTime::Changed => {
+                UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32)
+            }
+            FileTime::Born => metadata.created().unwrap_or(UNIX_EPOCH),
+            FileTime::Modified => metadata.modified().unwrap_or(UNIX_EPOCH),
+        })
     }
 
     fn name(&self, path: &[u8]) -> String {

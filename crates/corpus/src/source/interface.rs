@@ -48,6 +48,27 @@ pub enum Patience {
     Reports,
 }
 
+/// Which of a file's times. An object has only one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FileTime {
+    /// Nobody can set it back, but a `chmod` or a new link moves it.
+    Changed,
+    /// It outlasts those.
+    Born,
+    /// It outlasts a copy by `rsync -a` or `cp -p`.
+    Modified,
+}
+
+impl FileTime {
+    /// Those that may differ there.
+    pub fn all_in(location: &Location) -> &'static [Self] {
+        match location {
+            Location::Folder(_) | Location::Mixture(_) => &[Self::Changed, Self::Born, Self::Modified],
+            _ => &[Self::Changed],
+        }
+    }
+}
+
 pub trait Source: Send + Sync {
     fn location(&self) -> &Location;
 
@@ -87,7 +108,7 @@ pub trait Source: Send + Sync {
     }
 
     /// When the file came here or last changed, by the storage's clock.
-    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError>;
+    fn written_at(&self, path: &[u8], by: FileTime) -> Result<SystemTime, CorpusError>;
 
     /// The file's full path or URL, for a message.
     fn name(&self, path: &[u8]) -> String;

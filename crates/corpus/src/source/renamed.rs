@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use super::interface::{Companion, File, Source};
+use super::interface::{Companion, File, FileTime, Source};
 use crate::{CorpusError, Location, file_kind::Sidecar, filter::Filter};
 
 /// Whatever path is asked for, it reads `file`. It lists nothing.
@@ -40,8 +40,8 @@ impl Source for Renamed<'_> {
         self.source.read_at(self.file, offset, into)
     }
 
-    fn written_at(&self, _: &[u8]) -> Result<SystemTime, CorpusError> {
-        self.source.written_at(&self.file.path)
+    fn written_at(&self, _: &[u8], by: FileTime) -> Result<SystemTime, CorpusError> {
+        self.source.written_at(&self.file.path, by)
     }
 
     fn name(&self, _: &[u8]) -> String {

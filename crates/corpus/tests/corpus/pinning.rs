@@ -19,7 +19,7 @@ fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
         corpus.put("a", "new");
         corpus.put("c", "newer");
         let (path, all) = (corpus.manifest_path().with_extension("lost"), Selection::default());
-        let made = index_the_oldest(&corpus.location, &path, &all, 2, &|_| ()).unwrap();
+        let made = index_the_oldest(&corpus.location, &path, &all, 2, &|_| true, &|_| ()).unwrap().unwrap();
         assert_eq!(made.digest(), jobs);
         let new = check_files(&corpus.location, &all, &made, Strays::Ignore, &|_| ()).unwrap();
         assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
@@ -38,7 +38,9 @@ fn a_lost_manifest_of_several_sources_is_made_again_from_the_oldest_files_of_all
         thread::sleep(Duration::from_millis(1100));
         ["web/a", "code/a", "code/d"].into_iter().for_each(|path| corpus.put(path, path));
         let path = corpus.manifest_path().with_extension("lost");
-        let made = index_the_oldest(&location, &path, &Selection::default(), 5, &|_| ()).unwrap();
+        let made = index_the_oldest(&location, &path, &Selection::default(), 5, &|_| true, &|_| ())
+            .unwrap()
+            .unwrap();
         assert_eq!(made.digest(), jobs);
     });
 }

@@ -56,8 +56,9 @@ impl Claim {
         is_awaited: impl Fn() -> bool,
     ) -> anyhow::Result<Option<Self>> {
         let awaited = format!(
-            "an earlier launch of this job to end, which holds {}; stop it, or give --replace; {advice}",
-            path.display()
+            "an earlier launch of this job to end, which holds {}; {}; {advice}",
+            path.display(),
+            if args.replace { "if it goes on, its output may say why" } else { "stop it, or give --replace" }
         );
         // A later note would be of a launch that has begun meanwhile.
         let earlier = read_last_launch(path);

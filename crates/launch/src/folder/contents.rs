@@ -84,6 +84,7 @@ fn last_release(record: &JobRecord) -> Option<Released> {
     Some(Released {
         launch: (release.serial > launch.after_serial).then_some(launch.id),
         serial: release.serial,
+        epoch: release.epoch,
         members: release.members.clone(),
     })
 }

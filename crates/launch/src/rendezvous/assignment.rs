@@ -185,7 +185,8 @@ pub fn names(machines: &[&Arrival], job: JobId, recorded: Option<&Recorded>) -> 
 }
 
 /// The last launch with the members that most machines remember. Of several, one with as many machines as there are
-/// now, since only then can the slices stay the same. Fails if that leaves two memberships.
+/// now, since only then can the slices stay the same. If that leaves two memberships, the later launch must be
+/// known to have carried the job on.
 fn launch_to_resume<'a>(
     machines: &[&Arrival],
     remembered: &[Option<Remembered<'a>>],
@@ -212,10 +213,18 @@ fn launch_to_resume<'a>(
     else {
         return Ok(None);
     };
-    match launches
-        .values()
-        .find(|(votes, it, _)| *votes == most && fit(it).is_some() && fit(it) != fit(&best))
-    {
+    let mut tied = launches.values().filter(|(votes, it, _)| *votes == most && fit(it).is_some());
+    // A launch with no name may have been another experiment, and so may one that began again.
+    let named_epoch = |launch: &Remembered| {
+        let named = machines.iter().filter(|it| it.last.as_ref().is_some_and(|last| last.name().is_some()));
+        named
+            .flat_map(|it| &it.released)
+            .filter(|it| it.launch == Some(launch.launch))
+            .map(|it| it.epoch)
+            .max()
+    };
+    let is_carried_on = |it: &Remembered| named_epoch(&best) >= named_epoch(it).or(Some(0));
+    match tied.find(|(_, it, _)| fit(it) != fit(&best) && !is_carried_on(it)) {
         Some((_, _, other_host)) => Err(format!(
             "{host} and {other_host} remember different launches of this job, whose slices differ; \
              empty the --dir of whichever was not in the launch that you are resuming, or give --members"

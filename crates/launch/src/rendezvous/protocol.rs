@@ -7,7 +7,7 @@ use std::{
 };
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
-use reshuffle_plan::{DiskLimit, Membership};
+use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
     access::Role,
     control::{JoiningId, LaunchId},
@@ -92,6 +92,9 @@ pub struct Preparation {
     /// The machines have found different corpora. A file may have come between their listings.
     #[serde(default)]
     pub lists_again: bool,
+    /// For a machine that reads the corpus: a host in [`Stage::WaitsForTheStore`].
+    #[serde(default)]
+    pub waits_for_the_store: Option<String>,
     /// As in [`Start`].
     #[serde(default)]
     pub senders: Vec<SocketAddr>,
@@ -154,6 +157,8 @@ pub struct Released {
     /// That made it, unless a later one has taken effect since.
     pub launch: Option<LaunchId>,
     pub serial: u64,
+    #[serde(default)]
+    pub epoch: Epoch,
     pub members: Membership,
 }
 
@@ -250,6 +255,8 @@ pub enum Stage {
     Ready,
     /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.
     LacksManifest,
+    /// Its indexing waits out what looks like an outage.
+    WaitsForTheStore,
     /// It is ready, has indexed the corpus, and has a port if it is to run a master.
     Prepared {
         job: Job,
@@ -374,6 +381,9 @@ pub struct Roll {
     pub stopping: Vec<String>,
     /// The masters whose machines' places were taken by machines that do not run them, by their numbers.
     pub lost_masters: Vec<usize>,
+    /// Where other machines reach the head, once any has.
+    #[serde(default)]
+    pub head_address: Option<IpAddr>,
 }
 
 macro_rules! versioned_message {

@@ -1,8 +1,9 @@
 //! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 
 use reshuffle_node::{LinkId, Time};
+use reshuffle_shell::multicast::address_towards;
 use reshuffle_wire::control::{JoiningId, LaunchId};
 
 use super::{
@@ -41,12 +42,16 @@ pub struct Running {
     outsiders: Outsiders,
     /// The machines that an operator has removed, and whose names others have taken since.
     turned_away: Vec<(String, Option<JoiningId>)>,
+    /// As in [`Roll`].
+    head_address: Option<IpAddr>,
 }
 
 pub struct Participant {
     incarnation: u64,
     host: String,
     rank: Option<u32>,
+    /// It does not know the head as loopback, so the head's address is no guess.
+    knows_the_head: bool,
     start: Start,
     has_nodes: bool,
     /// Its command has started, so the launch has taken effect.
@@ -66,6 +71,7 @@ impl Participant {
             incarnation: arrival.incarnation,
             host: arrival.host.clone(),
             rank: arrival.rank,
+            knows_the_head: !arrival.head_address.is_loopback(),
             start,
             has_nodes: false,
             has_begun: false,
@@ -98,6 +104,7 @@ impl Running {
     pub fn new(own: u64, settings: &Settings, patience: Patience, machines: Vec<Participant>) -> Self {
         let is_run = |kind: &NodeKind| machines.iter().any(|machine| machine.start.roles.has(*kind));
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
+        let head_address = machines.iter().any(|it| it.knows_the_head).then(|| machines[0].start.address);
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
         let (count, outsiders) = (settings.machines, Outsiders::default());
         let wanted = [(NodeKind::Sender, settings.senders), (NodeKind::Relay, settings.relays)];
@@ -111,6 +118,7 @@ impl Running {
             wanted,
             outsiders,
             turned_away: Vec::new(),
+            head_address,
         }
     }
 
@@ -197,6 +205,7 @@ impl Running {
                 Stage::Waiting
                 | Stage::Ready
                 | Stage::LacksManifest
+                | Stage::WaitsForTheStore
                 | Stage::Prepared { .. }
                 | Stage::Stopping
                 | Stage::Stopped => {}
@@ -256,6 +265,7 @@ impl Running {
                 .collect(),
             silent: silent.map(|machine| machine.start.worker.clone()).collect(),
             lost_masters: successors.filter_map(master_of).collect(),
+            head_address: self.head_address,
         }
     }
 
@@ -373,6 +383,11 @@ impl Running {
         };
         // A head that began alone could only guess its own address.
         let own_address = self.head().start.address;
+        if !arrival.head_address.is_loopback()
+            && address_towards(arrival.head_address).is_ok_and(|own| own == arrival.head_address)
+        {
+            self.head_address.get_or_insert(arrival.head_address);
+        }
         for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
             master.set_ip(arrival.head_address);
         }

@@ -16,5 +16,6 @@ mod tolerant;
 mod traffic;
 
 pub use lone_object::LoneObject;
+pub use retry::waits_for_a_store;
 pub use source::Objects;
 pub use traffic::{store_bytes, store_requests};

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -22,6 +22,13 @@ const LOGIN_RETRIES_WITHIN: Duration = Duration::from_secs(60);
 
 /// The services that have answered this process, through any of its clients.
 static HAVE_ANSWERED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+static IS_WAITING: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process has begun to wait out an outage, and no request has succeeded since.
+pub fn waits_for_a_store() -> bool {
+    IS_WAITING.load(Relaxed)
+}
 
 fn service_of(url: &ObjectUrl) -> String {
     if url.store.is_web() { url.base() } else { format!("{:?}", url.store) }
@@ -79,6 +86,7 @@ impl Retrier {
                     if self.served.fetch_add(1, Relaxed) == 0 {
                         self.note_an_answer();
                     }
+                    IS_WAITING.store(false, Relaxed);
                     return Ok(reply);
                 }
                 Err(error) => Failure::from(error),
@@ -118,6 +126,7 @@ impl Retrier {
         if self.patience == Patience::Reports || !passes {
             return false;
         }
+        IS_WAITING.store(!failure.is_throttling(), Relaxed);
         {
             let mut warned_at = self.warned_at.lock().unwrap();
             if warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {

@@ -26,7 +26,7 @@ use crate::{
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{Companion, File, Part, Patience, Reads, RemoteSource, Source, Stamp},
+    source::interface::{Companion, File, FileTime, Part, Patience, Reads, RemoteSource, Source, Stamp},
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -503,7 +503,7 @@ impl Source for Objects {
         block_on(self.read(file, offset, into)).map(|()| !file.stamp.version.is_empty())
     }
 
-    fn written_at(&self, path: &[u8]) -> Result<SystemTime, CorpusError> {
+    fn written_at(&self, path: &[u8], _: FileTime) -> Result<SystemTime, CorpusError> {
         let object = self.object(path)?;
         let meta = block_on(self.retrier.ask(|| self.client.objects.head(&object)));
         Ok(meta.map_err(|failure| failure.about(self.name(path), self.store))?.last_modified.into())

@@ -1,0 +1,14 @@
+# A machine that was cut off from the store held its launch up for ever
+
+Found by a tester of corpora.
+
+**How it showed.** One machine lost the store while it indexed. The others finished, and then waited past `--launch-timeout` with no word.
+
+**Cause.** Indexing has no time limit, and waits out an outage. To one machine a cut looks like an outage.
+
+**Fix.** It tells the head that it waits for the store. The others that read the corpus then ask the store once a second, and `--launch-timeout` runs for as long as they get answers.
+A plain limit would have ended launches in a real outage, which the guide rules out.
+
+**Cost.** Those requests. If only one machine reads the corpus, nothing tells a cut from an outage, and it waits and logs why.
+
+**Test.** `test_a_machine_that_cannot_read_the_store_is_waited_for_only_in_an_outage` in tests/test_launch_waits.py.
