@@ -401,10 +401,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Fixes and decisions since 0.3.0
 
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
+- [`--replace` stopped a launch over a mistyped `--manifest` URL](bug-replace-with-a-mistyped-url.md)
 - [A `chmod` kept a lost manifest from being made again](bug-one-time-of-a-file-misled.md)
 - [A head that began alone gave out an address on the wrong network](bug-the-head-guessed-its-network.md)
 - [A job that moved through a pool of machines was refused](bug-a-pool-of-machines-made-a-tie.md)
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
+- [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)

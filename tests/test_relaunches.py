@@ -4,9 +4,12 @@ import time
 
 import pytest
 
-from cluster import wait_until
+from cluster import in_parallel, wait_until
 from faults.device import Device
 from launches import assert_refused_by_all, train
+from memory_bucket import bucket
+from test_corpus_changes import holders
+from test_erasure import DROPPED, keys_to_drop, write_shard
 from test_job_identity import NAMED, run_and_drop, succeed
 from test_job_names import nodes  # noqa: F401
 
@@ -90,3 +93,53 @@ def test_replace_from_a_new_head_holds_the_corpus_to_a_cached_manifest(network, 
     later = network.launch("ba", *NAMED, "--replace", "--launch-timeout", "15s")
     assert_refused_by_all(later, "has not stopped")
     assert "has replaced this one" not in machines[0].log.read_text()
+
+
+@pytest.mark.parametrize("typo", ["model.pt", "unwritable"])
+def test_replace_stops_nothing_over_a_mistyped_url(site, corpus, monkeypatch, typo):
+    with bucket(monkeypatch, {"model.pt": b"weights" * 99}):
+        monkeypatch.setattr(
+            "memory_bucket._Handler.do_PUT",
+            lambda it: it.rfile.read(int(it.headers["Content-Length"])) and it.send_error(404),
+            raising=False,
+        )
+        train(machines := site.launch("a", *NAMED), 0, corpus)
+        assert_refused_by_all(
+            site.launch("a", *NAMED, "--replace", "--manifest", f"s3://bucket/{typo}"), typo
+        )
+        train(machines, 1, corpus)
+
+
+@pytest.mark.parametrize("has_grown", [False, True], ids=["staged late", "manifest set aside"])
+def test_a_machine_that_indexes_during_a_launch_erases_its_copies(
+    tmp_path, site, folder, monkeypatch, has_grown
+):
+    def index():
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "caches/b"))
+        succeed("index", folder)
+
+    def read(epoch):
+        in_parallel(lambda machine: (machine.tell(epoch), machine.answer()), site.machines)
+
+    gone = write_shard(folder)[:DROPPED]
+    if has_grown:
+        index()
+    for rank, host in enumerate("ab"):
+        site.start(
+            host,
+            *NAMED,
+            "--corpus",
+            folder,
+            NNODES=2,
+            NODE_RANK=rank,
+            XDG_CACHE_HOME=tmp_path / "caches" / host,
+        )
+    read(0)
+    if has_grown:
+        write_shard(folder, "new.tar.gz")
+    index()
+    assert holders(tmp_path / "caches/b", gone)
+    succeed("corpus", tmp_path / "a", *keys_to_drop(tmp_path), "--on-disks-only")
+    for epoch in (1, 2):
+        read(epoch)
+    assert not holders(tmp_path / "caches", gone)

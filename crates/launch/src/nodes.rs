@@ -174,9 +174,6 @@ impl Launch {
         let masters = flag("--master", start.master_list());
         let launch = flag("--launch", start.launch.to_string());
         let kept = reshuffle_corpus::Manifest::open(&folder.manifest());
-        let roots = self.corpus().staging_root.into_iter().chain([reshuffle_corpus::default_staging_root()]);
-        let has_copies = roots.flat_map(std::fs::read_dir).flatten().next().is_some();
-        let may_have_staged = (kept.is_ok() || has_copies) && !start.roles.has(NodeKind::Sender);
         let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
         let corpus =
             [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
@@ -218,7 +215,7 @@ impl Launch {
             nodes.push((role, format!("{}{number}", &role.name()[..1]), flags.concat()));
         }
         let mut worker = [dir(Role::Worker)?, masters, launch, interface, args.disk.to_args()].concat();
-        if may_have_staged && args.job.grid.key().is_some() {
+        if !start.roles.has(NodeKind::Sender) && args.job.grid.key().is_some() {
             let own = [folder.manifest(), self.corpus().default_manifest_path()].map(ManifestPlace::Path);
             for place in own.iter().chain(&args.manifest) {
                 worker.extend(flag("--erase-by", place.absolute()?.to_string()));

@@ -48,11 +48,37 @@ impl LaunchFlags {
         let request = Request::of(self);
         request.check_settings(&[earlier.as_earlier_job(1)])?;
         let given = self.check_given_manifest(earlier)?;
-        let is_a_new_path = matches!(self.manifest, Some(ManifestPlace::Path(_)))
-            && earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
-        if is_a_new_path && given.is_none() {
+        let is_new = earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
+        let Some(place) = self.manifest.as_ref().filter(|_| is_new && given.is_none()) else {
+            return self.has_a_sound_corpus(earlier, manifest, given);
+        };
+        let ManifestPlace::Url(url) = place else { return Ok(false) };
+        // Other machines need no keys for it.
+        if !self.security.has(Role::Master)? || !self.is_on_the_head() && !manifest.exists() {
             return Ok(false);
         }
+        if self.new_job || !request.is_for(earlier.job, earlier.origin.as_ref()) {
+            url.fetch_before_writing()?;
+            return self.has_a_sound_corpus(earlier, manifest, None);
+        }
+        // Only the write that the launch would make shows whether there is such a bucket.
+        let corpus = self.selection.of(&self.location());
+        let mut at_hand = Manifest::open(manifest).into_iter().chain(pinning::in_the_cache(&corpus));
+        let Some(own) = at_hand.find(|it| self.gives(earlier, it)) else { return Ok(false) };
+        if !self.has_a_sound_corpus(earlier, manifest, None)? {
+            return Ok(false);
+        }
+        let there = place.open(&corpus, self.job.grid.key().is_some(), || anyhow::Ok(own))?;
+        Ok(self.gives(earlier, &there))
+    }
+
+    fn has_a_sound_corpus(
+        &self,
+        earlier: &LastLaunch,
+        manifest: &Path,
+        given: Option<Manifest>,
+    ) -> Result<bool> {
+        let request = Request::of(self);
         let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
         if let Some(theirs) =
             theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)

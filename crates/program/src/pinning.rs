@@ -239,7 +239,12 @@ pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<()
 
 /// All of the corpus's manifests there, also those that were set aside.
 pub fn in_the_cache(corpus: &CorpusSpec) -> impl Iterator<Item = Manifest> {
-    let usual = corpus.default_manifest_path();
+    let earlier = corpus.earlier_manifest_paths().into_iter().flat_map(|path| Manifest::open(&path));
+    at_and_beside(corpus.default_manifest_path()).chain(earlier)
+}
+
+/// The manifest at this path, and those whose names differ from its only in their endings.
+pub fn at_and_beside(usual: PathBuf) -> impl Iterator<Item = Manifest> {
     let cached = usual
         .parent()
         .map(Path::to_owned)
@@ -250,7 +255,7 @@ pub fn in_the_cache(corpus: &CorpusSpec) -> impl Iterator<Item = Manifest> {
         .map(|it| it.path());
     let related = cached.filter(move |path| path.file_prefix() == usual.file_prefix());
 
-    related.chain(corpus.earlier_manifest_paths()).flat_map(|path| Manifest::open(&path))
+    related.flat_map(|path| Manifest::open(&path))
 }
 
 /// What is known of a job whose manifest this machine has not kept.

@@ -16,7 +16,7 @@ use reshuffle_program::{
     flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
     job_corpus::JobManifests,
-    pinning::ManifestPlace,
+    pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{
@@ -164,8 +164,19 @@ pub fn run(args: Args) -> Result<()> {
         Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     if !args.erase_by.is_empty() {
         let places = args.erase_by;
+        let roots = Vec::from_iter(
+            args.erase_under.iter().cloned().chain([reshuffle_corpus::default_staging_root()]),
+        );
         let open = move |digest| {
-            let first = places.iter().flat_map(ManifestPlace::open_existing).find(|it| it.digest() == digest);
+            // Most machines stage nothing, and need fetch no manifest. This is asked again for each release.
+            roots.iter().flat_map(std::fs::read_dir).flatten().next()?.ok()?;
+            let all_at = |place: &ManifestPlace| match place {
+                ManifestPlace::Path(path) => Vec::from_iter(
+                    place.open_existing().into_iter().chain(pinning::at_and_beside(path.clone())),
+                ),
+                url => Vec::from_iter(url.open_existing()),
+            };
+            let first = places.iter().flat_map(all_at).find(|it| it.digest() == digest);
             if first.is_none() {
                 tracing::warn!(
                     "this machine lacks the job's manifest, so dropped samples stay in whatever it has staged"
