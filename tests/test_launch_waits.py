@@ -113,3 +113,15 @@ def test_a_machine_that_cannot_read_the_store_is_waited_for_only_in_an_outage(
             time.sleep(20)
             is_back.set()
             train(machines, 0, samples)
+
+
+def test_a_launch_outlasts_a_leftover_that_is_bound_to_end(site, corpus):
+    flags = ("--evict-after", "10s", "--launch-timeout", "15s")
+    *moved, leftover = first = site.launch("abc", "--masters", 3, "--senders", 3, *flags)
+    train(first, 0, corpus)
+    for machine in moved:
+        machine.cut_power()
+    site.new_port()
+    train(site.launch("ab", *flags), 1, corpus)
+    assert leftover.exit_code() == 2
+    assert "has replaced" not in leftover.log.read_text()

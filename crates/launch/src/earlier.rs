@@ -32,6 +32,8 @@ pub struct Earlier {
     may_go_on: bool,
     is_out_of_the_way: bool,
     masters_gone_since: Option<Instant>,
+    /// Its masters miss half of its machines, so it ends by itself unless others take their places.
+    pub is_ending: bool,
 }
 
 impl Earlier {
@@ -49,6 +51,8 @@ impl Earlier {
         let (args, masters) = (&launch.args, last.master_addresses().join(","));
         let replies = last.call_masters(&launch.security, Asker::default());
         let is_answered = replies.iter().any(|reply| reply.report().is_some());
+        let most_missed = replies.iter().filter_map(Reply::report).map(|it| it.silent.len()).max();
+        self.is_ending = most_missed.is_some_and(|count| count * 2 >= last.members.names().len());
         let operator = || args.operator_to_replace(last, &launch.folder.last_manifest());
         let awaited = format!("an earlier launch of this job to end, at {masters}");
         let gone_since = self.masters_gone_since.take();

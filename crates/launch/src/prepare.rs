@@ -34,6 +34,7 @@ use super::{
             Stage, Start,
         },
     },
+    session::STOP_WITHIN,
     wait::{ASK_AGAIN_AFTER, FIRST_NOTICE_AFTER, Wait},
 };
 
@@ -171,6 +172,9 @@ impl Launch {
                 // Now, and not after the start: with etcd, a new master takes the job over as soon as it runs.
                 None => {
                     awaited = last.map(|last| found.earlier.objection(self, last)).transpose()?.flatten();
+                    if let Some(last) = last.filter(|_| found.earlier.is_ending && awaited.is_some()) {
+                        wait.extend_once(self.member_timeout(last.may_go_on || self.evicts()) + STOP_WITHIN);
+                    }
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
                         match self.prepare(preparation, found, meeting)? {
                             Readiness::Indexing if is_stuck != waits_for_a_store() => {

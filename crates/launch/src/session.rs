@@ -34,7 +34,7 @@ use super::{
 };
 
 /// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
-const STOP_WITHIN: Duration = Duration::from_secs(40);
+pub const STOP_WITHIN: Duration = Duration::from_secs(40);
 /// How long a machine that nobody depends on waits for a silent head before it goes.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move

@@ -44,13 +44,20 @@ pub struct Stalls {
     standstill: Option<(Delivered, Time)>,
 }
 
+impl Launch {
+    /// How long a launch with these flags waits for a machine that it has lost.
+    pub(crate) fn member_timeout(&self, evicts: bool) -> Duration {
+        match evicts {
+            true => self.args.launch_timeout.max(self.args.job.evict_after + EVICTION_SLACK),
+            false => self.args.launch_timeout.min(self.args.job.evict_after),
+        }
+    }
+}
+
 impl Stalls {
     pub fn new(launch: &Launch, start: &Start) -> Self {
         let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.args.job.evict_after);
-        let member_timeout = match launch.evicts() {
-            true => launch_timeout.max(evict_after + EVICTION_SLACK),
-            false => launch_timeout.min(evict_after),
-        };
+        let member_timeout = launch.member_timeout(launch.evicts());
         let Settings { senders, relays, .. } = launch.settings();
         let counts = [(Role::Sender, senders), (Role::Relay, relays)];
         Self {

@@ -15,12 +15,19 @@ pub struct Wait {
     left: Duration,
     turned_at: Instant,
     notice_at: Instant,
+    is_extended: bool,
 }
 
 impl Wait {
     pub fn new(timeout: Duration) -> Self {
         let now = Instant::now();
-        Self { left: timeout, turned_at: now, notice_at: now + FIRST_NOTICE_AFTER }
+        Self { left: timeout, turned_at: now, notice_at: now + FIRST_NOTICE_AFTER, is_extended: false }
+    }
+
+    pub fn extend_once(&mut self, by: Duration) {
+        if !std::mem::replace(&mut self.is_extended, true) {
+            self.left = self.left.saturating_add(by);
+        }
     }
 
     pub fn go_on(&mut self, awaited: &str) -> Result<()> {
