@@ -405,6 +405,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A `chmod` kept a lost manifest from being made again](bug-one-time-of-a-file-misled.md)
 - [A head that began alone gave out an address on the wrong network](bug-the-head-guessed-its-network.md)
 - [A job that moved through a pool of machines was refused](bug-a-pool-of-machines-made-a-tie.md)
+- [A launch gave up just before the leftover that it waited for](bug-a-launch-gave-up-just-before-a-leftover.md)
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)

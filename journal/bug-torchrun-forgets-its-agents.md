@@ -22,6 +22,9 @@ assertions and time limits are as they were. When a test of the examples fails, 
 **Still open.** Bare torchrun trains on without the newcomer. `run` makes it a member before torchrun has taken it in, so the ranks wait for it from their next epoch.
 `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` in `tests/test_launch.py` shows that with `SIGSTOP`, and passes without the pause.
 
+**Tried: killing the ranks when the newcomer arrives,** so that the agents meet anew. A copy of that test did it in `run`'s place. With `--max-restarts 3` the newcomer was taken in. With torchrun's default of none it was not, since killed ranks then end the job.
+Killed ranks also save nothing, and ranks that answer SIGTERM by exiting with 0 would pass for finished. That risks a loss to cure a wait, so `run` does not do it.
+
 **Tests.** Leaps were made by preloading a `clock_gettime` that adds an offset to the wall clock.
 
 | test | failed before | failed after |
