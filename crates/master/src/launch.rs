@@ -144,6 +144,7 @@ impl Master {
                 let is_seated = is_member && director.knows_roster(&worker);
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
+        let has_missed_the_epoch = director.trains_without(&worker);
         let was_removed = is_heard
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
@@ -160,6 +161,7 @@ impl Master {
             job,
             launch: self.config.launch.unwrap_or_default(),
             awaited,
+            has_missed_the_epoch,
             leads,
             outsiders: roster.removed.clone(),
             evicted: roster.evicted.clone(),
