@@ -143,6 +143,7 @@ def test_other_flags_give_an_unnamed_job_up_only_once_its_manifest_shows_other_s
     key, empty = min(corpus), tmp_path / "empty"
     write_later(tmp_path / "corpus/new", b"new")
     # The files' times now mislead, so a new head cannot make the manifest again.
+    (tmp_path / "corpus" / key).unlink()
     write_later(tmp_path / "corpus" / key, corpus[key])
     refuse(site, "cb", "give as --manifest", "--exclude", "new", XDG_CACHE_HOME=empty)
     go_on(site, corpus, "cb", 5, "--exclude", "new", "--manifest", "a/run-0/manifest", XDG_CACHE_HOME=empty)
