@@ -4,9 +4,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
+use reshuffle_program::indexing::STILL_STAGING;
 use reshuffle_wire::{
     access::Role,
-    status::{OUT_OF_REACH, Presence, Status, WorkerStatus},
+    status::{NodeStatus, OUT_OF_REACH, Presence, Status, WorkerStatus},
 };
 
 use super::{
@@ -43,13 +44,20 @@ pub struct Stalls {
     standstill: Option<(Delivered, Time)>,
 }
 
+impl Launch {
+    /// How long a launch with these flags waits for a machine that it has lost.
+    pub(crate) fn member_timeout(&self, evicts: bool) -> Duration {
+        match evicts {
+            true => self.args.launch_timeout.max(self.args.job.evict_after + EVICTION_SLACK),
+            false => self.args.launch_timeout.min(self.args.job.evict_after),
+        }
+    }
+}
+
 impl Stalls {
     pub fn new(launch: &Launch, start: &Start) -> Self {
         let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.args.job.evict_after);
-        let member_timeout = match launch.evicts() {
-            true => launch_timeout.max(evict_after + EVICTION_SLACK),
-            false => launch_timeout.min(evict_after),
-        };
+        let member_timeout = launch.member_timeout(launch.evicts());
         let Settings { senders, relays, .. } = launch.settings();
         let counts = [(Role::Sender, senders), (Role::Relay, relays)];
         Self {
@@ -188,8 +196,10 @@ impl Stalls {
         }
         // Under `peers` a job can do without a sender, and trainers may be waiting for another's long validation.
         let do_all_wait = at_work().all(|worker| worker.has_waiting_trainer);
+        let answers =
+            |it: &NodeStatus| it.presence == Presence::Live || it.problem.as_deref() == Some(STILL_STAGING);
         for role in self.own_roles.iter().filter(|_| do_all_wait) {
-            if !status.nodes.iter().any(|node| node.role == role.name() && node.presence == Presence::Live) {
+            if !status.nodes.iter().any(|node| node.role == role.name() && answers(node)) {
                 reasons
                     .push((format!("trainers wait, and no {role} answers; {REMEDY}"), self.launch_timeout));
             }
