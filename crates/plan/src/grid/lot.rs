@@ -215,6 +215,12 @@ impl Lot {
         epochs.map_or(0..0, |epochs| self.rows_after(epochs)..self.rows_after(epochs + 1))
     }
 
+    /// The share of a pass that the epoch's first round reads. No other reads more.
+    pub(super) fn first_rounds_share(&self, epoch: Epoch, rounds: u32) -> f64 {
+        let read = self.rows_of(epoch);
+        (read.end - read.start).div_ceil(rounds.into()) as f64 / f64::from(self.rows())
+    }
+
     /// For each round of the epoch, what it reads of each pass. A round's share is rounded up, since some readers of
     /// a mixture come to a row before the others.
     pub(super) fn read_in(&self, epoch: Epoch, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
@@ -256,7 +262,9 @@ impl Lot {
                 first_row += self.band(band).shape().rows();
             }
         }
-        Pass { lot: self, tick, turns }
+        let mut first_rows = vec![0; turns.len()];
+        turns.iter().for_each(|turn| first_rows[turn.band as usize] = turn.first_row);
+        Pass { lot: self, tick, turns, first_rows }
     }
 }
 
@@ -266,6 +274,8 @@ pub(super) struct Pass<'a> {
     pub tick: Tick,
     /// A fresh order of the bands. Empty where the order makes no difference, and they keep the lot's.
     turns: Vec<Turn>,
+    /// The same, by band.
+    first_rows: Vec<u32>,
 }
 
 struct Turn {
@@ -284,6 +294,18 @@ impl<'a> Pass<'a> {
                 (band, row - band.first_row())
             }
         }
+    }
+
+    pub fn has(&self, band: Band) -> bool {
+        std::ptr::eq(self.lot, band.lot())
+    }
+
+    /// The row of the pass with which one of its bands begins.
+    pub fn first_row_of(&self, band: Band) -> u32 {
+        self.first_rows
+            .get((band.index() - self.lot.first_band) as usize)
+            .copied()
+            .unwrap_or(band.first_row())
     }
 
     /// How many of the lot's fillers are in so many first rows of the pass.
