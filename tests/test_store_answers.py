@@ -235,8 +235,10 @@ def test_a_page_in_place_of_a_manifests_headers_is_waited_out(monkeypatch, folde
 def test_another_services_nested_setting_is_not_taken(monkeypatch, folder, tmp_path):
     with serving(folder) as other, bucket(monkeypatch, {"a.jsonl": LINE}):
         (tmp_path / "config").write_text(f"[default]\nendpoint_url = {os.environ['AWS_ENDPOINT_URL']}\n")
-        (tmp_path / "keys").write_text(f"[default]\ndynamodb =\n  endpoint_url = {other.url}\n")
+        keys = "aws_access_key_id = a\naws_secret_access_key = b"
+        (tmp_path / "keys").write_text(f"[default]\n{keys}\ndynamodb =\n  endpoint_url = {other.url}\n")
         monkeypatch.delenv("AWS_ENDPOINT_URL")
+        monkeypatch.delenv("AWS_SKIP_SIGNATURE")
         monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
         monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "keys"))
         assert indexed("s3://bucket")[0] == 1
