@@ -502,6 +502,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Figures used up a master's room](bug-figures-filled-the-masters-disk.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
+- [With readers, no one length fits every epoch](bug-length-before-the-first-epoch.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
 - [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)

@@ -6,17 +6,14 @@ Found by a tester of the clients. Case: `lightning_cannot_test_on_the_training_l
 
 **Cause.** The loader has a `sampler`, through which Lightning names each epoch. An evaluation takes it for a DataLoader then.
 
-**Fix.** Only of the error, which now says why and what to do. It is still an `AttributeError` too, since training asks for that attribute with a default.
-A program may still set the attribute, as one did to evaluate after its last epoch; a tester of the fix found that refused. Any earlier, that moves the position, as below.
+**What failed.** With `batch_sampler = None` the evaluation ran, but named its epoch as training does: a resumed run trained on 125 of 202 samples.
+A second `EpochLoader` on the same dataset could serve only outside a fit, since it moved training's indices. A tester of training found that it raised before a fit and behind `through`,
+and that it took the job to the next epoch, or back to 0. For `train_dataloader()` set up the next fit whoever called it. After that call, a fit with a new data module no longer went on from the last.
 
-**Cost.** None.
+**Fix.** Only a Trainer that is training gets the loader with the position. Any other caller gets an `EvaluationLoader`, and an evaluation that is given `trainer.train_dataloader` swaps it for one.
+That reads the slice in hand through a copy of the dataset with its own cursor. With no slice, or only a rest that no fit is reading, it asks for the epoch that the job is in.
 
-**Outside a fit** it now works: the evaluation gets an `EpochLoader` of its own, for the whole present epoch. The next fit finds that the dataset has moved, and opens its own place again.
+**Cost.** Discarded samples cross the link again, and each pass starts its loader's processes anew. Within a fit that fetched only an epoch's rest, a validation reads only that rest.
+`fit` refuses a loader that was taken outside it. `reshuffle.lightning` replaces `_process_dataloader` in the prediction loop too.
 
-**Tests.** Those with `training_loader` in their names, in `test_lightning.py`.
-
-## Still open
-
-Within a fit, training's iterator is open on the same dataset, so a second loader would move its indices, and Lightning names the evaluation's epoch too.
-We tried `batch_sampler = None`. The evaluation then ran, but it named its epoch as training does. After three steps, an evaluation and a checkpoint, the resumed run had trained on 125 of 202 samples, and nothing raised.
-A pass of its own would need an epoch of its own, and a worker serves one at a time. Its metric would also count what `pad` repeats, or lack what `drop` leaves out.
+**Tests.** Those with `training_loader` in their names, in `test_lightning.py`. The test of the refusal within a fit gave way to one of the refusal that is left, of a wrapper around `trainer.train_dataloader`.

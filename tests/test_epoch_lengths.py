@@ -157,3 +157,13 @@ def test_the_trainer_reaches_max_steps_however_short_the_epochs_are(up, tmp_path
 def test_divided_samples_are_those_of_the_weighted_epoch(up, tmp_path):
     part = start(up, tmp_path, "--repeat", "web=3").epoch(0)["w0"]
     assert part.divided_samples == len(part) == 720
+
+
+def test_with_readers_the_length_under_drop_is_known_before_the_first_epoch(up, tmp_path):
+    drop(job := start(up, tmp_path), range(30))
+    dataset, lengths = open_dataset(job, "drop"), []
+    told = len(dataset)
+    for epoch in range(6):
+        dataset.set_epoch(epoch)
+        lengths.append(len(dataset))
+    assert lengths == [told] * 6

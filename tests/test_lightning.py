@@ -1,6 +1,8 @@
 """Lightning's ways to stop, save and go on. test_lightning_resumes.py has the tables of programs."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from types import MethodType
 from unittest.mock import Mock
 
 import pytest
@@ -8,6 +10,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
+from conftest import opener
 from framework_runs import (
     EPOCHS,
     Linear,
@@ -259,23 +262,130 @@ def test_an_evaluation_on_the_training_loader_leaves_the_position(lightning_part
     assert module.model.trained_on + resumed.model.trained_on == order
 
 
-def fit_and_validate_on_the_training_loader(lightning_parts):
+def evaluating(module):
+    """Makes the module record each evaluation's samples in `passes`."""
+    module.passes = []
+    module.on_validation_start = module.on_test_start = module.on_predict_start = lambda: (
+        module.passes.append([])
+    )
+
+    def step(self, batch):
+        self.passes[-1].extend(numbers_in([batch]))
+
+    module.validation_step = module.test_step = module.predict_step = MethodType(step, module)
+    return module
+
+
+def staged(data):
+    unwrapped = data.train_dataloader
+    data.train_dataloader = lambda: unwrapped().through(one_for_one(ahead))
+    return data
+
+
+def test_lightning_says_why_a_wrapper_of_trainings_own_loader_cannot_evaluate(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
-    data = make_data()
+    trainer, module = make_trainer(max_steps=3), make_module()
+    trainer.fit(module, make_data())
+
+    class Wrapper:
+        def __init__(self, loader):
+            self.loader = loader
+
+        def __iter__(self):
+            return iter(self.loader)
+
+        def __getattr__(self, name):
+            return getattr(self.loader, name)
+
+    with pytest.raises(reshuffle.Error, match="through"):
+        trainer.validate(module, Wrapper(trainer.train_dataloader))
+
+
+def test_a_fit_refuses_a_training_loader_that_was_taken_outside_it(lightning_parts):
+    make_trainer, make_module, make_data = lightning_parts
+
+    def in_a_thread(loader):
+        with ThreadPoolExecutor() as pool:
+            yield from pool.submit(list, loader).result()
+
+    for data in make_data(), staged(make_data()), behind(make_data(), in_a_thread, passes_on=()):
+        with pytest.raises(reshuffle.Error, match="datamodule=data"):
+            make_trainer().fit(make_module(), data.train_dataloader())
+
+
+@pytest.mark.parametrize("way", ["plain", "staged", "processes"])
+def test_a_fit_may_validate_on_the_training_loader(lightning_parts, open_dataset, order, tmp_path, way):
+    from reshuffle.lightning import DataModule
+
+    def fit(checkpoint=None, **limit):
+        options = {"num_workers": 1, "persistent_workers": True} if way == "processes" else {}
+        data = DataModule(DataLoader(open_dataset(), 8, **options))
+        data.val_dataloader = (staged(data) if way == "staged" else data).train_dataloader
+        trainer = make_trainer(val_check_interval=5, **limit)
+        trainer.num_sanity_val_steps = 2
+        trainer.fit(module, data, ckpt_path=checkpoint)
+        trainer.save_checkpoint(tmp_path / "last.ckpt")
+
+    make_trainer, make_module, _ = lightning_parts
+    module = evaluating(make_module())
+    fit(max_steps=7)
+    fit(tmp_path / "last.ckpt")
+    assert module.model.trained_on == order
+    # The sanity check reads epoch 1, in which `order` has left the job.
+    assert module.passes == [order[101:117], order[:101], order[:101], order[101:], order[101:]]
+
+
+@pytest.mark.parametrize("function", ["validate", "test", "predict"])
+@pytest.mark.parametrize("wrap", [lambda it: it, staged], ids=["plain", "staged"])
+def test_an_evaluation_on_the_training_loader_leaves_the_jobs_epoch(
+    lightning_parts, open_dataset, order, function, wrap
+):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module, data = make_trainer(limit_val_batches=0), evaluating(make_module()), wrap(make_data())
+    trainer.fit(module, data)
+    trainer.limit_val_batches = 1.0
+    for loader in data.train_dataloader(), trainer.train_dataloader, wrap(make_data()).train_dataloader():
+        for evaluator in trainer, make_trainer():
+            getattr(evaluator, function)(module, loader)
+            assert open_dataset()._await_job().epoch == 1
+            assert module.passes.pop() == order[101:]
+
+
+def test_a_new_data_module_goes_on_after_an_evaluation_on_the_training_loader(lightning_parts, order):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module = make_trainer(), make_module()
+    for trainer.fit_loop.epoch_loop.max_steps in 3, 13, 17, -1:
+        trainer.fit(module, data := make_data())
+        trainer.validate(module, data.train_dataloader(), verbose=False)
+    assert module.model.trained_on == order
+
+
+@pytest.mark.parametrize("rounds", [1, 4])
+@pytest.mark.parametrize("has_sampler", [False, True])
+def test_validation_on_the_training_loader_follows_epochs_of_readers(
+    lightning_parts, up, tmp_path, rounds, has_sampler
+):
+    from reshuffle.lightning import DataModule
+
+    make_trainer, make_module, _ = lightning_parts
+    dataset = opener(up(1, "--readers", 6, "--rounds", rounds, "--spare", 0))("drop")
+    options = {"batch_sampler": dataset.batch_sampler(12)} if has_sampler else {"batch_size": 6}
+    trainer, module, data = (
+        make_trainer(),
+        evaluating(make_module()),
+        DataModule(DataLoader(dataset, **options)),
+    )
     data.val_dataloader = data.train_dataloader
-    make_trainer().fit(make_module(), data)
+    trainer.fit(module, data)
+    (first, second), whole = module.passes, module.model.trained_on
+    assert first + second == whole
 
-
-def test_lightning_says_why_a_fit_does_not_validate_on_the_training_loader(lightning_parts):
-    with pytest.raises(reshuffle.Error, match="ValidationDataset"):
-        fit_and_validate_on_the_training_loader(lightning_parts)
-
-
-def test_a_fit_may_validate_on_the_training_loader(lightning_parts):
-    try:
-        fit_and_validate_on_the_training_loader(lightning_parts)
-    except reshuffle.Error as error:
-        raise AssertionError from error
+    trainer, module = make_trainer(max_epochs=1, val_check_interval=2), evaluating(make_module())
+    for trainer.fit_loop.epoch_loop.max_steps in 3, 5, -1:
+        trainer.fit(module, data)
+        trainer.test(module, data.train_dataloader())
+        assert module.passes[-1] == first
+    assert module.model.trained_on == first
 
 
 def test_a_fit_goes_on_after_an_evaluation_on_the_training_loader(lightning_parts, order):

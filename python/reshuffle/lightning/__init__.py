@@ -3,16 +3,17 @@
 from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from lightning.pytorch import Callback, LightningDataModule, Trainer
-from lightning.pytorch.loops import evaluation_loop, fit_loop
+from lightning.pytorch.loops import evaluation_loop, fit_loop, prediction_loop
 from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle import PositionUnknown
 from reshuffle._position import Position, Saved, is_loader_state
+from reshuffle.lightning._evaluation import EvaluationLoader, data_parallel_rank, for_evaluation, is_fitting
 from reshuffle.lightning._loader import EPOCH_BATCHES, TrainerLoader
 from reshuffle.torch import EpochLoader, ValidationLoader
 
@@ -65,7 +66,9 @@ class DataModule(LightningDataModule):
             connector.dump_checkpoint = partial(_dump_checkpoint, value)
 
     def train_dataloader(self) -> EpochLoader:
-        assert self.trainer, "only a Trainer can ask for this loader"
+        # Only a Trainer that is training gets the loader that has the position.
+        if self.trainer is None or not self.trainer.training:
+            return cast(EpochLoader, EvaluationLoader(self._loader, self.trainer, self._epochs))
         loader, loop = self._loader_for(self.trainer), self.trainer.fit_loop
         last = TrainerLoader.of(self.trainer)
         loader.attach()
@@ -78,7 +81,7 @@ class DataModule(LightningDataModule):
 
     def _loader_for(self, trainer: Trainer) -> TrainerLoader:
         if self._epochs is None or self._epochs.trainer is not trainer:
-            self._epochs = TrainerLoader(self._loader, trainer, _data_parallel_rank(trainer), self._untrained)
+            self._epochs = TrainerLoader(self._loader, trainer, data_parallel_rank(trainer), self._untrained)
         return self._epochs
 
     def _validation_loaders(self) -> Any:
@@ -101,7 +104,7 @@ class DataModule(LightningDataModule):
         callbacks = self.trainer.callbacks  # type: ignore[attr-defined]
         if not any(isinstance(it, _ExactMeans) for it in callbacks):
             callbacks.append(_ExactMeans())
-        return ValidationLoader(self._validation, dp_rank=_data_parallel_rank(self.trainer))
+        return ValidationLoader(self._validation, dp_rank=data_parallel_rank(self.trainer))
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
     def state_dict(self) -> dict[str, Any]:
@@ -119,7 +122,7 @@ class DataModule(LightningDataModule):
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Only a fit that resumes has a use for the position. `validate` and others load checkpoints too."""
         trainer = self.trainer
-        if trainer is None or trainer.state.fn != "fit" or trainer.state.stopped:
+        if trainer is None or not is_fitting(trainer):
             return
         if "reshuffle" not in state_dict:
             return  # a subclass's own
@@ -142,17 +145,9 @@ def _check_iterable(loader: object, source: Any, *arguments: Any) -> None:
         data_connector._check_dataloader_iterable(loader, source, *arguments)
 
 
-def _for_evaluation(trainer: Trainer, function: Any, stage: Any, loader: object) -> object:
-    """Outside a fit, the training loader's place is taken by one that does not move its position."""
-    if not isinstance(loader, TrainerLoader) or function == "fit":
-        return data_connector._process_dataloader(trainer, function, stage, loader)
-    whole = EpochLoader(loader._loader, dp_rank=_data_parallel_rank(trainer))
-    whole.set_epoch(loader._course.epoch)
-    return whole
-
-
 fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
-evaluation_loop._process_dataloader = _for_evaluation  # type: ignore[attr-defined, assignment]
+evaluation_loop._process_dataloader = for_evaluation  # type: ignore[attr-defined, assignment]
+prediction_loop._process_dataloader = for_evaluation  # type: ignore[attr-defined, assignment]
 
 
 def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:
@@ -223,10 +218,6 @@ def _batches_with_no_step(counts: dict[str, Any], loader: TrainerLoader) -> int:
             f"{loader._to_load}"
         )
     return loader._untrained
-
-
-def _data_parallel_rank(trainer: Trainer) -> int | None:
-    return (trainer.distributed_sampler_kwargs or {}).get("rank")
 
 
 class _ExactMeans(Callback):

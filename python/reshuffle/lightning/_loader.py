@@ -76,8 +76,8 @@ class TrainerLoader(FrameworkLoader):
     def batch_sampler(self) -> NoReturn:
         """Only an evaluation needs one. It would name epochs as training does, and move the position."""
         raise _OnlyForTraining(
-            "Lightning cannot predict on the training loader, or validate on it in a fit, since that would "
-            "move training's position. To fix it, evaluate on a reshuffle.torch.ValidationDataset"
+            "an evaluation through this wrapper would move training's position. To fix it, give the wrapper "
+            "to loader.through(), or evaluate on the data module's train_dataloader()"
         )
 
     @staticmethod

@@ -12,7 +12,7 @@ def pass_on_length(trainer: Any) -> None:
     loop = trainer.fit_loop
     combined, fetcher = loop._combined_loader, loop._data_fetcher
     # In place, since an iterator that exists already shares this list.
-    combined.limits[:] = [_limited(_length(it), trainer.limit_train_batches) for it in combined.flattened]
+    combined.limits[:] = [limited(_length(it), trainer.limit_train_batches) for it in combined.flattened]
     if (batches := _length(combined)) == math.inf:
         return
     loop.max_batches = fetcher.length = batches
@@ -31,7 +31,7 @@ def _length(loader: Any) -> float:
         return math.inf
 
 
-def _limited(batches: float, limit: float) -> float:
+def limited(batches: float, limit: float) -> float:
     """An integer `limit` counts batches, and any other is a fraction."""
     if isinstance(limit, int):
         return min(batches, limit)
