@@ -8,7 +8,7 @@ Found by a tester of the clients. Case: `lightning_cannot_test_on_the_training_l
 
 **What failed.** With `batch_sampler = None` the evaluation ran, but named its epoch as training does: a resumed run trained on 125 of 202 samples.
 A second `EpochLoader` on the same dataset could serve only outside a fit, since it moved training's indices. A tester of training found that it raised before a fit and behind `through`,
-and that it took the job to the next epoch, or back to 0. For `train_dataloader()` set up the next fit whoever called it. After that call, a fit with a new data module no longer went on from the last.
+and that it took the job to the next epoch, or back to 0. For `train_dataloader()` set up the next fit whoever called it. No later fit was seen to miss or repeat a sample.
 
 **Fix.** Only a Trainer that is training gets the loader with the position. Any other caller gets an `EvaluationLoader`, and an evaluation that is given `trainer.train_dataloader` swaps it for one.
 That reads the slice in hand through a copy of the dataset with its own cursor. With no slice, or only a rest that no fit is reading, it asks for the epoch that the job is in.
