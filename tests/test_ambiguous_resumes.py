@@ -47,3 +47,9 @@ def test_a_checkpoint_that_names_no_job_is_refused_by_another(up):
     with suppress(reshuffle.StateMismatch):
         resumed = up(1, "--seed", 77).epoch(0, checkpoint=nameless)
     assert resumed is None
+
+
+def test_a_checkpoint_that_names_no_epoch_skips_nothing_in_another(up, corpus):
+    part = (job := up(1)).epoch(0)["w0"]
+    with suppress(reshuffle.StateMismatch):
+        assert len(job.epoch(1, checkpoint=f"w0:10@{part.job}")["w0"]) == len(corpus)

@@ -4,6 +4,7 @@ import atexit
 import copy
 import itertools
 import os
+import pickle
 import signal
 import tracemalloc
 from collections import Counter
@@ -20,6 +21,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 import reshuffle
 from cluster import PATIENCE_S, gloo_threads, in_parallel, run_group, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, load_loader_state
+from reshuffle.torch._shared import SharedText
 
 BATCH = 8
 
@@ -491,3 +493,15 @@ def test_a_dataset_waits_for_its_worker_at_any_point_of_a_run(up, monkeypatch, f
             else:
                 cluster.restart("w0")
     assert (len(resumed), len(calls[1].result())) == (101 - BATCH, 13)
+
+
+def test_a_long_layout_takes_one_descriptor_and_its_copy_outlives_it():
+    shared, text = SharedText(), b"x" * 20_000
+    shared.set(text)
+    files = len(os.listdir("/proc/self/fd"))
+    for _ in range(50):
+        shared.set(text)
+    assert len(os.listdir("/proc/self/fd")) < files + 25
+    pickled = pickle.dumps(shared)
+    del shared
+    assert pickle.loads(pickled).get() == text

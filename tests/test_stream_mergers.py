@@ -153,6 +153,16 @@ def test_a_stage_that_filters_and_tokenises_resumes_after_a_drop(up, tmp_path):
     check_a_filter_that_changes(start(up, tmp_path), lambda item: [it + 10**6 for it in item])
 
 
+def test_a_stage_that_filters_and_adds_a_separator_may_come_before_a_merger(up, tmp_path):
+    def stage(pairs):
+        return (([*item, SEPARATOR], mark) for item, mark in pairs if item[0] // 10 != order[1])
+
+    order = read(job := start(up, tmp_path), "dataset", stop=2)[0]
+    state = state_after_a_batch(job, *(stages := (stage, by_count, reshuffle.pack(15, 1))))
+    drop(job, order[:1])
+    assert tokens_after(state, job, *stages)[:50] == [*chain(*map(tokens_of, order))][24:74]
+
+
 def as_of_0_3_0(state):
     fields = json.loads(state["stream"])
     for name in "cuts_merged_item", "cut_digest", "cut_place":

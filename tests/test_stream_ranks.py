@@ -185,6 +185,26 @@ def test_skipping_ranks_may_read_unequally_far_ahead(up, corpus):
     on_ranks(up(2), ["w0", "w0", "w1"], prefetch_unequally)
 
 
+def skip_behind_a_merger_by_length(_rank, socket):
+    def merger(pairs):
+        held, last = [], None
+        for item, mark in pairs:
+            if held and len(held) + len(item) > 40:
+                yield held, last
+                held = []
+            held, last = held + item.tolist(), mark
+
+    open_skipping = partial(open_stream, socket, merger, PACK, laggards="skip")
+    batches, states = train(stream := open_skipping(), 70)
+    for step in range(4, 60, 8):
+        assert train(open_skipping(state=states[step - 1]), 6)[0] == batches[step : step + 6]
+    return stream.skipped > 0
+
+
+def test_skipping_ranks_resume_exactly_behind_a_merger_that_looks_at_the_next_item(up, corpus):
+    assert on_ranks(up(2), ["w0", "w0", "w1"], skip_behind_a_merger_by_length) == [False, False, True]
+
+
 def pause_before_accumulating(rank, socket):
     def note_thread(pairs):
         for pair in pairs:

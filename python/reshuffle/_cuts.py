@@ -28,6 +28,16 @@ def span_of_last(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
     return {drawn: it for drawn, it in last.items() if it.start <= 1 and it.stop >= len(tokens) - 1}
 
 
+def not_rejected(item: Any, ingredients: Sequence[Ingredient]) -> Sequence[Ingredient]:
+    """Those that are in the item, or all if that is not known."""
+    import numpy as np
+
+    with suppress(Exception):  # it may be any object
+        if spans := spans_in(np.asarray(item), ingredients):
+            return [it for it in ingredients if it[0] in spans]
+    return ingredients
+
+
 def _spans_of_all(tokens: Any, ingredients: Sequence[Ingredient]) -> Spans:
     spans, end, whole = {}, 0, tokens.tobytes()
     for drawn, forms in ingredients:

@@ -17,7 +17,7 @@ from functools import partial
 from itertools import chain
 from typing import Any
 
-from reshuffle._cuts import Cut, place_of, span_of_last, spans_in
+from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
 from reshuffle._marks import Mark, checked_pair, through
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
 from reshuffle.errors import Error, PositionUnknown
@@ -88,6 +88,8 @@ def _note_mergers(
             # An item of which any sample was not kept gets no form, so that it passes for no single one.
             known = [source._ingredients for _, source, _ in sources]
             mark._ingredients = [*chain(*known)] if all(known) else [(mark._drawn, [])]
+            if len(mark._ingredients) > 1 and operator.length_hint(item) <= sources[-1][2] + 2:
+                mark._ingredients = not_rejected(item, mark._ingredients)
             if len(mark._ingredients) == 1 and mark._ingredients[0][1]:
                 mark._ingredients[0][1].append(_as_it_is(item))
         yield pair

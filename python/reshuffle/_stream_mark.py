@@ -31,16 +31,18 @@ class StreamMark:
     _item_tokens: int = field(default=0, repr=False, compare=False)
     _cut_place: Sequence[int] = field(default=(), repr=False, compare=False)
     _cut_digest: int | None = field(default=None, repr=False, compare=False)
+    # The draws after its own that a stage held as the batch left, if a skip must not leave them out.
+    _ahead: int = field(default=0, repr=False, compare=False)
     # Before `pack`: the samples that have gone into the item, and the cut that the iterator began at.
     _ingredients: Sequence[Ingredient] = field(default=(), repr=False, compare=False)
     _resumed_cut: Cut | None = field(default=None, repr=False, compare=False)
     # How many of the draws were samples, and not holes.
     _samples: int = field(default=0, repr=False, compare=False)
 
-    def _leaving(self, batch: int, skipped: int, skipped_to: int) -> "StreamMark":
+    def _leaving(self, batch: int, skipped: int, skipped_to: int, ahead: int) -> "StreamMark":
         held = self._issuer, self._drawn, self._key, 0, self._owed, self._used_tokens
         cut = self._is_merged, self._item_tokens, self._cut_place, self._cut_digest
-        return StreamMark(*(*held, batch, skipped, skipped_to, *cut))
+        return StreamMark(*(*held, batch, skipped, skipped_to, *cut, ahead))
 
     def _follows(self, other: "StreamMark | None") -> bool:
         return other is None or self._progress() > other._progress()

@@ -71,6 +71,7 @@ class Shared(Generic[Numbers]):
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
+        self.is_copy = not self._bytes.is_shared()
         self._bytes.share_memory_()
 
 
@@ -86,7 +87,17 @@ class SharedText:
 
     def set(self, text: bytes) -> None:
         if len(text) <= len(_Words().padded):
-            return self._words.set(_Words(text))
-        weakref.finalize(self, os.close, file := os.memfd_create("reshuffle-text"))
-        Path(f"/proc/self/fd/{file}").write_bytes(text)
-        self._words.set(_Words(b"", os.getpid(), file))
+            self._words.set(_Words(text))
+        elif self._words.get().process != os.getpid() or text != self.get():
+            weakref.finalize(self, os.close, file := os.memfd_create("reshuffle-text"))
+            Path(f"/proc/self/fd/{file}").write_bytes(text)
+            self._words.set(_Words(b"", os.getpid(), file))
+
+    def __getstate__(self) -> tuple[Shared[_Words], bytes]:
+        return self._words, self.get()
+
+    def __setstate__(self, state: tuple[Shared[_Words], bytes]) -> None:
+        self._words, text = state
+        if self._words.is_copy:  # which may outlive the writer's file
+            self._words.set(_Words())
+            self.set(text)

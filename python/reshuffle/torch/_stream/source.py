@@ -2,6 +2,7 @@
 
 import logging
 import pickle
+import threading
 import uuid
 import zlib
 from bisect import bisect_right
@@ -34,6 +35,8 @@ class Source:
     def __init__(self, epochs: Epochs, start: Position, cut: Cut) -> None:
         self.issuer = uuid.uuid4().int
         self.drawn = 0
+        self.batching_thread, self.has_prefetcher = 0, False
+        """The thread that makes the present batch, and whether any other has drawn a sample."""
         self.skipped, self.skipped_to = start.skipped, 0
         self.epoch, self._index = start.epoch, start.index
         self._epochs, self._start = epochs, start
@@ -72,14 +75,14 @@ class Source:
         draws = [draw for draws in mark._owed or () for draw in draws]
         owed: dict[int, list[int]] = {}
         used_tokens: dict[int, dict[int, int]] = {}
-        for draw in [*draws, *range(mark._drawn, len(self._owed))]:
+        for draw in [*draws, *range(mark._drawn, max(mark._drawn + mark._ahead, len(self._owed)))]:
             epoch, index = self._place(draw)
             owed.setdefault(epoch, []).append(index)
             is_passed = draw < self._cut.draws and mark._drawn >= (self._cut.found_at or self._cut.draws)
             earlier = 0 if is_passed else start.used_tokens.get(epoch, {}).get(index)
             if used := (draw == last and mark._used_tokens) or earlier:
                 used_tokens.setdefault(epoch, {})[index] = used
-        epoch, index = self._place(last)
+        epoch, index = self._place(last + mark._ahead)
         epoch, index = max((epoch, index + 1), (start.epoch, start.index), (mark._skipped_to, 0))
         digests = self._epochs.digests
         members = {it: digests[it] for it in {*owed, epoch} if it in digests and (it in owed or index)}
@@ -99,6 +102,7 @@ class Source:
 
     def _mark(self, key: str, used_tokens: int) -> StreamMark:
         cut, self._samples = self._cut, self._samples + 1
+        self.has_prefetcher |= threading.get_ident() != self.batching_thread
         if used_tokens:
             cut.divided.add(self.drawn - 1)
         return StreamMark(self.issuer, self.drawn, key, used_tokens, _resumed_cut=cut, _samples=self._samples)

@@ -2,6 +2,7 @@
 
 import operator
 import os
+import threading
 import time
 import warnings
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
@@ -244,7 +245,7 @@ class Stream:
             epochs.await_start()
             meetings.tell(pace.batches, source.epoch)
         while source is self._ledger.source:
-            pace.idle_since = None
+            pace.idle_since, source.batching_thread = None, threading.get_ident()
             try:
                 # A batch counts as begun only once no other rank can hold it up.
                 leading_epoch = meetings.leading_epoch(pace.batches, epochs.check_running) if meetings else 0
@@ -259,7 +260,8 @@ class Stream:
             if meetings:
                 _check_none_ahead(source, mark)
                 meetings.tell(pace.batches, source.epoch)
-            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to))
+            ahead = source.drawn - mark._drawn if meetings else 0
+            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to, ahead))
         raise _overtaken()
 
     def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
@@ -327,7 +329,7 @@ def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:
 
 
 def _check_none_ahead(source: Source, mark: StreamMark) -> None:
-    if source.drawn != mark._drawn:
+    if source.has_prefetcher and source.drawn != mark._drawn:
         raise Error(
             'a stage reads ahead, so under laggards="skip" its timing would decide which samples are left '
             "out; put the prefetcher around stream.marked() instead"
