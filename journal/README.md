@@ -560,6 +560,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
+- [Three leads in streams and layouts](bug-three-leads-in-streams-and-layouts.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

@@ -38,6 +38,9 @@ A resume gives the stages all waiting samples in one run, so a merger by length 
 The second was then built as a prototype, and resumed at three points in 2,000 documents. A merger by length gave all of the next 100 batches exactly.
 But after a drop it repeated 2, 4 and 0 documents, and a merger of two, three and four in turn repeated 28, 15 and 20 with no drop. So it was left out.
 
+A fourth design was built too. It gives the stages each run of waiting neighbours, then the samples that really followed until the run's last item is out, and begins them anew. If an item takes in one of those, the run is given again.
+At three points in 2,000 documents, a plain merger then gave 60 of 60 batches exactly, where today's code gives 5, 4 and 60. But a merger that keeps its buffer on its object raised at all three, and one behind a filter of duplicates lost 5 documents at one, after a drop. Today both are whole, so it was left out.
+
 Saving the waiting items themselves would be exact, but puts the program's own objects, and dropped samples' bytes, into every state.
 
 **A regression,** from a lead by a tester of resumes: a stage that filters and also changes its items looks like a merger, so a resume after a drop raised where 0.3.0 was right.

@@ -22,3 +22,6 @@ With the old process killed while the worker was paused through the release, thr
 
 The fast rank needs the next epoch before the slow one can take another batch, and the release gives up the old slice. So the rest must be kept in memory, kept on disk beyond `--disk`, or left out.
 [Each breaks a promise](ranks-in-neighbouring-epochs.md), so all ranks raise, and name `spill_dir=`.
+
+We built the mildest of them: a rest that would not fit goes to a nameless file in the worker's folder. The open test then passed, with a ninth of a slice there that the worker's budget knew nothing of, and `test_a_rank_keeps_its_rest_on_no_disk_and_in_bounded_memory` failed.
+In a real job that is at least a quarter of the memory's size, on a disk that the user has capped. So it was left out.
