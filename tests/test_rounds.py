@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 
 import pytest
 from torch.utils.data import DataLoader
@@ -169,6 +169,20 @@ def test_weighted_sources_are_coded_too(up, tmp_path, flags, most):
     assert max(passes(cluster, corpus, range(4, 6))) < most
 
 
+@pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
+def test_many_small_sources_fit_two_mean_rounds_of_disk(up, transport):
+    """A row of each source would weigh four mean rounds."""
+    sources = [("--source", f"s{it}=synthetic:samples=16,size=20000,seed={it}") for it in range(16)]
+    flags = ["--readers", 4, "--rounds", 16, "--spare", 0, "--disk", 2 * 8 * 20_000]
+    cluster = up(2, *chain(*sources), *flags, "--transport", transport)
+    for epoch, step in [(0, 0), (1, 0), (2, 0), (5, 22)]:
+        parts = cluster.epoch(epoch, from_step=step).values()
+        keys = [key for samples in in_parallel(read, parts) for key, _ in samples]
+        assert len(keys) == len(set(keys)) == 256 - 4 * step
+    for figures in cluster.status()["epochs"][:2] * (transport != "multicast"):
+        assert figures["link_bytes"] <= 1.05 * 256 * 20_000
+
+
 def passes_with_shuffled_reads(cluster, corpus):
     """Of two epochs together, since the next one's figures begin while trainers still fetch."""
 
@@ -201,6 +215,33 @@ def test_the_rest_of_an_epoch_sends_a_repeated_source_once(up, tmp_path, transpo
         assert read(part) == planned(cluster, corpus, part)[2 * 10 :]
     assert passes(cluster, corpus, range(3, 4))[0] < 1.05
     train(cluster, corpus, range(4, 5))
+
+
+@pytest.mark.parametrize(("transport", "step"), [("relay", 10), ("relay", 71), ("peers", 10)])
+def test_a_rest_that_starts_early_sends_a_repeated_source_once(up, tmp_path, transport, step):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport, "--rate", "20Mbit")
+    parts = cluster.epoch(3, from_step=step, members=cluster.workers, early_start=True).values()
+    assert in_parallel(read, parts) == [planned(cluster, corpus, part)[2 * step :] for part in parts]
+    assert passes(cluster, corpus, range(3, 4))[0] < 1.05
+    train(cluster, corpus, range(4, 5))
+
+
+@pytest.mark.parametrize("repeat", [1.5, 2.3])
+def test_a_fractional_repeat_costs_one_pass_on_new_disks(up, tmp_path, repeat):
+    corpus = {f"b/{key}": it for key, it in write_corpus(tmp_path / "b", 400, 20_000).items()}
+    flags = ["--source", f"b={tmp_path / 'b'}", "--repeat", f"b={repeat}", "--transport", "peers"]
+    cluster = up(4, "--readers", 8, *flags, corpus=tmp_path)
+    train(cluster, corpus, range(5, 7))
+    first, second = passes(cluster, corpus, range(5, 7))
+    assert first < 1.05
+    assert second < 0.05
+
+
+def test_between_peers_a_repeated_source_starts_early(up, tmp_path):
+    """At this rate a pass takes over four minutes."""
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "200kbit")
+    for part in cluster.epoch(0, early_start=True).values():
+        assert part[0] == corpus[part.keys[0]]
 
 
 def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):

@@ -2,6 +2,7 @@
 
 import operator
 import os
+import threading
 import time
 import warnings
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
@@ -86,7 +87,9 @@ class Stream:
             _check_reader()
         stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
-        source = Source(epochs, start, divides_old_cut=self._divides_old_cut)
+        cut = replace(start.cut(), may_repeat=self._may_repeat, rules_out_mergers=self._divides_old_cut)
+        cut.has_pack = bool(cut.draws) or any(it.used_tokens for it in self._rests.values())
+        source = Source(epochs, start, cut)
         self._ledger.begin(source)
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"
@@ -165,13 +168,15 @@ class Stream:
                 f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
                 f"which were trained on. To fix it, {TO_COMMIT}. To go on after all of them, pass untrained=0"
             )
-        if untrained:
-            saved = replace(saved, positions={at: it.at_items_start() for at, it in saved.positions.items()})
         if saved.layout != (layout := self._layout()):
             if not self.dataset._elastic:
                 raise StateMismatch(
                     f"the state was saved with these ranks on each worker: {dict(saved.layout)}, not "
                     f"{dict(layout)}; resume on the same, or make the dataset with elastic=True"
+                )
+            if untrained:
+                saved = replace(
+                    saved, positions={at: it.at_items_start() for at, it in saved.positions.items()}
                 )
             first, rests = saved.open_epochs.start, rests_of(saved, self._job.readers)
             self._begin_at(Position(first), {at: it for at, it in rests.items() if at >= first}, {})
@@ -185,6 +190,7 @@ class Stream:
                 "Load each rank's own state, or call stream.gather() on all ranks before state_dict()"
             )
         self._epoch_steps.update(saved.epoch_steps)
+        self._may_repeat = bool(untrained)
 
     @property
     def epoch(self) -> int:
@@ -204,7 +210,7 @@ class Stream:
 
     def _begin_at(self, position: Position, rests: dict[int, Rest], drawn: Drawn | None) -> None:
         self._ledger = Ledger(position, is_told=self._ledger.is_told)
-        self._rests, self._divides_old_cut = rests, False
+        self._rests, self._divides_old_cut, self._may_repeat = rests, False, False
         self._epoch_steps: dict[int, EpochOrder] = {}
         self._fingerprints = (
             Fingerprints(position, drawn, self._job.readers) if self.dataset._elastic else None
@@ -239,7 +245,7 @@ class Stream:
             epochs.await_start()
             meetings.tell(pace.batches, source.epoch)
         while source is self._ledger.source:
-            pace.idle_since = None
+            pace.idle_since, source.batching_thread = None, threading.get_ident()
             try:
                 # A batch counts as begun only once no other rank can hold it up.
                 leading_epoch = meetings.leading_epoch(pace.batches, epochs.check_running) if meetings else 0
@@ -254,7 +260,8 @@ class Stream:
             if meetings:
                 _check_none_ahead(source, mark)
                 meetings.tell(pace.batches, source.epoch)
-            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to))
+            ahead = source.drawn - mark._drawn if meetings else 0
+            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to, ahead))
         raise _overtaken()
 
     def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
@@ -322,7 +329,7 @@ def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:
 
 
 def _check_none_ahead(source: Source, mark: StreamMark) -> None:
-    if source.drawn != mark._drawn:
+    if source.has_prefetcher and source.drawn != mark._drawn:
         raise Error(
             'a stage reads ahead, so under laggards="skip" its timing would decide which samples are left '
             "out; put the prefetcher around stream.marked() instead"
