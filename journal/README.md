@@ -555,6 +555,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds that fitted neither the disk nor the reads](bug-rounds-that-did-not-fit.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
+- [No warning came for rows that were alike until compressed](bug-no-warning-of-padded-rows.md)
+- [`plan` overstated `grid` on small disks](bug-plan-overstated-small-disks.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
@@ -584,11 +586,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`up` added a worker back too late](bug-up-added-a-worker-back-too-late.md)
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
+- [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)
 - [Two tests whose premises failed now and then](two-tests-whose-premises-failed.md)
 - [Waits that keep a record safe](waits-that-keep-a-record-safe.md)
+- [What a busy machine costs](what-a-busy-machine-costs.md)
 - [A state says what its count is of](what-a-count-means.md)
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)

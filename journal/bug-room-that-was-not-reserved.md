@@ -12,6 +12,8 @@ Without `fallocate` the file was sparse, so moving a sample to give room back to
 **Cost.** btrfs keeps no checksums of those files and does not compress them; samples have their own hashes. Without `fallocate` a worker writes its whole budget once before its first sample:
 110 s for 225 GB at 2 GB/s. After 30 s of that, `status` says that its disk does not answer.
 
-**What is left.** btrfs heeds the mark only for an empty file, so empty a folder that 0.1.0 filled. A snapshot makes it copy each block once more, and ZFS always does. No program can reserve room there.
+**What is left.** btrfs heeds the mark only for an empty file, so empty a folder that 0.1.0 filled. A snapshot makes it copy each block once more, and ZFS always does. No program can reserve room there:
+a snapshot holds every block of the worker's files, those of any reserve too, and each later one holds what was written since. So for any reserve, enough snapshots use it up.
+In `test_a_worker_keeps_its_room_after_a_snapshot`, which is expected to fail, two epochs took 8.9 MB beyond a budget of 10.
 
 **Tests.** `test_file_systems.py`: `test_a_worker_keeps_to_its_budget_where_writes_are_copied`, `test_a_worker_takes_its_room_where_none_can_be_set_aside`.

@@ -290,7 +290,7 @@ and 0.1 MB under `peers`. The 2,637 slices that were also compared with `reshuff
 
 Left as they are:
 
-- **The rig's alarm.** A machine kept its file from a launch of two, got another name in a launch of three, and was 1.7% over that name's budget until it shrank the file, 0.14 s later. The judge goes by names, and was not changed.
+- **The rig's alarm.** A machine kept its file from a launch of two, got another name in a launch of three, and was 1.7% over that name's budget until it shrank the file, 0.14 s later. The judge goes by names, and was not changed. The promise goes by the slice that the machine had, and a `--disk` is the same under any name: `test_a_machine_that_gets_another_name_keeps_to_its_disk`.
 - **A 61st job of the rig was never judged in full.** Its trainers stopped early in every epoch of one step, so the checkpoint that the rig waited for never came. The job ran on for over 300 epochs, and its 5,259 reads had the right hashes.
 - **Under `peers` with no spare, a sample of several stripes is now and then counted as damaged,** with no fault, and fetched again: 2 times in 334 epochs, and never in 314 at a spare of 1. Each time its owner
   had given it up between two stripes. So its room was probably written over as a stripe was read, which only the receiver's hash can show.

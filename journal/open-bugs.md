@@ -34,5 +34,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
 | `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
 | `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
+| `test_a_worker_keeps_its_room_after_a_snapshot` | A snapshot [holds any reserve too](bug-room-that-was-not-reserved.md). |
+| `test_senders_send_no_sample_of_an_owner_that_only_stands_still` | It [looks like one that is slow or dead](what-a-busy-machine-costs.md). |
+| `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
+| `test_plan_holds_under_the_grid_on_small_disks_in_rounds` | [Their disks are not followed](bug-plan-overstated-small-disks.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |

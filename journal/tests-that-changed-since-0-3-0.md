@@ -56,15 +56,19 @@ The first is as strict. The second was looser, and now also checks that no other
 
 ## Since 62a43490
 
-A second reader got through only some of these. Nobody but their authors has read T5's test, the simulation's judges of eviction and forgetting, or the tests that replaced thirteen of additions.
+A developer who had written none of these read them.
 
-| looser | how |
-|---|---|
-| `test_a_sender_falls_silent_and_says_what_it_waits_for` | Three requests for each range, in place of 200 in all. None may follow afterwards. |
-| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core, which is usual under load. |
-| `a_release_writes_neither_old_events_nor_unchanged_members` | Its figures lack the members' digest. A real release writes about 35 bytes more, which is over its limit. |
-| the simulation's judge of quorums | It accepts the new late quorum under etcd. |
-| the tests of the index's allowance | Their keys are in capitals, which are not packed. |
-| `test_new_job_writes_nothing_beside…` | It allows `manifest.reached-*`. |
+| test | how it changed | verdict |
+|---|---|---|
+| `test_a_sender_falls_silent_and_says_what_it_waits_for` | Three requests for each range, in place of 200 in all. | As strict as its promise, which is silence after the refusal. It now asks for that, and retries would make eleven. |
+| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core. | **Looser, and left so.** Under load the excuse is usual, and has no cap. It is for [a cost that stays](what-a-busy-machine-costs.md), which has its own expected failure. Four runs at a load of about 100 fetched nothing, and cost 0.35. |
+| `a_release_writes_neither_old_events_nor_unchanged_members` | Its figures lack the members' digest. A real release writes about 35 bytes more, which is over its limit. | Not part of this reading. |
+| the tests of the index's allowance | Their keys are in capitals, which are not packed. | As strict: capitals weigh what the old keys did. Packed keys now have such a test too. |
+| `test_new_job_writes_nothing_beside…` | It allowed any `manifest.reached-*`. | Was looser. It allows one new one, and every earlier file must keep its bytes. |
+| the peers' cap, and `under_a_low_cap_nobody_gives_up_on_a_healthy_owner` | 400 kbit/s again, with the taker at twice the owner's cap. | As strict. An owner that ignored its cap would go at twice that, and no job has a capped owner with an uncapped taker. |
+| the simulation's judge of quorums | It accepts the new late quorum under etcd. | It states the code's rule and no wider one. `under_etcd_wiped_workers_may_go_on_without_one_of_four` has it in the model. |
+| its judge of eviction | True bytes of the next epoch, with validation, in place of a mean. | Stricter. |
+| its judge of forgetting | Converted records are judged too. | Stricter. As before, any harm to a worker's disk excuses all that it forgets later. |
+| `test_added_copies.py` | Replaced thirteen tests. | Was looser. Three cases had gone: an inherited `--train-on` with dropped bytes, the samples after `--train-on '*'`, and a copy with a corrected shard and a grown one of an earlier addition. So had a refusal's exit status. All are back, and pass. |
 
 `slice` now reads the change files, so the check of promises hides those before it asks for slices from before any change.
