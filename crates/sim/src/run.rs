@@ -133,8 +133,9 @@ fn check_the_accounts(world: &World) -> Verdict {
         );
     }
     let sent = &world.judge.peers.bytes_by_release;
+    let ended = recorded.len() - usize::from(world.judge.link.open.is_some());
     ensure!(
-        recorded == *sent || never_rests,
+        recorded[..ended] == *sent || never_rests,
         "accounts: workers sent each other {sent:?} bytes, and the record has {recorded:?}"
     );
     Ok(())

@@ -33,7 +33,7 @@ pub struct LinkWatch {
     has_peers: bool,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole.
-    open: Option<Release>,
+    pub open: Option<Release>,
     /// Since the last period ended.
     link_bytes: u64,
     /// In all, up to each release.
