@@ -423,6 +423,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that came late deleted its named job](bug-a-late-machine-deleted-its-job.md)
 - [A signal just after the head's cut a checkpoint short](bug-a-late-signal-cut-a-checkpoint-short.md)
 - [A later record overruled confirmed changes](bug-a-later-record-overruled-confirmed-changes.md)
+- [A lease opened a slice with other samples](bug-a-lease-outlived-its-history.md)
 - [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
 - [A maintenance page ended a launch, and other small finds in stores](bug-a-maintenance-page-ended-a-launch.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
@@ -439,6 +440,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A relaunch needed a sound disk with room](bug-a-relaunch-needed-a-sound-disk.md)
 - [A relay's term ended recovery for good](bug-a-relays-term-ended-recovery.md)
 - [A plain removal undid a confirmed change](bug-a-removal-undid-a-confirmed-change.md)
+- [A removed worker kept a slice that its ranks had left](bug-a-removed-worker-kept-its-slice.md)
 - [With readers, a removed worker's trainer hung](bug-a-removed-workers-trainer-hung.md)
 - [A replaced master handed out dropped samples](bug-a-replaced-master-handed-out-dropped-samples.md)
 - [A restarted master counted bytes twice](bug-a-restarted-master-counted-bytes-twice.md)
@@ -454,8 +456,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that was stuck kept its share](bug-a-stuck-sender-kept-its-share.md)
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
+- [A test measured a release's write with empty figures](bug-a-test-measured-empty-figures.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
+- [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
 - [An absent source, or a README in a mount point, stopped a pinned job](bug-an-absent-corpus-stopped-a-pinned-job.md)
@@ -478,6 +482,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Change files were passed over in three more ways](bug-change-files-were-passed-over.md)
 - [Changes were confirmed that new machines could not find](bug-changes-were-confirmed-with-no-place.md)
 - [Validation files and cached sources skipped the checks](bug-checks-that-were-skipped.md)
+- [`status` and `slice` missed the leader from a master's folder](bug-commands-missed-the-leader-from-a-folder.md)
 - [Commands went to an idle master](bug-commands-went-to-an-idle-master.md)
 - [A card's default came twice](bug-configurations-that-share-rows.md)
 - [Confirmed changes of the corpus were forgotten](bug-confirmed-changes-were-forgotten.md)
@@ -536,6 +541,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Resumes without PyTorch, and a schedule that lagged](bug-resumes-without-pytorch.md)
 - [Rounds stalled training](bug-rounds-stalled-training.md)
 - [Rounds that fitted neither the disk nor the reads](bug-rounds-that-did-not-fit.md)
+- [Senders hung up on sound relays at a takeover](bug-senders-left-relays-at-a-takeover.md)
 - [Short batches spoiled a count of samples](bug-short-batches-spoiled-a-count.md)
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
@@ -553,6 +559,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](bug-the-jax-guide-miscounted-steps.md)
 - [The job's own files became samples](bug-the-jobs-own-files-became-samples.md)
 - [The Trainer's schedule ran out](bug-the-trainers-schedule-ran-out.md)
+- [The drops of two sides made an impossible record](bug-united-drops-made-an-impossible-record.md)
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)

@@ -30,6 +30,7 @@ The first 55,000 seeds with that fault found the rest of these. After the fixes,
 
 A worker could give up a founding that it never saw committed, as a ledger does. Seed 11140044272 would then need no operator. But the worker would keep its folder's and its process's ids,
 so it would count as one that remembers if it ever came back to that run. And where each run has a committed record, only the operator knows which is wanted.
+A narrower rule [came later](bug-a-worker-kept-to-an-unfinished-founding.md).
 
 ## A mixture's manifest
 

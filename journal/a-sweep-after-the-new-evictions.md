@@ -58,12 +58,18 @@ Each is `reshuffle-sim sweep --from $((M * 1000000 + OFFSET)) --seeds N`, for th
 |---|---|---|
 | e251a767 | 178000000 | 13428007081 |
 | a3ba1a11 | 179000000 | 10179000111, 308179001642 |
+| 4c822374 | 181000000 | 13181005147, 413181000330, 500181000425 |
 
-### What is open
+### What those showed
 
-No fix has been tried for either.
+| seed | cause |
+|---|---|
+| 10179000111 | [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md). |
+| 308179001642 | [A removed worker kept a slice that its ranks had left](bug-a-removed-worker-kept-its-slice.md). |
+| 413181000330 | [The drops of two sides made an impossible record](bug-united-drops-made-an-impossible-record.md). |
+| 500181000425 | [Senders hung up on sound relays at a takeover](bug-senders-left-relays-at-a-takeover.md). |
+| 13181005147 | The judge, which said that a worker with a sound disk had forgotten a record. |
 
-- **10179000111.** One folder of two has a founding that was never committed, and the other a later run's, which was. A blank master follows the first, and turns the second worker away. `status` says so, but no backup was put back, so the simulated operator does nothing.
-- **308179001642.** A removed worker refuses its ranks' request for the rest of an epoch. Once it is added back, it asks for that whole epoch, which they no longer do.
-
-A later sweep, at 4c822374 with the offset 181000000, gave two more, neither traced: in 13181005147 a worker seems to have forgotten a record, and in 500181000425 a master's crash costs too many bytes.
+In that last seed, `--force` split a job, which was then upgraded. A worker of one side took the other side's committed record, as it must when the sides meet.
+0.2.0 ranks records by their releases, and that side had the only one. The judge ranked them by their ballots from before the upgrade, which are on no disk, and by which the worker had gone back.
+Between two hellos with converted records it now holds a sound disk to the converted order, and so fails the opposite move, which it used to allow. Within one history the two orders agree. No fork gains an excuse.

@@ -177,6 +177,17 @@ def test_a_standby_that_has_never_led_gives_no_slice_of_members_that_it_guesses(
         assert named == cluster.command("slice", "--epoch", 0, "--worker", "w0")
 
 
+def test_the_folder_of_a_standby_that_was_just_wiped_shows_the_leaders_status(up):
+    cluster = up(3, *NAMED)
+    list_masters_in_turn(cluster, flag(cluster, "m0", "--listen"), describe_second_master(cluster))
+    cluster.signal("m0", signal.SIGSTOP)
+    cluster.restart("m1")
+    wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
+    threading.Timer(0.5, cluster.signal, ("m0", signal.SIGCONT)).start()
+    status = json.loads(subprocess.check_output(["reshuffle", "status", flag(cluster, "m1", "--dir"), "--json"]))
+    assert status["epoch"] == 0
+
+
 def slice_of_a_former_leader(up, *stopped):
     """Returns what `slice` says of m0's folder, and the keys that the trainer has got."""
     cluster = up(3, *NAMED)

@@ -61,11 +61,15 @@ pub struct RunArgument {
 impl RunArgument {
     /// Asks whichever master leads.
     pub fn ask(&self, request: &ToMaster) -> Result<Status> {
+        self.await_word_of_the_leader();
+        self.try_to_ask(request)?
+    }
+
+    fn await_word_of_the_leader(&self) {
         let give_up_at = Instant::now() + HEARS_OF_THE_LEADER_WITHIN;
         while Instant::now() < give_up_at && self.may_be_a_new_standby() {
             thread::sleep(CALL_AGAIN_AFTER);
         }
-        self.try_to_ask(request)?
     }
 
     /// Whether this is a folder that leads only to a master with no workers.
@@ -134,7 +138,12 @@ impl RunArgument {
     /// The job's status: from the master if it answers, and else from the record that it left.
     pub fn status(&self) -> Result<Status> {
         let recorded = self.recorded_status()?;
-        self.try_to_ask(&ToMaster::AskStatus)?.or_else(|unanswered| {
+        let mut answer = self.try_to_ask(&ToMaster::AskStatus)?;
+        if answer.as_ref().is_ok_and(|status| status.run.is_none()) {
+            self.await_word_of_the_leader();
+            answer = self.try_to_ask(&ToMaster::AskStatus)?;
+        }
+        answer.or_else(|unanswered| {
             recorded.ok_or(anyhow!("{unanswered}, or give the folder of a job that has ended"))
         })
     }
@@ -147,6 +156,12 @@ impl RunArgument {
                 == (known.spec.as_ref().map(JobSpec::id), known.run)
                 && (other.launch, other.term, other.leads) > (known.launch, known.term, known.leads)
         };
+        if self.has_outlived(&known).unwrap_or(false)
+            && let Ok(Ok(status)) = self.try_to_ask(&ToMaster::AskStatus)
+            && is_later(&status)
+        {
+            return status;
+        }
         if known.leads || known.masters.is_empty() {
             return known;
         }

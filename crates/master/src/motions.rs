@@ -132,7 +132,7 @@ impl Master {
     }
 
     fn next_motion(&mut self, now: Time) -> Option<(Purpose, Motion)> {
-        if !self.may_decide() {
+        if !self.may_decide() || self.council.excess_of_changes().is_some() {
             return None;
         }
         let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());

@@ -466,3 +466,24 @@ fn an_unnamed_job_outlives_its_head_or_its_master_or_all_its_workers_disks_with_
     });
     assert_eq!(goes_on, [true; 3]);
 }
+
+#[test]
+fn a_worker_gives_up_a_founding_that_was_cut_short_for_a_run_that_has_got_further() {
+    for is_master_blank in [false, true] {
+        let mut job = Job::running(2, 1);
+        let (run, record) = (job.status(0).run, job.workers[1].holder.record().cloned().unwrap());
+        let payload = Decisions { release: None, ..record.payload };
+        let mut founding = JobRecord { run: RunId(99), is_committed: false, payload, ..record };
+        founding.number.term.0 += 5;
+        job.route(&[0], None);
+        job.wipe(&[1]);
+        job.workers[1].holder = JobHolder::new(founding.number, founding);
+        if is_master_blank {
+            job.wipe_master(0);
+        }
+        job.run_for(2);
+        job.route(&[0], Some(0));
+        assert!(job.releases(1), "{}", job.advice(0));
+        assert_eq!((job.status(0).run, job.workers[1].holder.record().map(|it| it.run)), (run, run));
+    }
+}

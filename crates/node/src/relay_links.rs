@@ -7,6 +7,7 @@ use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay, status
 
 use crate::{Action, LinkId, Outbox, Time, machine::ms};
 
+pub const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
 /// A relay that has not answered a hello by then is not waited for, though it still may answer.
@@ -165,6 +166,16 @@ impl<S: Default> RelayLinks<S> {
                 });
             }
         }
+    }
+
+    /// As [`Self::list`], but keeps the working links to other addresses.
+    pub fn list_in_part(&mut self, mut listed: Vec<RelayAddress>, out: &mut Outbox) {
+        for relay in self.relays.iter().filter(|relay| relay.is_confirmed()) {
+            if listed.iter().all(|it| it.address != relay.listed.address) {
+                listed.push(relay.listed.clone());
+            }
+        }
+        self.list(listed, out);
     }
 
     /// As [`Self::list`], but goes on listening for a while to those that are left out. Such a relay may only

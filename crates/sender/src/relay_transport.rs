@@ -4,10 +4,14 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_node::{LinkId, Outbox, Time, relay_links::RelayLinks, window_estimator::WindowEstimator};
+use reshuffle_node::{
+    LinkId, Outbox, Time,
+    relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
+    window_estimator::WindowEstimator,
+};
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
-    control::Order,
+    control::{LinkSettings, Order, RelayAddress},
     frame::{BlockId, Incarnation},
     message,
     relay::{Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, burst_head},
@@ -18,6 +22,9 @@ use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
 pub struct RelayTransport {
     incarnation: Incarnation,
     relays: RelayLinks<Window>,
+    /// A new master lists relays one by one, as they find it, and to hang up on the others would have all that they hold
+    /// sent twice. This is when its list counts as whole, and that list so far.
+    growing_list: Option<(Time, Option<Vec<RelayAddress>>)>,
     events: VecDeque<Event>,
     stream_bursts: u64,
 }
@@ -74,7 +81,13 @@ impl Window {
 
 impl RelayTransport {
     pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, relays: RelayLinks::default(), events: VecDeque::new(), stream_bursts: 0 }
+        Self {
+            incarnation,
+            relays: RelayLinks::default(),
+            growing_list: None,
+            events: VecDeque::new(),
+            stream_bursts: 0,
+        }
     }
 
     /// Hands back what had yet to cross a relay that is gone, so that it can go through another.
@@ -94,9 +107,17 @@ fn send_burst(link: LinkId, burst: &Burst, purpose: Purpose, out: &mut Outbox) {
 }
 
 impl Transport for RelayTransport {
+    fn welcomed(&mut self, now: Time, _: &LinkSettings) {
+        let listed = self.growing_list.take().and_then(|(_, listed)| listed);
+        self.growing_list = Some((now + RELAYS_FIND_A_MASTER_WITHIN, listed));
+    }
+
     fn obey(&mut self, order: Order, out: &mut Outbox) {
         if let Order::Relays(listed) = order {
-            self.relays.list(listed, out);
+            match &mut self.growing_list {
+                Some((_, so_far)) => self.relays.list_in_part(so_far.insert(listed).clone(), out),
+                None => self.relays.list(listed, out),
+            }
             self.return_lost_bursts();
         }
     }
@@ -137,6 +158,9 @@ impl Transport for RelayTransport {
     }
 
     fn poll(&mut self, now: Time, job: &JobSpec, out: &mut Outbox) {
+        if let Some((_, Some(listed))) = self.growing_list.take_if(|(whole_at, _)| now >= *whole_at) {
+            self.relays.list(listed, out);
+        }
         let hello = || ToRelay::hello_sender(job.id(), self.incarnation);
         self.relays.poll(now, out, hello, |_| true);
         self.return_lost_bursts();
@@ -210,7 +234,7 @@ impl Transport for RelayTransport {
 mod tests {
     use bytes::Bytes;
     use reshuffle_plan::{SchemeKind, SizeProfile};
-    use reshuffle_wire::{control::RelayAddress, message::LENGTH_BYTES, relay::Receivers};
+    use reshuffle_wire::{message::LENGTH_BYTES, relay::Receivers};
 
     use super::*;
     use reshuffle_node::Action;
@@ -231,6 +255,26 @@ mod tests {
         transport.send_stream(Time::ZERO, ChunkId(0), burst, 0, out);
         let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };
         link
+    }
+
+    #[test]
+    fn a_relay_has_time_to_find_a_new_master_before_its_bursts_are_sent_again() {
+        let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
+        let job = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1));
+        for finds_it in [true, false] {
+            let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
+            transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
+            transport.poll(Time::ZERO, &job, out);
+            confirm(transport, LinkId(1), 0);
+            send_one(transport);
+            transport.welcomed(Time::ZERO, &LinkSettings::default());
+            transport.obey(Order::Relays(vec![relay(1)]), out);
+            if finds_it {
+                transport.obey(Order::Relays(vec![relay(1), relay(0)]), out);
+            }
+            transport.poll(RELAYS_FIND_A_MASTER_WITHIN, &job, out);
+            assert_eq!(matches!(transport.next_event(), Some(Event::Returned(..))), !finds_it);
+        }
     }
 
     #[test]

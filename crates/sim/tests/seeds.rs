@@ -592,25 +592,31 @@ fn status_names_the_other_run_of_a_worker_whose_removal_was_cut_short() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_goes_on_though_one_folder_has_a_founding_that_was_cut_short() {
     assert_eq!(run(10_179_000_111).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
     assert_eq!(run(308_179_001_642).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_masters_crash_costs_no_more_than_promised() {
     assert_eq!(run(500_181_000_425).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_forgets_no_record_though_its_disk_is_sound() {
     assert_eq!(run(13_181_005_147).err(), None);
+}
+
+#[test]
+fn a_job_goes_on_though_the_two_sides_of_a_split_have_dropped_all_between_them() {
+    assert_eq!(run(413_181_000_330).err(), None);
+}
+
+#[test]
+fn a_lease_of_a_lost_history_opens_no_slice_with_other_samples() {
+    assert_eq!(run(513_440_000_873).err(), None);
 }

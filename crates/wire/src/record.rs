@@ -79,6 +79,11 @@ impl Decisions {
         }
     }
 
+    /// Whether nothing has been released or changed since the job was founded.
+    pub fn are_the_first(&self) -> bool {
+        self.release.is_none() && self.roster.version == 1
+    }
+
     #[must_use]
     pub fn releasing(self, release: Release, is_early: bool) -> Self {
         let is_ahead = |&epoch: &Epoch| self.spec.grid.is_some() && epoch > release.epoch.saturating_add(1);
@@ -117,6 +122,11 @@ impl JobKey {
     }
 }
 
+/// The holder's record, if that is a founding which may never have passed, and in which nothing is decided.
+pub fn unfinished_founding(holder: &JobHolder) -> Option<&JobRecord> {
+    holder.record().filter(|it| !it.is_committed && it.payload.are_the_first())
+}
+
 /// Says which record a holder has. Its size does not grow with the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordLabel {
@@ -127,6 +137,8 @@ pub struct RecordLabel {
     pub is_committed: bool,
     /// As [`JobSpec::changes_mark`].
     pub changes: u64,
+    /// As [`Decisions::are_the_first`].
+    pub is_founding: bool,
 }
 
 impl RecordLabel {
@@ -139,7 +151,18 @@ impl RecordLabel {
             number,
             is_committed,
             changes: payload.spec.changes_mark(),
+            is_founding: payload.are_the_first(),
         }
+    }
+
+    pub fn is_unfinished_founding(&self) -> bool {
+        self.is_founding && !self.is_committed
+    }
+
+    /// Whether this is an [`unfinished_founding`], and the other a run of the same job that has got further.
+    pub fn gives_way_to(&self, other: &Self) -> bool {
+        let is_same_job = (&self.name, self.job.id) == (&other.name, other.job.id);
+        is_same_job && self.is_unfinished_founding() && !other.is_founding
     }
 
     /// Of two copies of one run, the one with the greater rank says more.

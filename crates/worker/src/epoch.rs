@@ -422,10 +422,12 @@ impl EpochState {
         let (readable, is_filling) = (self.readable().cloned(), is_early && self.is_filling());
         let target =
             Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
-        let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable);
+        let lease = target.readable.as_ref().and_then(|release| self.lease_on(release));
+        let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable)
+            || self.leased().is_some_and(|(_, old)| Some(old) != lease);
         let is_new_release =
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
-        let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew;
+        let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew && !is_new_slice;
         // Trainers may read the validation split before they ask for any epoch.
         let has_split = !self.spec.sizes.validation_ids().is_empty();
         let divides_anew = has_split && self.target.as_ref().is_none_or(|old| old.members != target.members);
@@ -435,8 +437,7 @@ impl EpochState {
         tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
         self.has_new_release |= is_new_release && target.release.is_some();
         if is_new_slice {
-            self.slice =
-                Slice::Unplanned(target.readable.as_ref().and_then(|release| self.lease_on(release)));
+            self.slice = Slice::Unplanned(lease);
         }
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
         if target.goal.is_some() || target.release.is_some() || has_split {
@@ -671,10 +672,13 @@ impl EpochState {
         ))
     }
 
-    /// A hash of the release, so that a trainer's lease stays good when the worker restarts.
+    /// A hash of the release, so that a trainer's lease stays good when the worker restarts. A job that has forked
+    /// may make the same release with other samples, so it covers those changes too.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
         let named = (self.spec.order_id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
-        release.members.contains(&self.name).then(|| Lease(XxHash3_64::oneshot(&named).max(NO_LEASE.0 + 1)))
+        let changes = self.spec.changes_in(release.serial, release.epoch);
+        let hash = changes.fold(XxHash3_64::oneshot(&named), XxHash3_64::oneshot_with_seed);
+        release.members.contains(&self.name).then(|| Lease(hash.max(NO_LEASE.0 + 1)))
     }
 }

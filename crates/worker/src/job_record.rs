@@ -10,7 +10,7 @@ use reshuffle_wire::{
     frontier::Frontier,
     legacy::{self, OldWorkerRecord},
     patch::Patch,
-    record::{JobHolder, JobRecord},
+    record::{JobHolder, JobRecord, unfinished_founding},
 };
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +127,11 @@ impl RecordKeeper {
                 return Some(());
             }
             ToHolder::Ask(run, ballot) => {
-                FromHolder::Promised { ballot, record: self.holder.promise(run, ballot).ok()? }
+                let abandoned = unfinished_founding(&self.holder).map(|it| it.run);
+                FromHolder::Promised {
+                    ballot,
+                    record: self.holder.promise_over(abandoned, run, ballot).ok()?,
+                }
             }
             ToHolder::Propose(patch) => {
                 let proposal = self.apply(&patch)?;

@@ -20,6 +20,8 @@ pub struct KnownChanges {
     taken_in: BTreeSet<(RunId, u64)>,
     /// The job's settings with all of those changes, if they lack any.
     complete: Option<JobSpec>,
+    /// Why no job can have all of them, if that is so.
+    excess: Option<String>,
     /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
     basis: Option<(RunId, Option<JobName>, u64)>,
 }
@@ -93,6 +95,9 @@ impl Council {
         if self.changes.basis.as_ref() != Some(&basis) {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
+            let error = self.complete_settings().and_then(|all| all.grid.as_ref()?.check(&all.sizes).err());
+            self.changes.excess = error
+                .map(|error| format!("the job cannot have all the changes that its copies have: {error}"));
             self.changes.basis = Some(basis);
         }
     }
@@ -100,6 +105,11 @@ impl Council {
     /// The job's settings with every change that is known, if they lack any.
     pub fn complete_settings(&self) -> Option<&JobSpec> {
         self.changes.complete.as_ref()
+    }
+
+    /// What to tell an operator if those settings are impossible. No holder would take them, or read them back.
+    pub fn excess_of_changes(&self) -> Option<&String> {
+        self.changes.excess.as_ref()
     }
 
     fn completing(&self, own: &JobSpec) -> JobSpec {

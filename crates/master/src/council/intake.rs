@@ -109,7 +109,8 @@ impl Council {
         if self.is_outranked_by_name(label) {
             return Some(of_another_job("it has no --job".into()));
         }
-        if self.admits_run(label) || self.is_outvoted(now, name, label) {
+        let gives_way = self.records.latest_label().is_some_and(|ours| label.gives_way_to(ours));
+        if gives_way || self.admits_run(label) || self.is_outvoted(now, name, label) {
             return None;
         }
         let ours = self.latest()?;
@@ -151,7 +152,9 @@ impl Council {
         let others = &mut self.intake.of_other_runs;
         others.retain(|_, (_, at)| now < *at + CALLS_AGAIN_WITHIN);
         others.insert(name.into(), (run, now));
-        let with_ours = self.remotes.values().filter(|it| !it.is_ledger() && it.has_record_of(ours)).count();
+        let held =
+            self.remotes.values().filter(|it| !it.is_ledger()).filter_map(|it| it.summary.record.as_ref());
+        let with_ours = held.filter(|it| it.run == ours && !it.gives_way_to(theirs)).count();
         let is_outvoted = others.values().filter(|(other, _)| *other == run).count() > with_ours;
         if is_outvoted {
             self.intake.favoured_run = Some(run);
@@ -390,9 +393,9 @@ impl Council {
         self.intake.takes_hearsay |= self.intake.doubt.is_some();
     }
 
-    /// What to tell an operator while an unsealed record holds everything up.
+    /// What to tell an operator while an unsealed record, or changes that do not fit, hold everything up.
     pub fn doubt(&self) -> Option<&String> {
-        self.intake.doubt.as_ref().map(|doubt| &doubt.line)
+        self.intake.doubt.as_ref().map(|doubt| &doubt.line).or(self.excess_of_changes())
     }
 
     /// Makes a record of another master's the latest.

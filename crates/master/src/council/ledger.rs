@@ -7,7 +7,7 @@ use reshuffle_node::{Time, machine::ms};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{BallotNumber, RunId},
-    record::{JobHolder, JobRecord},
+    record::{JobHolder, JobRecord, unfinished_founding},
 };
 
 use super::HolderId;
@@ -81,10 +81,8 @@ impl OwnLedger {
         &self.durable
     }
 
-    /// Its record, if that is a founding which may never have passed, and in which nothing is decided.
     pub fn unfinished_founding(&self) -> Option<&JobRecord> {
-        self.record()
-            .filter(|it| !it.is_committed && it.payload.release.is_none() && it.payload.roster.version == 1)
+        unfinished_founding(&self.holder)
     }
 
     pub fn promise(&mut self, asker: HolderId, run: RunId, ballot: BallotNumber) -> Result<(), Refused> {

@@ -165,7 +165,14 @@ impl Council {
     /// Whether a worker may be told the current record. A process that is not listed there may have forgotten a later one.
     pub fn may_tell(&self, link: LinkId) -> bool {
         let is_listed = |remote: &Remote| self.current().is_some_and(|record| remote.is_listed_in(record));
-        let remote = self.remotes.get(&link).filter(|it| it.is_examined);
+        // It would not save a record that ranks below the one which it has of another run.
+        let is_in_the_way = |held: &RecordLabel| {
+            self.current().is_some_and(|ours| held.run != ours.run && held.number > ours.number)
+        };
+        let remote = self
+            .remotes
+            .get(&link)
+            .filter(|it| it.is_examined && !it.summary.record.as_ref().is_some_and(is_in_the_way));
         remote.is_some_and(|it| is_listed(it) || self.is_confirmed_since(it.came_at))
             && !self.is_about_to_change_the_settings()
     }

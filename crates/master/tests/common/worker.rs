@@ -10,7 +10,7 @@ use reshuffle_wire::{
     control::{GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
     frame::Incarnation,
     patch::Patch,
-    record::{Decisions, HolderSummary, JobHolder, JobName, seat_of},
+    record::{Decisions, HolderSummary, JobHolder, JobName, seat_of, unfinished_founding},
 };
 
 #[derive(Clone, Default)]
@@ -51,7 +51,8 @@ pub fn obey(holder: &mut JobHolder, order: &Order) -> Result<Option<FromHolder>,
             Some(FromHolder::Record(Arc::new(Patch::between(None, holder.record().ok_or(Refused)?))))
         }
         &Order::Ballot(ToHolder::Ask(run, ballot)) => {
-            Some(FromHolder::Promised { ballot, record: holder.promise(run, ballot)? })
+            let abandoned = unfinished_founding(holder).map(|it| it.run);
+            Some(FromHolder::Promised { ballot, record: holder.promise_over(abandoned, run, ballot)? })
         }
         Order::Ballot(ToHolder::Propose(patch)) => {
             holder.accept(patch.apply(holder.record()).ok_or(Refused)?)?;

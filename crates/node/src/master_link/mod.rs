@@ -158,7 +158,8 @@ impl MasterLink {
         if let RoleInfo::Worker(info) = &mut role {
             (info.masters, info.dialled) = (self.addresses.clone(), address as u32);
             if let Some(label) = &info.holder.record {
-                (self.job, self.run) = (Some(label.job.id), Some((label.run, label.number.launch)));
+                self.job = Some(label.job.id);
+                self.run = (!label.is_unfinished_founding()).then_some((label.run, label.number.launch));
                 self.name = self.name.take().or_else(|| label.name.clone());
             }
         }

@@ -137,6 +137,14 @@ impl JobSpec {
         spec
     }
 
+    /// Bytes that stand for each change which the slices of the release with this serial and epoch have.
+    pub fn changes_in(&self, serial: u64, epoch: Epoch) -> impl Iterator<Item = &[u8]> {
+        let added =
+            self.grid.iter().flat_map(GridSpec::added).filter(move |(it, _)| it.added_at <= Some(epoch));
+        let dropped = self.removals().iter().filter(move |it| it.after_serial < serial);
+        added.map(|(_, it)| &it.digest[..]).chain(dropped.map(|it| it.samples.code()))
+    }
+
     /// How many samples have been added or dropped since the job began.
     pub fn changed_samples(&self) -> u64 {
         let Some(grid) = &self.grid else { return 0 };
@@ -274,6 +282,10 @@ impl JobSpec {
             return Err(GridError::Sources);
         }
         grid.check(&spec.sizes)?;
+        // Two sides of a split job may have dropped all between them, but no operator means to.
+        if grid.dropped_count() == spec.sizes.samples() && grid.removals != self.removals() {
+            return Err(GridError::AllDropped);
+        }
         Ok(spec)
     }
 }

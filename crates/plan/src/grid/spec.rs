@@ -128,7 +128,7 @@ impl GridSpec {
             && total(&|it| it.samples) == sizes.samples();
         require(is_sound, GridError::Sources)?;
         let are_ours = self.removals.iter().all(|it| it.samples.last() < Some(&SampleId(sizes.samples())));
-        require(are_ours && self.dropped_count() < sizes.samples(), GridError::AllDropped)?;
+        require(are_ours && self.dropped_count() <= sizes.samples(), GridError::AllDropped)?;
         self.check_dropped_bytes(SampleSet::MAX_CODE_BYTES)?;
         let least = total(&|it| it.weight.times(it.samples).max(it.samples)).div_ceil(Self::MAX_STEPS);
         require(readers >= least, GridError::TooFewReaders { least })?;

@@ -54,6 +54,8 @@ pub struct Forgetting {
     losses: Vec<(Host, Loss)>,
     /// The number that each converted record had before. Only those can be compared with other ballots'.
     originals: BTreeMap<BallotNumber, BallotNumber>,
+    /// The last such record that each folder has shown.
+    last_converted: BTreeMap<u64, BallotNumber>,
 }
 
 impl Forgetting {
@@ -126,6 +128,7 @@ impl Forgetting {
                 let RoleInfo::Worker(info) = &**role else { return Ok(()) };
                 self.folders.insert(worker, info.folder_secret);
                 let shown = self.shown_by(&info.holder);
+                self.cross_a_fork(worker, info.folder_secret, &info.holder)?;
                 return last.map_or(Ok(()), |last| self.greets(worker, [last, info.folder_secret], shown));
             }
             (ToMaster::Vote(FromHolder::Promised { ballot, .. }), Some(folder)) => {
@@ -135,6 +138,18 @@ impl Forgetting {
                 self.vouched.entry(folder).or_default().1 = Some(*ballot);
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// The two sides of a fork may rank the other way round once they are converted. A worker must go by that order.
+    fn cross_a_fork(&mut self, worker: Host, folder: u64, holder: &HolderSummary) -> Verdict {
+        let converted = holder.record.as_ref().and_then(|it| self.originals.get_key_value(&it.number));
+        if let Some((&now, &original)) = converted.filter(|_| !self.tampered_with.contains(&worker))
+            && let Some(before) = self.last_converted.insert(folder, now)
+        {
+            ensure!(before <= now, "promise 4: {worker} has gone back from {before:?} to {now:?}");
+            self.vouched.entry(folder).and_modify(|it| it.1 = it.1.min(Some(original)));
         }
         Ok(())
     }

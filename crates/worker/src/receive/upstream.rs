@@ -12,7 +12,12 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_node::{LinkId, Outbox, Time, fruitless::Fruitless, machine::ms, relay_links::RelayLinks};
+use reshuffle_node::{
+    LinkId, Outbox, Time,
+    fruitless::Fruitless,
+    machine::ms,
+    relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
+};
 use reshuffle_wire::{
     access::Role,
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
@@ -31,7 +36,6 @@ use super::{
 use crate::cache::SampleCache;
 
 const SAY_BUSY_EVERY: Duration = ms(200);
-const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
 
 /// All requests share one series of numbers.
 pub type RequestId = u64;

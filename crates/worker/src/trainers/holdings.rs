@@ -73,6 +73,11 @@ impl Holdings {
         }
     }
 
+    /// Whether each of so many ranks has last asked for something other than the slice that trainers have.
+    pub fn have_all_moved_on(&self, ranks: u16, state: &EpochState) -> bool {
+        (0..ranks).all(|index| self.asks.get(&(ranks, index)).is_some_and(|ask| !ask.is_met(state)))
+    }
+
     /// Returns whether the ranks that ask must wait for another, which may still read an earlier slice than the last.
     pub fn tell(
         &mut self,

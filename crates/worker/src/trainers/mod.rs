@@ -469,7 +469,14 @@ impl TrainerSessions {
         self.awaits_a_rank = self.holdings.tell(now, &asking, &*self.files.has_had_a_slice, state);
         self.settle_asks(now, state);
         self.note_readers(now, state);
-        if self.barrier.all_have_asked() {
+        // The barrier keeps no ask that is refused, but its rank has left the slice all the same.
+        let have_left = |ranks: u16| {
+            self.barrier.holders.iter().all(|it| *it == ranks)
+                && self.holdings.have_all_moved_on(ranks, state)
+        };
+        if self.barrier.all_have_asked()
+            || self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of))
+        {
             self.to_pin = 0..0;
             state.let_go_of_the_slice();
             // What they have asked for may have been released already.

@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 
 use reshuffle_master::Saved;
-use reshuffle_wire::{control::Release, status::JobEvent};
+use reshuffle_wire::{
+    control::Release,
+    status::{EpochFigures, JobEvent},
+};
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
@@ -17,6 +20,7 @@ const RELEASED_MEMBERS: &str = "released-members";
 /// A random number that every save replaces, and that the next is conditional on.
 pub const LAST_SAVE: &str = "last-save";
 const EVENTS: &str = "events/";
+/// Each leaves out the figures that are zero.
 const EPOCHS: &str = "epochs/";
 
 /// The fields that have keys of their own, and where they lie in the whole. An inner one comes before its outer one.
@@ -42,9 +46,13 @@ pub type Parts = BTreeMap<String, Vec<u8>>;
 
 pub fn split(saved: &Saved) -> Parts {
     let mut rest = saved.clone();
-    let epochs = std::mem::take(&mut rest.logbook.epochs).into_iter();
-    let mut parts: Parts =
-        epochs.map(|figures| (format!("{EPOCHS}{:020}", figures.serial), json(&figures))).collect();
+    let epochs = std::mem::take(&mut rest.logbook.epochs);
+    let (mut parts, zeros) = (Parts::new(), fields_of(&EpochFigures::default()));
+    for figures in epochs {
+        let mut fields = fields_of(&figures);
+        fields.retain(|name, value| zeros.get(name) != Some(value));
+        parts.insert(format!("{EPOCHS}{:020}", figures.serial), json(&fields));
+    }
     for events in std::mem::take(&mut rest.logbook.events).chunk_by(|one, next| one.serial == next.serial) {
         parts.insert(format!("{EVENTS}{:020}", events[0].serial), json(&events));
     }
@@ -78,12 +86,22 @@ pub fn join(parts: &Parts) -> Result<Option<Saved>, RecordError> {
         saved => saved?,
     };
     saved.logbook.events = series::<Vec<JobEvent>>(parts, EVENTS).flatten().collect();
-    saved.logbook.epochs = series(parts, EPOCHS).collect();
+    let with_zeros = |fields: Map<_, _>| {
+        serde_json::from_value(fields_of(&EpochFigures::default()).into_iter().chain(fields).collect()).ok()
+    };
+    saved.logbook.epochs = series(parts, EPOCHS).filter_map(with_zeros).collect();
     // A long save that was cut short may have left figures that are ahead of the record.
     if let Some(record) = saved.holder.record() {
         saved.logbook.epochs.retain(|figures| figures.serial <= record.payload.serial());
     }
     Ok(Some(saved))
+}
+
+fn fields_of(figures: &EpochFigures) -> Map<String, Value> {
+    let Ok(Value::Object(fields)) = serde_json::to_value(figures) else {
+        unreachable!("it is a plain struct")
+    };
+    fields
 }
 
 /// The release as 0.1.0 and 0.2.0 kept it, the latter with a checksum of its own. Absent if it is damaged.
@@ -132,7 +150,7 @@ pub fn changes<'a>(old: &'a Parts, new: &'a Parts) -> Vec<(&'a str, Option<&'a [
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::status::{EpochFigures, EventKind};
+    use reshuffle_wire::status::EventKind;
 
     use super::*;
 
@@ -145,9 +163,26 @@ mod tests {
         };
         saved.logbook.events =
             ((2 * serial).saturating_sub(199)..2 * serial).map(|it| event(it + 1)).collect();
-        saved.logbook.epochs =
-            (1..=serial).map(|serial| EpochFigures { serial, ..Default::default() }).collect();
+        saved.logbook.epochs = (1..=serial).map(figures_of).collect();
         saved
+    }
+
+    fn figures_of(serial: u64) -> EpochFigures {
+        EpochFigures {
+            serial,
+            epoch: serial + 7,
+            workers: 1000,
+            members_digest: Some(u64::MAX),
+            link_bytes: 412_345_678_901,
+            payload_bytes: 401_234_567_890,
+            control_bytes: 12_345_678,
+            uncoded_bytes: 998_765_432_109,
+            period_s: 612.345_678_901_234_5,
+            wait_s: 0.012_345_678,
+            barrier_wait_s: 1.234_567_890_123_456,
+            released_unix_s: 1_799_497_123.456_789,
+            ..EpochFigures::default()
+        }
     }
 
     #[test]
