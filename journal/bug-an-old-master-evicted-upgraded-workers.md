@@ -13,3 +13,8 @@ We feared that such workers would make the majority with which an old master evi
 All nine jobs kept their members, and had the same slices after the upgrade. Without the fix, 0.2.0 and 0.3.0 evicted the worker; 0.1.0 was not run so.
 
 **Cost.** The old master logs two lines a second for each such worker. A worker that is down for `--evict-after` is evicted, as at any time.
+
+## With a new name
+
+A tester of the record gave the upgraded worker a `--job`, as the guide says. The unnamed master of 0.3.0 turned that hello away, and evicted it. The hello now has only the name in the worker's folder.
+A wiped worker still gives its own, since it cannot tell whose master that is. The test is `a_master_of_0_3_0_hears_only_the_name_that_the_workers_folder_has`.

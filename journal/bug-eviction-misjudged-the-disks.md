@@ -19,3 +19,10 @@ Found by a tester of the masters. Cases: `an_eviction_makes_slices_outgrow_the_d
 | the same | Under `up`, each worker counted the disk's free room as its own, and the job stuck after the eviction. | Workers report their file system and their file's length. Its room counts once. | `workers_on_one_file_system_count_its_free_room_once` |
 
 A file system is known by the machine's boot id and the device. So one that several machines mount still counts for each. Each report is about 40 bytes longer.
+
+## A new disk was not counted
+
+A tester of the record cut the power under etcd. One worker stayed down, and another came back wiped, on a disk too small for a larger slice. The first was evicted, and the job stuck.
+A blank worker looks at its disk only after its welcome, and the master took no figure for room enough. A report now says whether the figure is still to come, and an eviction waits for it, unless that worker has a problem.
+
+**Test.** `an_eviction_waits_until_every_worker_has_looked_at_its_disk`. **Cost.** An eviction also waits while another member is disconnected, until that is back or overdue too.

@@ -232,3 +232,17 @@ fn workers_on_one_file_system_count_its_free_room_once() {
         assert_eq!(job.members(0).len(), members, "{free_bytes} bytes are free");
     }
 }
+
+#[test]
+fn an_eviction_waits_until_every_worker_has_looked_at_its_disk() {
+    for (capacity, members) in [(0, 4), (1000, 3)] {
+        let mut job = Job::running(4, 1);
+        job.workers[0].disk.is_capacity_to_come = true;
+        job.route(&[3], None);
+        job.run_for(EVICT_AFTER_S + 1);
+        let disk = &mut job.workers[0].disk;
+        (disk.is_capacity_to_come, disk.disk_capacity_bytes) = (false, Some(capacity));
+        job.run_for(1);
+        assert_eq!(job.members(0).len(), members);
+    }
+}

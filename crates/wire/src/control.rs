@@ -254,6 +254,9 @@ pub struct WorkerReport {
     pub disk_used_bytes: u64,
     /// The length of its data file plus what its file system has free, once it has looked, if that keeps count.
     pub disk_capacity_bytes: Option<u64>,
+    /// That is absent only because it has yet to look, or its cache is lent to a task.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_capacity_to_come: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_file: Option<DataFile>,
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.

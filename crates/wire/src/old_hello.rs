@@ -23,7 +23,12 @@ pub fn encode(version: u8, hello: &ToMaster) -> Option<Bytes> {
     let mut body = vec![HEADER_MARK, version];
     match version {
         OF_0_3_0 => {
-            rmp_serde::encode::write_named(&mut body, hello).ok()?;
+            // The worker may have got its `--job` with the upgrade, and that master would turn it away for it.
+            let mut hello = hello.clone();
+            if let (ToMaster::Hello { job, .. }, Some(held)) = (&mut hello, &info.holder.record) {
+                job.clone_from(&held.name);
+            }
+            rmp_serde::encode::write_named(&mut body, &hello).ok()?;
             body.extend(checksum(&body));
         }
         OF_0_1_0 | OF_0_2_0 => {
@@ -58,4 +63,30 @@ struct Voter {
 struct Ballot {
     term: u64,
     master: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+
+    use super::*;
+    use crate::{
+        control::{RunId, WorkerInfo},
+        message::LENGTH_BYTES,
+        record::{Decisions, JobRecord, RecordLabel},
+    };
+
+    #[test]
+    fn a_master_of_0_3_0_hears_only_the_name_that_the_workers_folder_has() {
+        for held in [None, "new".parse().ok()] {
+            let spec = JobSpec::of_sizes(SchemeKind::Ring, 0.5, SizeProfile::of(4, |_| 1));
+            let decided = Decisions::first(held.clone(), spec, Membership::numbered(1).unwrap());
+            let mut info = WorkerInfo::default();
+            info.holder.record = Some(RecordLabel::of(&JobRecord::origin(RunId(1), decided)));
+            let (job, name, role) = ("new".parse().ok(), "w0".into(), RoleInfo::Worker(info).into());
+            let hello = ToMaster::Hello { job, term_seen: Term(0), name, incarnation: Incarnation(1), role };
+            let sent = rmp_serde::from_slice(&encode(OF_0_3_0, &hello).unwrap()[LENGTH_BYTES + 2..]).unwrap();
+            assert!(matches!(sent, ToMaster::Hello { job, .. } if job == held));
+        }
+    }
 }

@@ -124,8 +124,11 @@ impl Director {
         let overdue =
             self.members().filter(|(name, slot)| self.eviction.is_due(now, slot) && !is_exempt(name));
         let overdue: Vec<_> = overdue.map(|(name, _)| name.clone()).collect();
-        // Nothing is known of a member's disk until it has come. If it never does, it will be overdue too.
-        let is_known = |slot: &WorkerSlot| slot.incarnation.is_some() || self.eviction.is_due(now, slot);
+        // Nothing is known of a member's disk until it has come and looked. If it never comes, it will be overdue too.
+        let is_known = |slot: &WorkerSlot| {
+            slot.report.as_ref().is_some_and(|it| !it.is_capacity_to_come || it.problem.is_some())
+                || self.eviction.is_due(now, slot)
+        };
         match self.lack_of_members(&overdue).or_else(|| self.lack_of_disk(&overdue)) {
             Some(lack) => Err(format!(
                 "cannot evict {}: {lack}; or, to go on regardless, run {}",

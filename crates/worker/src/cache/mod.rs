@@ -516,6 +516,10 @@ impl SampleCache {
         self.reservation.disk_capacity_bytes
     }
 
+    pub fn has_checked_room(&self) -> bool {
+        self.reservation.has_checked_room
+    }
+
     pub fn data_file(&self) -> Option<reshuffle_wire::control::DataFile> {
         self.reservation.data_file
     }

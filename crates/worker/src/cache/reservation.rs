@@ -60,6 +60,7 @@ pub struct Reservation {
     /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
     pub data_file: Option<DataFile>,
+    pub has_checked_room: bool,
     repacking: Repacking,
     /// As foreseen when the plan began.
     may_need_a_repack: bool,
@@ -103,6 +104,7 @@ impl Reservation {
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
             data_file: None,
+            has_checked_room: false,
             repacking: Repacking::Over,
             may_need_a_repack: false,
             yields_room: false,
@@ -207,6 +209,7 @@ impl Reservation {
         let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
         self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
         self.data_file = grown.file_system.map(|file_system| DataFile { file_system, bytes: capacity });
+        self.has_checked_room = true;
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
             if self.ceiling_bytes.is_none() {
