@@ -405,6 +405,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
+- [A checkpoint named no epoch](bug-a-checkpoint-named-no-epoch.md)
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
@@ -426,6 +427,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A lease opened a slice with other samples](bug-a-lease-outlived-its-history.md)
 - [A login program's output was quoted, and a change file was read whole](bug-a-login-program-was-quoted.md)
 - [A maintenance page ended a launch, and other small finds in stores](bug-a-maintenance-page-ended-a-launch.md)
+- [A manifest that was set aside forgot its drops](bug-a-manifest-that-was-set-aside-forgot-its-drops.md)
 - [A master with `--manifest` and no `--corpus` kept no change files](bug-a-master-dropped-its-manifest-flag.md)
 - [A master's flags changed the order in mid-epoch](bug-a-master-with-fewer-flags-changed-the-order.md)
 - [A master waited for ever for a store at a mistyped address](bug-a-mistyped-store-was-waited-for.md)
@@ -457,6 +459,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
 - [A test measured a release's write with empty figures](bug-a-test-measured-empty-figures.md)
+- [A trainer that rejoined hung the job](bug-a-trainer-that-rejoined-hung-the-job.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)

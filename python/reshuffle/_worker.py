@@ -4,6 +4,7 @@ import operator
 import os
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from reshuffle import _native
@@ -11,12 +12,14 @@ from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, s
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
-from reshuffle.errors import StateMismatch
+from reshuffle.errors import Refused, StateMismatch, Timeout
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
 MAX_POSITION = 2**32 - 1
 MAX_LOCAL_RANKS = 2**16 - 1
+# A worker that has missed an epoch may be about to hear of a later release, or of a new launch.
+MISSED_EPOCH_GRACE_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -80,7 +83,8 @@ class Worker:
     ) -> Slice:
         """Returns this machine's slice once every member has asked for the epoch and holds its own.
 
-        Asking again for the current epoch returns at once.
+        Asking again for the current epoch returns at once. If it was released without this machine, and you
+        name no `members`, that raises `Refused` after 5 s.
 
         Args:
             timeout: Seconds after which to raise `Timeout`, which names whom the epoch waits for.
@@ -115,6 +119,12 @@ class Worker:
 
         def observe(held_samples: int, slice_samples: int, waiting_for: str) -> None:
             now = Progress(epoch, time.monotonic() - started, held_samples, slice_samples, waiting_for)
+            if (
+                names is None
+                and now.waited_s > MISSED_EPOCH_GRACE_S
+                and "was released without" in waiting_for
+            ):
+                self._refuse_if_missed(epoch)
             if progress:
                 display.show(now)
             if self._explains_stalls:
@@ -124,11 +134,13 @@ class Worker:
 
         names = None if members is None else list(members)
         early_from = first_position if early_start else None
-        stages, saved_in = split(checkpoint)
-        if (last := self._resumed) and last[0] != epoch and any(checkpoint is it for it in last[1:]):
+        stages, saved_in, own_epoch = split(checkpoint)
+        if (last := self._resumed) and any(checkpoint is it for it in last[1:]):
+            own_epoch = str(last[0])
+        if own_epoch not in (None, str(epoch)):
             raise StateMismatch(
-                f"this checkpoint has just resumed epoch {last[0]}, so in epoch {epoch} it would leave out "
-                f"samples that were never trained on; pass it only for epoch {last[0]}"
+                f"this checkpoint is of epoch {own_epoch}, so in epoch {epoch} it would leave out "
+                f"samples that were never trained on; pass it only for epoch {own_epoch}"
             )
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
@@ -139,7 +151,7 @@ class Worker:
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        part = Slice(self.socket, native, saved_in)
+        part = Slice(self.socket, native, checkpoint and checkpoint.partition("@")[2])
         self._resumed = (epoch, checkpoint, part.checkpoint) if saved_in and part.checkpoint else None
         return part
 
@@ -176,6 +188,15 @@ class Worker:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _refuse_if_missed(self, epoch: int) -> None:
+        """Such a request is never passed on, and the others would wait for this trainer for ever."""
+        with suppress(Timeout):
+            if (job := self.job(0)) and job.epoch == epoch and not job.has_slice:
+                raise Refused(
+                    f"epoch {epoch} was released without this machine, so the others train on all of it; ask "
+                    f"for epoch {epoch + 1}, or to redo this one give members= on every member"
+                )
 
     def _native_worker(self) -> _native.Worker:
         if self._closed:
