@@ -602,6 +602,11 @@ fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
 }
 
 #[test]
+fn a_removed_worker_keeps_the_slice_whose_epoch_its_ranks_ask_for_again() {
+    assert_eq!(run(13_440_004_745).err(), None);
+}
+
+#[test]
 fn a_masters_crash_costs_no_more_than_promised() {
     assert_eq!(run(500_181_000_425).err(), None);
 }

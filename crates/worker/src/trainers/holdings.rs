@@ -75,7 +75,8 @@ impl Holdings {
 
     /// Whether each of so many ranks has last asked for something other than the slice that trainers have.
     pub fn have_all_moved_on(&self, ranks: u16, state: &EpochState) -> bool {
-        (0..ranks).all(|index| self.asks.get(&(ranks, index)).is_some_and(|ask| !ask.is_met(state)))
+        let is_for_another = |ask: &Ask| state.leased().is_some_and(|(held, _)| !ask.is_met_by(held, state));
+        (0..ranks).all(|index| self.asks.get(&(ranks, index)).is_some_and(is_for_another))
     }
 
     /// Returns whether the ranks that ask must wait for another, which may still read an earlier slice than the last.
