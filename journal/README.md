@@ -400,15 +400,28 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
+- [`--replace` stopped a launch over a mistyped `--manifest` URL](bug-replace-with-a-mistyped-url.md)
+- [A `chmod` kept a lost manifest from being made again](bug-one-time-of-a-file-misled.md)
+- [A head that began alone gave out an address on the wrong network](bug-the-head-guessed-its-network.md)
+- [A job that moved through a pool of machines was refused](bug-a-pool-of-machines-made-a-tie.md)
+- [A launch gave up just before the leftover that it waited for](bug-a-launch-gave-up-just-before-a-leftover.md)
+- [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
+- [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
+- [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
+- [A sender that staged again was taken for lost](bug-a-staging-sender-ended-its-launch.md)
 - [A sweep after the new evictions](a-sweep-after-the-new-evictions.md)
 - [The second restore of one backup of `up` lost a drop](bug-a-backup-restored-twice.md)
 - [A bad sector kept a master down](bug-a-bad-sector-kept-a-master-down.md)
 - [A checkpoint named no epoch](bug-a-checkpoint-named-no-epoch.md)
 - [A copy of `up`'s folder was known only by its name in etcd](bug-a-copy-was-known-by-its-name-in-etcd.md)
+- [Torchrun ignored SIGTERM while its store was frozen](bug-a-frozen-store-held-up-the-end.md)
+- [A cut belonged to a sample, and not to its item](bug-a-cut-belonged-to-a-sample.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](bug-a-cut-off-launch-overwrote-checkpoints.md)
 - [A damaged manifest stopped a job whose corpus had grown](bug-a-damaged-manifest-and-a-grown-corpus.md)
+- [A deleted shard left new files, and other finds in pinned corpora](bug-a-deleted-shard-left-new-files.md)
 - [A failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md)
 - [After a full disk, the data file grew a few bytes at a time](bug-a-file-grew-by-bytes.md)
 - [Another user slipped a change file in](bug-a-file-planted-after-its-check.md)
@@ -507,6 +520,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Figures used up a master's room](bug-figures-filled-the-masters-disk.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
+- [With readers, no one length fits every epoch](bug-length-before-the-first-epoch.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
 - [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
@@ -566,6 +580,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
+- [Three leads in streams and layouts](bug-three-leads-in-streams-and-layouts.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)

@@ -116,6 +116,72 @@ def test_a_named_copy_changes_its_original_only_once_it_is_told_to(tmp_path, pin
         assert GONE not in keys_in(job, 1)
 
 
+def test_a_copy_takes_its_originals_later_drops_and_no_later_addition(tmp_path, pinned):
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+        job.command("corpus", "add", NEWS)
+    with up_in(tmp_path, "copy", *pinned) as job:
+        released = keys_in(job, 3)
+        assert len(released) == 109
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 1)
+        job.command("corpus", "add", "later=synthetic:samples=9,size=50")
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    assert len(output_of("slice", tmp_path / "copy", "--epoch", 3, "--worker", "w0").split()) == 108
+    with up_in(tmp_path, "copy", *pinned) as job:
+        assert keys_in(job, 3) == released - {GONE}
+
+
+def test_a_copy_that_0_3_0_has_started_is_marked_once(tmp_path, pinned, etcd):
+    flags = [*pinned, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    for names in ["is-a-copy", "inherited-additions"], ["is-a-copy"]:
+        with up_in(tmp_path, "copy", *flags) as job:
+            assert "is-a-copy" in drop(tmp_path, job.run, GONE).stderr
+        for name in names:
+            (job.run / name).unlink(missing_ok=True)
+    with up_in(tmp_path, "copy", *flags) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+
+
+def test_a_copy_in_the_place_of_a_running_original_is_marked(tmp_path, pinned, etcd):
+    flags = [*pinned, "--etcd", etcd.url]
+    with up_in(tmp_path, "first", *flags) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "first", *flags) as original:
+        # It would put its socket back at the old path.
+        original.kill("w0")
+        subprocess.run("mv first hidden; mv copy first", shell=True, check=True, cwd=tmp_path)
+        with up_in(tmp_path, "first", *flags) as copy:
+            assert "is-a-copy" in drop(tmp_path, copy.run, GONE).stderr
+
+
+def test_a_renamed_folder_is_no_copy_of_the_next_job_in_its_place(tmp_path, pinned):
+    with up_in(tmp_path, "run", *pinned, "--job", "one") as job:
+        keys_in(job, 0)
+    (tmp_path / "run").rename(tmp_path / "first")
+    with up_in(tmp_path, "run", *pinned, "--job", "other") as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "first", *pinned, "--job", "one") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+
+
+def test_slice_finds_the_changes_though_it_is_given_a_copy_of_the_manifest(tmp_path, pinned):
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "new", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    copy = shutil.copy(pinned[-1], tmp_path / "copy")
+    keys = output_of("slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy)
+    assert (len(keys.split()), GONE in keys) == (100, False)
+
+
 def test_a_backup_that_is_put_back_confirms_changes(tmp_path, pinned, etcd):
     flags = [*pinned, "--etcd", etcd.url]
     with up_in(tmp_path, "first", *flags) as job:
@@ -351,6 +417,56 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
         assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
     with up_in(tmp_path, "other", *pinned) as job:
         assert len(keys_in(job, 0)) == 102
+
+
+def test_the_advice_for_a_replaced_manifest_leads_to_its_changes(tmp_path, pinned, site):
+    pinned = ["--scheme", "uncoded", *pinned]
+    with up_in(tmp_path, "old", *pinned) as job:
+        keys_in(job, 0)
+    keys_on(machines := site.launch("a", *pinned), 0)
+    end(machines)
+    with up_in(tmp_path, "other", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    output_of("index", tmp_path / "corpus", "--manifest", pinned[-1])
+    line = ["--corpus", tmp_path / "corpus", *pinned]
+    assert "with a suffix" in refusal("up", *line, "--workers", 1, "--dir", tmp_path / "old")
+    assert "with a suffix" in run_reshuffle("run", *line, "--dir", tmp_path / "a", "--", "true").stderr
+    (aside,) = tmp_path.glob("kept/job." + 16 * "[0-9a-f]")
+    with up_in(tmp_path, "old", *pinned[:-1], aside) as job:
+        assert GONE not in keys_in(job, 1)
+    assert GONE not in keys_on(site.launch("a", *pinned[:-1], aside), 1)
+
+
+@pytest.mark.parametrize("name", [[], ["--job", "named"]], ids=["another copy", "a first name"])
+def test_the_highest_epoch_follows_a_link_and_a_name(tmp_path, pinned, name):
+    link = tmp_path / "latest"
+    link.symlink_to("kept/job")
+    for run, epoch in ("old", 0), ("other", 9):
+        with up_in(tmp_path, run, *pinned[:-1], link) as job:
+            released = keys_in(job, epoch)
+            noted = [f"{epoch + 1}\n"]
+            wait_until(
+                lambda noted=noted: (
+                    [it.read_text() for it in tmp_path.glob("kept/job.reached-" + 16 * "?")] == noted
+                ),
+                "the note",
+            )
+    if not name:
+        link.unlink()
+        link.symlink_to(shutil.copy(tmp_path / "kept/job", tmp_path / "copy"))
+    with up_in(tmp_path, "old", *pinned[:-1], link, *name) as job:
+        keys_in(job, 1)
+        wait_until(
+            lambda: len([*tmp_path.glob("kept/job.reached-" + 16 * "?")]) == 1 + bool(name), "the note"
+        )
+        job.command("corpus", "add", NEWS)
+        assert keys_in(job, 9) == released
+    if name:
+        with up_in(tmp_path, "new", *pinned[:-1], link, "--job", "new") as job:
+            keys_in(job, 0)
+            job.command("corpus", "add", NEWS)
+            assert len(keys_in(job, 1)) == 109
 
 
 def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
