@@ -367,7 +367,9 @@ def test_slice_does_not_answer_from_a_former_heads_record_of_a_job_with_readers(
 def test_slice_follows_a_former_masters_folder_to_the_launch_that_runs(site, corpus, tmp_path, masters):
     go_on(site, corpus, "abc", 0, *NAMED, "--masters", masters)
     train(machines := site.launch("cab", *NAMED), 1, corpus)
-    said = [command("slice", tmp_path / host, "--epoch", 1, "--worker", "w0") for host in "cab"[: masters + 1]]
+    said = [
+        command("slice", tmp_path / host, "--epoch", 1, "--worker", "w0") for host in "cab"[: masters + 1]
+    ]
     assert [(it.returncode, it.stdout) for it in said] == [(0, said[0].stdout)] * len(said), said
     finish(machines)
 

@@ -184,7 +184,9 @@ def test_the_folder_of_a_standby_that_was_just_wiped_shows_the_leaders_status(up
     cluster.restart("m1")
     wait_until(lambda: status_of(cluster, "m1"), "the standby listens")
     threading.Timer(0.5, cluster.signal, ("m0", signal.SIGCONT)).start()
-    status = json.loads(subprocess.check_output(["reshuffle", "status", flag(cluster, "m1", "--dir"), "--json"]))
+    status = json.loads(
+        subprocess.check_output(["reshuffle", "status", flag(cluster, "m1", "--dir"), "--json"])
+    )
     assert status["epoch"] == 0
 
 
