@@ -8,6 +8,7 @@ A job may fork there, but each slice must still be right.
 **Cause.** A lease was a hash of the order and the release. Two histories can make the same release with other changes.
 
 **Fix.** The lease also covers the additions and drops that the release goes by. Later changes leave it alone. The trainer now gets `SliceExpired`.
+A worker that has run throughout still has the slice's plan, and keeps its lease. Our first version revoked that too, in seed 513441001702.
 
 **Test.** `a_lease_of_a_lost_history_opens_no_slice_with_other_samples`.
 

@@ -18,3 +18,8 @@ All nine jobs kept their members, and had the same slices after the upgrade. Wit
 
 A tester of the record gave the upgraded worker a `--job`, as the guide says. The unnamed master of 0.3.0 turned that hello away, and evicted it. The hello now has only the name in the worker's folder.
 A wiped worker still gives its own, since it cannot tell whose master that is. The test is `a_master_of_0_3_0_hears_only_the_name_that_the_workers_folder_has`.
+
+## Beside a new standby
+
+The same tester upgraded a standby first. The worker stayed with that, so it greeted the old leader no more, and was evicted. A worker whose master has no quorum asks the others each second how they stand, and now greets an old one instead.
+The test is `a_worker_greets_an_older_master_while_it_waits_with_a_new_one`.

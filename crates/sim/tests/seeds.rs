@@ -625,3 +625,13 @@ fn a_job_goes_on_though_the_two_sides_of_a_split_have_dropped_all_between_them()
 fn a_lease_of_a_lost_history_opens_no_slice_with_other_samples() {
     assert_eq!(run(513_440_000_873).err(), None);
 }
+
+#[test]
+fn trainers_keep_their_slice_though_the_job_turns_to_a_history_with_other_drops() {
+    assert_eq!(run(513_441_001_702).err(), None);
+}
+
+#[test]
+fn reads_that_run_ahead_do_not_hold_the_next_round_back() {
+    assert_eq!(run(302_191_000_380).err(), None);
+}

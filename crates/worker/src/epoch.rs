@@ -423,8 +423,10 @@ impl EpochState {
         let target =
             Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let lease = target.readable.as_ref().and_then(|release| self.lease_on(release));
+        // Trainers keep the plan that they read by, even if the job turns to a history with other changes.
+        let is_being_read = matches!(self.in_hand, InHand::Reading(_)) && self.released().is_some();
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable)
-            || self.leased().is_some_and(|(_, old)| Some(old) != lease);
+            || !is_being_read && self.leased().is_some_and(|(_, old)| Some(old) != lease);
         let is_new_release =
             is_new_slice || self.target.as_ref().is_some_and(|old| old.release != target.release);
         let carries_on = self.target.as_ref() == Some(&target) && !must_plan_anew && !is_new_slice;

@@ -88,6 +88,8 @@ pub struct WorkerSlot {
 /// What a link has carried so far.
 #[derive(Default)]
 pub struct Told {
+    /// The last goal that the worker has been ready for, with the bytes that it gave.
+    pub was_ready: Option<(GoalId, u64)>,
     /// When the node said hello.
     pub hello_at: Time,
     pub welcome: bool,

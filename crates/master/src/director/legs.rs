@@ -9,7 +9,7 @@ use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::{Itinerary, Leg, Portion, Stream};
 use reshuffle_wire::control::Order;
 
-use super::{Director, delivery::Stopwatch};
+use super::{Director, callers::WorkerSlot, delivery::Stopwatch};
 
 /// Well within the time after which a worker takes a stream to stand still.
 const ANNOUNCE_EVERY: Duration = ms(500);
@@ -101,10 +101,18 @@ impl Director {
     pub(super) fn go_to_next_leg_if_due(&mut self, now: Time) {
         let Some((goal, next)) = self.goal().zip(self.next_leg()) else { return };
         let may_go_on = self.log.proposed.is_none() && (self.state.is_filling || !self.ends_a_round());
-        if !may_go_on || self.members().any(|(_, slot)| slot.is_live(now) && !slot.is_ready(goal.id)) {
+        // Each sample that a read fetches makes a worker unready until the next sync, so all may never be ready at once.
+        let moved_by = |slot: &WorkerSlot| {
+            let progress = slot.progress(goal.id)?;
+            let still_has_it = self.state.is_filling && progress.held_samples == progress.slice_samples;
+            progress
+                .ready
+                .or_else(|| Some(slot.told.was_ready.filter(|it| it.0 == goal.id && still_has_it)?.1))
+        };
+        if !may_go_on || self.members().any(|(_, slot)| slot.is_live(now) && moved_by(slot).is_none()) {
             return;
         }
-        let moved = Vec::from_iter(self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready));
+        let moved = Vec::from_iter(self.members().filter_map(|(_, slot)| moved_by(slot)));
         if 2 * moved.len() > self.members().count() {
             if self.ends_a_round() {
                 self.moved_in_earlier_rounds =

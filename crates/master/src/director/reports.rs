@@ -189,6 +189,8 @@ impl Director {
         if let Some(process) = slot.incarnation.filter(|_| report.release_serial == self.state.serial()) {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
         }
+        slot.told.was_ready =
+            report.progress.and_then(|it| Some((it.goal, it.ready?))).or(slot.told.was_ready);
         slot.report = Some(report);
     }
 

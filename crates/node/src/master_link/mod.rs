@@ -57,6 +57,8 @@ pub struct MasterLink {
     wrong_job: Option<String>,
     /// By address, the version of a master that has just turned the node away. It is sent an [`old_hello`] next.
     other_versions: BTreeMap<usize, u8>,
+    /// The last, for such a master that the search finds.
+    hello: Option<ToMaster>,
 }
 
 /// One link to one master.
@@ -87,6 +89,7 @@ impl MasterLink {
             job: None,
             wrong_job: None,
             other_versions: BTreeMap::new(),
+            hello: None,
         }
     }
 
@@ -142,7 +145,13 @@ impl MasterLink {
         let report_at =
             self.report_at(if self.heartbeat_is_due(now) { self.cadence.repeat_every() } else { HEARTBEAT });
         let wake = self.deadline.min(report_at.max(now + ms(1)));
-        wake.min(self.search.poll(now, self.redial_after(), &self.addresses, session.address, out))
+        let grace = self.redial_after();
+        let question = |address| {
+            let old = self.other_versions.remove(&address).zip(self.hello.as_ref());
+            old.and_then(|(version, hello)| old_hello::encode(version, hello))
+                .unwrap_or_else(|| message::encode(&ToMaster::AskStanding))
+        };
+        wake.min(self.search.poll(now, grace, &self.addresses, session.address, question, out))
     }
 
     fn dial(&mut self, now: Time, mut role: RoleInfo, out: &mut Outbox) {
@@ -170,6 +179,7 @@ impl MasterLink {
         let hello = ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() };
         let old = self.other_versions.remove(&address).and_then(|version| old_hello::encode(version, &hello));
         out.send_parts(link, old.unwrap_or_else(|| message::encode(&hello)), []);
+        self.hello = Some(hello);
         self.session = Some(Session { link, address, is_of_a_worker, is_welcomed: false });
         (self.deadline, self.reported_at) = (now + self.cadence.give_up_after(self.unanswered_calls), None);
     }
@@ -179,8 +189,14 @@ impl MasterLink {
         let message = message::decode::<FromMaster>(body);
         if let Some(address) = self.search.end(link) {
             out.close(link);
-            if let Ok(FromMaster { order: Order::Standing(standing), .. }) = message {
-                self.move_if_better(now, address, standing, out);
+            match message {
+                Ok(FromMaster { order: Order::Standing(standing), .. }) => {
+                    self.move_if_better(now, address, standing, out)
+                }
+                Err(DecodeError::OtherVersion(other)) => {
+                    self.other_versions.extend(Some(address).zip(other.theirs))
+                }
+                _ => {}
             }
             return None;
         }
@@ -396,6 +412,24 @@ mod tests {
         };
         let ours = reshuffle_wire::version::NODES.version;
         assert_eq!(Vec::from_iter(out.actions.iter().filter_map(version)), [ours, 17, 20, 22, ours, ours]);
+    }
+
+    #[test]
+    fn a_worker_greets_an_older_master_while_it_waits_with_a_new_one() {
+        let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
+        let mut link = MasterLink::new(identity, None, vec!["new".into(), "old".into()], Term(0));
+        let role = || RoleInfo::Worker(Default::default());
+        link.poll(ms(0), &mut Outbox::default(), role);
+        link.search.set_standing(ms(0), Standing::default());
+        let mut out = Outbox::default();
+        let versions = [1000, 2000, 3000].map(ms).map(|now| {
+            link.excuse_silence(now);
+            link.poll(now, &mut out, role);
+            let Some(Action::Send { link: call, head, .. }) = out.actions.pop() else { panic!("no call") };
+            link.receive(now, call, &[0, 22], &mut out);
+            head[message::LENGTH_BYTES + 1]
+        });
+        assert_eq!(versions, [reshuffle_wire::version::NODES.version, 22, 22]);
     }
 
     #[test]
