@@ -400,6 +400,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
 - [`--replace` stopped a launch over a mistyped `--manifest` URL](bug-replace-with-a-mistyped-url.md)

@@ -63,8 +63,8 @@ fn old_fields(
         version,
         names,
         launch,
-        // Judges know a record by its number, and a converted one has no master's id to tell two runs apart.
-        number.count << 10 | record.run.0 as u64 & 1023,
+        // Judges know a record by its number, and a converted one has no master's id to tell two runs or sides apart.
+        number.count << 10 | (record.run.0 as u64 ^ u64::from(number.master.0)) & 1023,
         number.generation,
         false,
         None::<u64>,

@@ -635,3 +635,13 @@ fn trainers_keep_their_slice_though_the_job_turns_to_a_history_with_other_drops(
 fn reads_that_run_ahead_do_not_hold_the_next_round_back() {
     assert_eq!(run(302_191_000_380).err(), None);
 }
+
+#[test]
+fn a_launch_is_repeated_only_with_the_promise_of_every_ledger() {
+    assert_eq!(run(14_191_008_801).err(), None);
+}
+
+#[test]
+fn the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade() {
+    assert_eq!(run(13_441_005_515).err(), None);
+}

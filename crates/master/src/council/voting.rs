@@ -196,8 +196,12 @@ impl Council {
                 remotes.filter(|&(&link, remote)| remote.place.is_member && self.has_promised(link));
             return promised.count() == motion.decisions.roster.members.names().len();
         }
-        !remotes
-            .any(|(&link, it)| it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR && self.awaits(link))
+        // Only its promise keeps another master from repeating the launch too.
+        let needs_every_ledger = self.may_repeat_the_launch();
+        !remotes.any(|(&link, it)| {
+            let is_expected = it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR;
+            (is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
+        })
     }
 
     fn propose(&mut self, now: Time, motion: Motion) -> bool {
