@@ -400,6 +400,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
 - [`--replace` stopped a launch over a mistyped `--manifest` URL](bug-replace-with-a-mistyped-url.md)
 - [A `chmod` kept a lost manifest from being made again](bug-one-time-of-a-file-misled.md)

@@ -1,12 +1,13 @@
 """A mistaken line, a bad sector or an upgrade costs no job its manifest or its launch."""
 
+import shutil
 import time
 
 import pytest
 
 from cluster import in_parallel, wait_until
 from faults.device import Device
-from launches import assert_refused_by_all, train
+from launches import assert_refused_by_all, run_an_epoch, train
 from memory_bucket import bucket
 from test_corpus_changes import holders
 from test_erasure import DROPPED, keys_to_drop, write_shard
@@ -143,3 +144,46 @@ def test_a_machine_that_indexes_during_a_launch_erases_its_copies(
     for epoch in (1, 2):
         read(epoch)
     assert not holders(tmp_path / "caches", gone)
+
+
+@pytest.mark.parametrize("mistake", ["missing", "empty", "grown"])
+def test_replace_with_new_job_stops_nothing_over_a_corpus_that_is_refused(site, corpus, tmp_path, mistake):
+    succeed("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    train(machines := site.launch("a", *NAMED), 0, corpus)
+    (tmp_path / "empty").mkdir()
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    flags = ("--manifest", "manifest") if mistake == "grown" else ("--corpus", mistake)
+    assert_refused_by_all(site.launch("a", *NAMED, "--replace", "--new-job", *flags), "has not stopped")
+    train(machines, 1, corpus)
+    shutil.copytree(tmp_path / "corpus", tmp_path / "other")
+    train(
+        site.launch("a", *NAMED, "--replace", "--new-job", "--corpus", "other"), 0, corpus | {"new": b"new"}
+    )
+
+
+@pytest.mark.parametrize("advice", ["copy", "--new-job"])
+def test_the_advice_works_where_only_one_cache_has_the_job(site, corpus, tmp_path, advice):
+    def launch(*flags):
+        caches = enumerate([("b", "cache"), ("c", "other")])
+        return [
+            site.start(
+                host,
+                *NAMED,
+                "--senders",
+                2,
+                *flags,
+                NNODES=2,
+                NODE_RANK=rank,
+                XDG_CACHE_HOME=tmp_path / cache,
+            )
+            for rank, (host, cache) in caches
+        ]
+
+    run_an_epoch(site, corpus, "a", *NAMED)
+    (tmp_path / "corpus/new").write_bytes(b"new")
+    assert_refused_by_all(launch(), "so copy that to the other, or give --new-job")
+    if advice == "copy":
+        shutil.copytree(tmp_path / "cache", tmp_path / "other", dirs_exist_ok=True)
+        train(launch(), 1, corpus)
+    else:
+        train(launch(advice), 0, corpus | {"new": b"new"})

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Strays};
 use reshuffle_program::{
+    corpus::CorpusSpec,
     kept_changes,
     pinning::{self, ManifestPlace},
 };
@@ -79,6 +80,13 @@ impl LaunchFlags {
         given: Option<Manifest>,
     ) -> Result<bool> {
         let request = Request::of(self);
+        let was = earlier.origin.as_ref().and_then(|it| it.corpus.as_ref());
+        if self.new_job
+            && (self.senders > 0 || self.manifest.is_none())
+            && (was != request.origin.corpus.as_ref() || given.is_some())
+        {
+            return self.may_begin_anew(earlier, given);
+        }
         let theirs = earlier.origin.as_ref().filter(|it| it.corpus.is_some() && !self.new_job);
         if let Some(theirs) =
             theirs.filter(|it| it.corpus != request.origin.corpus && it.typed != request.origin.typed)
@@ -98,6 +106,49 @@ impl LaunchFlags {
             return self.has_the_jobs_files(earlier, Manifest::open(manifest).ok(), given);
         }
         Ok(true)
+    }
+
+    /// `--new-job` gives the job up only for a corpus that is there, and that has the files of any `given` manifest.
+    fn may_begin_anew(&self, earlier: &LastLaunch, given: Option<Manifest>) -> Result<bool> {
+        if !self.security.has(Role::Master)? {
+            return Ok(!self.security.has(Role::Operator)?);
+        }
+        let corpus = self.selection.of(&self.location());
+        let outcome = match given {
+            Some(given) => {
+                let asker = Asker { joining: Some(JoiningId(0)), ..Asker::default() };
+                let reports = earlier.ask_masters(&self.security.load(&[Role::Worker])?, asker);
+                if reports.is_empty() {
+                    return Ok(true);
+                }
+                kept_changes::allow_for(&given, &self.job, reports.iter().flat_map(|it| &it.changed))?;
+                let may_be_away = self.gives(earlier, &given)
+                    && earlier
+                        .origin
+                        .as_ref()
+                        .is_some_and(|it| it.has_the_place_of(&Request::of(self).origin));
+                match pinning::hold_to(&corpus, &given, Strays::Refuse) {
+                    Err(error)
+                        if may_be_away
+                            && (is_unmounted(&corpus, &given)
+                                || !matches!(error, CorpusError::Changed { .. })) =>
+                    {
+                        Ok(())
+                    }
+                    outcome => outcome,
+                }
+            }
+            None => corpus.location.check_has_files(&corpus.selection),
+        };
+        match outcome {
+            // Other machines need not have the corpus.
+            Err(_) if !self.is_on_the_head() => Ok(false),
+            Err(CorpusError::Changed { name, change, .. }) => bail!(
+                "--replace has not stopped the earlier launch, since {name} {change} after --manifest was made; undo \
+                 that, or give the --manifest of the corpus as it is now"
+            ),
+            outcome => outcome.map(|()| true).context("--replace has not stopped the earlier launch"),
+        }
     }
 
     /// Fails if the launch would be refused over `--manifest`. Returns that, if this machine has it.
@@ -165,11 +216,7 @@ impl LaunchFlags {
         };
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
-        let is_unmounted =
-            |location: &Location| matches!(location, Location::Folder(it) if is_a_bare_mount_point(it));
-        if self.manifest.is_some()
-            && corpus.by_source(&manifest).iter().any(|(it, _)| is_unmounted(&it.location))
-        {
+        if self.manifest.is_some() && is_unmounted(&corpus, &manifest) {
             return Ok(true);
         }
         match pinning::resume(&corpus, &manifest, may_grow) {
@@ -196,4 +243,9 @@ impl LaunchFlags {
     fn is_on_the_head(&self) -> bool {
         self.head_addresses().into_iter().any(|ip| UdpSocket::bind((ip, 0)).is_ok())
     }
+}
+
+fn is_unmounted(corpus: &CorpusSpec, manifest: &Manifest) -> bool {
+    let is_bare = |location: &Location| matches!(location, Location::Folder(it) if is_a_bare_mount_point(it));
+    corpus.by_source(manifest).iter().any(|(it, _)| is_bare(&it.location))
 }

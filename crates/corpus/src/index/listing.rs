@@ -18,7 +18,7 @@ use super::{
     vetting::OuterLists,
 };
 use crate::{
-    CorpusError, Format, IndexStage, Manifest, Selection,
+    CorpusError, Format, IndexStage, Location, Manifest, Selection,
     file_kind::{
         FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_be_a_record,
         may_hold_many_samples,
@@ -27,7 +27,7 @@ use crate::{
     key::printable,
     manifest::{Files, Findings, Origin},
     progress::ProgressMeter,
-    source::{File, Source},
+    source::{File, Patience, Source, Storage, connect},
 };
 
 /// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
@@ -249,6 +249,23 @@ pub fn all_files(
     meter: &ProgressMeter,
 ) -> Result<Vec<File>, CorpusError> {
     Sieve::new(selection)?.list_sorted(source, meter)
+}
+
+impl Location {
+    /// Fails if it, or one of its sources, has no file at all. It lists them, and reads none.
+    pub fn check_has_files(&self, selection: &Selection) -> Result<(), CorpusError> {
+        match connect(self, Patience::Waits)? {
+            Storage::Files(source)
+                if all_files(&*source, selection, &ProgressMeter::new(&|_| ()))?.is_empty() =>
+            {
+                Err(CorpusError::Empty { corpus: self.to_string() })
+            }
+            Storage::Mixture(sources) => sources
+                .iter()
+                .try_for_each(|it| it.location.check_has_files(&sources.selection_for(it, selection))),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Listing {

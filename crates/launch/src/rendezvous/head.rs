@@ -273,7 +273,8 @@ fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Re
         let (expected, host) = *first.get_or_insert((job, &caller.arrival.host));
         if job != expected {
             return Err(format!(
-                "{host} and {} see different corpora; make them the same",
+                "{host} and {} see different corpora; make them the same; if they are, only one has this --job's earlier \
+                 samples in its ~/.cache/reshuffle, so copy that to the other, or give --new-job",
                 caller.arrival.host
             ));
         }
