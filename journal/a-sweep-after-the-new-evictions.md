@@ -73,3 +73,16 @@ Each is `reshuffle-sim sweep --from $((M * 1000000 + OFFSET)) --seeds N`, for th
 In that last seed, `--force` split a job, which was then upgraded. A worker of one side took the other side's committed record, as it must when the sides meet.
 0.2.0 ranks records by their releases, and that side had the only one. The judge ranked them by their ballots from before the upgrade, which are on no disk, and by which the worker had gone back.
 Between two hellos with converted records it now holds a sound disk to the converted order, and so fails the opposite move, which it used to allow. Within one history the two orders agree. No fork gains an excuse.
+
+### Further seeds
+
+Most of the ranges were then swept at the offsets 190000000 and 191000000, while those fixes were made.
+
+| seed | cause |
+|---|---|
+| 513440000873 | [A lease opened a slice with other samples](bug-a-lease-outlived-its-history.md). |
+| 302191000380 | [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md). |
+| 14191008801 | [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md). |
+| 13440004745, 513441001702 | First versions of two of the fixes. |
+| 13190007430 | A first version of the judge's new check, which also held a move from before the upgrade to the converted order. |
+| 13441005515 | The simulated upgrade gave the records of two sides one number, so the judge took one for the other. Their counts now differ, as those of two runs already did. |
