@@ -597,25 +597,56 @@ fn status_names_the_other_run_of_a_worker_whose_removal_was_cut_short() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_goes_on_though_one_folder_has_a_founding_that_was_cut_short() {
     assert_eq!(run(10_179_000_111).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last() {
     assert_eq!(run(308_179_001_642).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
+fn a_removed_worker_keeps_the_slice_whose_epoch_its_ranks_ask_for_again() {
+    assert_eq!(run(13_440_004_745).err(), None);
+}
+
+#[test]
 fn a_masters_crash_costs_no_more_than_promised() {
     assert_eq!(run(500_181_000_425).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_worker_forgets_no_record_though_its_disk_is_sound() {
     assert_eq!(run(13_181_005_147).err(), None);
+}
+
+#[test]
+fn a_job_goes_on_though_the_two_sides_of_a_split_have_dropped_all_between_them() {
+    assert_eq!(run(413_181_000_330).err(), None);
+}
+
+#[test]
+fn a_lease_of_a_lost_history_opens_no_slice_with_other_samples() {
+    assert_eq!(run(513_440_000_873).err(), None);
+}
+
+#[test]
+fn trainers_keep_their_slice_though_the_job_turns_to_a_history_with_other_drops() {
+    assert_eq!(run(513_441_001_702).err(), None);
+}
+
+#[test]
+fn reads_that_run_ahead_do_not_hold_the_next_round_back() {
+    assert_eq!(run(302_191_000_380).err(), None);
+}
+
+#[test]
+fn a_launch_is_repeated_only_with_the_promise_of_every_ledger() {
+    assert_eq!(run(14_191_008_801).err(), None);
+}
+
+#[test]
+fn the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade() {
+    assert_eq!(run(13_441_005_515).err(), None);
 }

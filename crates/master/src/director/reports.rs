@@ -192,6 +192,8 @@ impl Director {
                 self.accounts.complete_peer_bytes(process, last, &mut self.log);
             }
         }
+        slot.told.was_ready =
+            report.progress.and_then(|it| Some((it.goal, it.ready?))).or(slot.told.was_ready);
         slot.report = Some(report);
     }
 
