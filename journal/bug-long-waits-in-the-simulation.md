@@ -192,3 +192,8 @@ Repairs go first, so the sender spent over two minutes on copies that nobody wan
 
 A worker that stops being a member now hangs up on senders that owe it repairs, and a sender drops the repairs of a connection that has closed. To have the sender go by its goal's members would need no hanging up,
 but requests that came after the goal would need a second rule.
+
+## The tail, swept again
+
+The limit of 15 s is a quarter of these jobs' pass. From seed 10,000 of the families at 95, 1,007, 200,020 and 201,020 million, only the long early starts on a lossy link were run: 1,268 jobs over relays and multicast, with and without readers.
+No read passed its limit, so the known issue was struck. How near they came was not measured.

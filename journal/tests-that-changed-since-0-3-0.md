@@ -69,6 +69,8 @@ A developer who had written none of these read them.
 | the simulation's judge of quorums | It accepts the new late quorum under etcd. | It states the code's rule and no wider one. `under_etcd_wiped_workers_may_go_on_without_one_of_four` has it in the model. |
 | its judge of eviction | True bytes of the next epoch, with validation, in place of a mean. | Stricter. |
 | its judge of forgetting | Converted records are judged too. | Stricter. As before, any harm to a worker's disk excuses all that it forgets later. |
+| its `cross_a_fork` | A worker may go from one converted record to a higher one, though that ranked lower before. | Was looser: it also excused a worker that had voted since, and came back with its converted record. It no longer does. |
+| its judge of waits | Between peers, with a repeated source, no wait counts until the repeats are copied. | **Looser.** Only the reads of repeats need that, but the judge does not know which those are. |
 | `test_added_copies.py` | Replaced thirteen tests. | Was looser. Three cases had gone: an inherited `--train-on` with dropped bytes, the samples after `--train-on '*'`, and a copy with a corrected shard and a grown one of an earlier addition. So had a refusal's exit status. All are back, and pass. |
 
 `slice` now reads the change files, so the check of promises hides those before it asks for slices from before any change.

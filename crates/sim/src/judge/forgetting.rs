@@ -149,7 +149,11 @@ impl Forgetting {
             && let Some(before) = self.last_converted.insert(folder, now)
         {
             ensure!(before <= now, "promise 4: {worker} has gone back from {before:?} to {now:?}");
-            self.vouched.entry(folder).and_modify(|it| it.1 = it.1.min(Some(original)));
+            // A record that it has voted for since is not excused.
+            let left = self.originals.get(&before).copied();
+            if let Some((_, record)) = self.vouched.get_mut(&folder).filter(|it| it.1 == left) {
+                *record = left.min(Some(original));
+            }
         }
         Ok(())
     }
