@@ -480,6 +480,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
 - [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
+- [The advised readers cost more than `ring`](bug-advised-readers-cost-more-than-ring.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
 - [An old master evicted upgraded workers](bug-an-old-master-evicted-upgraded-workers.md)

@@ -13,7 +13,10 @@ Found by a tester of the worker's disk. With all defaults, rows of 60 bytes unde
 **Fix.** A key of over 40 bytes is packed if that saves 8 or more. Memory has three bits for the saving, so a slot shrinks by at most 32. Room for growth is now at most an eighth of the spare, or 6 bytes a sample.
 That job's epochs now cost 0.33 to 0.35.
 
-**Cost.** Such a record has version 3, which earlier releases refuse. Each write and read of one takes a pass over its key; that was not timed. Records from before stay as they are.
+**Cost.** Such a record has version 3, which earlier releases refuse. Each write and read of one takes a pass over its key; that was not timed.
+
+**After an upgrade** a job with no spare got no next epoch, as a tester of the workers found. The worker judged its room by the plain keys that it held, though all that it writes are packed.
+A plain key now counts as packed, and is packed when its record moves (`a_key_that_was_stored_plain_counts_as_it_will_be_written`).
 
 **Left.** Capitals and other alphabets do not get shorter, and no code shortens all keys. With no spare, such a worker still exits.
 

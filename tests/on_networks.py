@@ -115,6 +115,18 @@ def black_hole_out_of_an_owner(transport):
     assert job.fabric.link_bytes() - before < 0.08 * 9_000_000
 
 
+def raised_mtu(transport):
+    """Only the sender's machine takes the larger packets."""
+    job = Job(transport, 3, 30, 100_000, "--spare", 0)
+    job.add_sender()
+    job.epoch(0)
+    job.fabric.set_host_mtu(SENDER, 9000)
+    for epoch in [10, 20]:
+        time.sleep(3)
+        job.epoch(epoch)
+    assert "served by unicast" not in str(job.status())
+
+
 def new_address(transport):
     """The machine runs the sender and a worker. Only a sender can refill the other worker."""
     job = Job(transport, 2, 20, 10_000, "--scheme", "uncoded", "--spare", 0)

@@ -42,3 +42,7 @@ def test_a_machine_that_gets_a_new_address_is_dialled_there(transport):
 
 def test_workers_copy_from_one_whose_port_drops_only_the_large_packets_that_it_sends():
     run_case("black_hole_out_of_an_owner", "peers")
+
+
+def test_multicast_goes_on_after_only_the_senders_mtu_is_raised():
+    run_case("raised_mtu", "multicast")

@@ -332,6 +332,14 @@ def test_plan_holds_for_a_few_samples_of_several_blocks_each(job):
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 12, rel=0.05)
 
 
+def test_the_advised_readers_cost_less_than_ring_though_sizes_are_uneven():
+    job = "plan --workers 200 --samples 200000 --sample-size 100kB --sigma 1 --epochs 2"
+    readers = ask(f"{job} --readers 200")["advised_readers"]
+    advised = ask(f"{job} --readers {readers}")
+    assert advised["link_bytes"] < advised["ring_link_bytes"]
+    assert readers > 200
+
+
 def test_plan_holds_for_slices_of_a_few_hundred_bytes():
     job = "--workers 16 --samples 64 --sample-size 100 --sigma 1"
     _, *later = ask(f"bench {job} --epochs 13")["epochs"]

@@ -8,7 +8,7 @@ from itertools import chain, islice, pairwise
 import pytest
 from torch.utils.data import DataLoader
 
-from cluster import in_parallel, write_corpus
+from cluster import in_parallel, wait_until, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
 from reshuffle.torch import Dataset, Stream
@@ -235,6 +235,28 @@ def test_a_fractional_repeat_costs_one_pass_on_new_disks(up, tmp_path, repeat):
     first, second = passes(cluster, corpus, range(5, 7))
     assert first < 1.05
     assert second < 0.05
+
+
+@pytest.mark.parametrize(("transport", "spare"), [("relay", 0.2), ("peers", 2)])
+@pytest.mark.parametrize("resumes", [True, False])
+def test_a_repeated_source_comes_once_to_new_disks_under_the_old_master(
+    up, tmp_path, transport, spare, resumes
+):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport, "--spare", spare)
+    train(cluster, corpus, range(2))
+    # So that no worker fetches anything before the master has seen them all.
+    upstream = ["s0", "r0"] if transport == "relay" else ["s0"]
+    for node in upstream:
+        cluster.kill(node)
+    for worker in cluster.workers:
+        wipe(cluster, worker)
+    wait_until(lambda: str(cluster.status()).count("with another disk") == 4, "all workers are back")
+    for node in upstream:
+        cluster.restart(node)
+    if resumes:
+        in_parallel(read, cluster.epoch(1, from_step=10, members=cluster.workers).values())
+    train(cluster, corpus, range(2, 3))
+    assert max(passes(cluster, corpus, range(2 - resumes, 3))) < 1.05
 
 
 def test_between_peers_a_repeated_source_starts_early(up, tmp_path):

@@ -190,7 +190,8 @@ impl<'a> IndexRecord<Cow<'a, [u8]>> {
         let (saving, key, rest) = if is_packed {
             key_packing::unpack(rest, len).map(|(key, rest)| (Saving::of(&key), Cow::Owned(key), rest))?
         } else {
-            rest.split_at_checked(len).map(|(key, rest)| (Saving::NONE, Cow::Borrowed(key), rest))?
+            // Earlier releases packed no key. It is packed whenever the record is written again.
+            rest.split_at_checked(len).map(|(key, rest)| (Saving::of(key), Cow::Borrowed(key), rest))?
         };
         let (count, mut rest) = postcard::take_from_bytes::<usize>(rest).ok()?;
         // One by one, so that no memory is reserved for whatever count the bytes claim.

@@ -169,6 +169,7 @@ mod tests {
     use super::*;
     use crate::{
         disk::{MemoryDisk, Snapshot},
+        key_packing::Saving,
         record::{self, IndexRecord, job_tag, seal},
     };
 
@@ -236,6 +237,27 @@ mod tests {
         disk.restore(&files);
         let store = Store::open(&disk, JOB, "w0", 1).unwrap();
         assert_eq!((store.extents_of(0), store.extents_of(1).unwrap().to_vec()), (None, vec![(0, 4)]));
+    }
+
+    #[test]
+    fn a_key_that_was_stored_plain_counts_as_it_will_be_written() {
+        let key = b"common-crawl/snapshot=2024-10/language=en/part-00000.jsonl#12345".to_vec();
+        let [plain, packed] = [Saving::NONE, Saving::of(&key)].map(|saving| {
+            let record = IndexRecord {
+                saving,
+                job: job_tag(JOB),
+                sequence: 1,
+                sample: 0_u64.into(),
+                original_size: Default::default(),
+                hash: blake3::hash(&[0; 4]).into(),
+                key: key.clone().into(),
+                extents: vec![(0, 4)].into(),
+            };
+            let (index, disk) = (record.encode(Slot::at(0, record.slot_bytes().unwrap())), MemoryDisk::new());
+            disk.restore(&Snapshot { data: vec![0; 4], index, ..Snapshot::default() });
+            Store::open(&disk, JOB, "w0", 1).unwrap().mean_record_bytes_with(record.sample, (0, 4), 1)
+        });
+        assert_eq!(plain, packed);
     }
 
     proptest! {

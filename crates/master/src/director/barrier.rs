@@ -148,6 +148,13 @@ impl Director {
         if self.log.proposed.is_some() {
             return;
         }
+        // A step's earlier legs are gone with the disks. Each leg of an exchange is planned from the last release.
+        if self.goal().is_some_and(|goal| goal.stream == Stream::Step)
+            && !self.state.is_filling
+            && self.is_lost(self.state.serial())
+        {
+            self.state.leg = None;
+        }
         let portion = self.goal_portion();
         let wanted = portion.as_ref().map(|portion| (portion.epoch, self.stream_to(portion)));
         let turn = portion.filter(|portion| Some(portion) != self.state.coming().as_ref());
@@ -280,6 +287,8 @@ impl Director {
             return (!state.is_filling && self.begins_from_whole_slices()).then_some(release.epoch);
         }
         let figures = self.log.epochs.iter().rfind(|figures| !figures.is_rest);
-        figures.filter(|figures| figures.missing_share <= NEARLY_WHOLE).map(|figures| figures.epoch)
+        figures
+            .filter(|figures| figures.missing_share <= NEARLY_WHOLE && !self.is_lost(figures.serial))
+            .map(|figures| figures.epoch)
     }
 }

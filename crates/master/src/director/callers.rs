@@ -57,6 +57,8 @@ pub struct WorkerSlot {
     pub kept_for: Option<(u64, Time)>,
     pub disk: DiskLimit,
     pub store_identity: Option<u64>,
+    /// The serial of the last release before it came back with another disk.
+    pub lost_its_disk_in: Option<u64>,
     pub heard_at: Time,
     /// Until then its last report may be an old one from before a silence, with later ones queued behind it.
     pub backlog_until: Option<Time>,
@@ -167,6 +169,7 @@ impl WorkerSlot {
             kept_for: None,
             disk: DiskLimit::default(),
             store_identity: None,
+            lost_its_disk_in: None,
             heard_at: now,
             backlog_until: None,
             noted_silent: false,

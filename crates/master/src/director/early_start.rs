@@ -63,11 +63,25 @@ impl Director {
         order_bytes == 0 || memories.all(|bytes| bytes >= needed_bytes)
     }
 
-    /// Whether the goal has a release before it whose slices came whole, or nearly.
+    /// Whether the goal has a release before it whose slices came whole, or nearly, and are still there.
     pub(super) fn begins_from_whole_slices(&self) -> bool {
         let serial = self.state.open_serial() - 1;
         let figures = self.log.epochs.iter().rev().take(2).find(|figures| figures.serial == serial);
-        serial > 0 && figures.is_none_or(|figures| figures.missing_share <= NEARLY_WHOLE)
+        serial > 0
+            && figures.is_none_or(|figures| figures.missing_share <= NEARLY_WHOLE)
+            && !self.is_lost(serial)
+    }
+
+    /// Whether to begin afresh, since most disks were lost between this release and the goal's. Otherwise each
+    /// worker fetches what it lacks, which comes to over a pass only if the epoch does.
+    pub(super) fn is_lost(&self, serial: u64) -> bool {
+        let has_lost_it = |(_, slot): &(_, &WorkerSlot)| {
+            slot.lost_its_disk_in.is_some_and(|it| (serial..self.state.open_serial()).contains(&it))
+        };
+        let is_over_a_pass = || self.spec().epoch_bytes() > self.spec().sizes.bytes();
+        2 * self.members().filter(has_lost_it).count() > self.members().count()
+            && !self.has_rounds()
+            && is_over_a_pass()
     }
 
     /// Whether the goal may be released before its slices are whole. It takes every trainer's wish, since the

@@ -180,6 +180,7 @@ impl Director {
         let identity = report.store_identity;
         if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
             self.log.note(&self.state, now, format!("worker {name} came back with another disk"));
+            slot.lost_its_disk_in = Some(self.state.serial());
         }
         // Nobody copies from any other worker, and anybody with a worker's key can make up names.
         let owns_samples = || self.state.release.as_ref().is_some_and(|it| it.members.contains(name));

@@ -145,6 +145,8 @@ impl MulticastTransport {
         match message::decode(body) {
             Ok(SocketReport::Sending { address, mtu, secret }) if self.open.is_none() => {
                 let mtu = usable(mtu);
+                // If this machine's is raised later, that says nothing of the workers' or the switches'.
+                self.settings.mtu = mtu;
                 tracing::info!(address, mtu, groups = self.groups.count(), "sending by multicast");
                 let datagrams = DatagramSender::new(self.groups, mtu, secret);
                 self.open = Some(Open { address, datagrams });

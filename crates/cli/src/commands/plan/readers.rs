@@ -1,6 +1,6 @@
 //! How many readers to take, and whether `ring` would be cheaper.
 
-use std::fmt;
+use std::{fmt, iter::successors};
 
 use reshuffle_forecast::{Job, Transport, forecast, ring_link_bytes};
 use reshuffle_plan::{
@@ -31,25 +31,37 @@ pub struct ReaderAdvice {
 impl ReaderAdvice {
     /// `link_bytes` are those of the job as it is.
     pub fn of(job: &Job, link_bytes: u64) -> Self {
-        let advised_readers = GridSpec::advised_readers(job.spec.sizes.samples(), job.members.count());
-        let (readers, mut as_grid) =
-            (job.spec.grid.as_ref().map(|it| it.readers), job.with(SchemeKind::Grid, job.spec.spare));
-        if readers.is_none() {
-            as_grid.spec = as_grid.spec.with_readers(advised_readers);
-        }
-        let under = |scheme, forecast: &dyn Fn() -> Option<u64>| match job.transport {
+        let (readers, workers) = (job.spec.grid.as_ref().map(|it| it.readers), job.members.count());
+        let as_grid = |readers| {
+            let mut job = job.with(SchemeKind::Grid, job.spec.spare);
+            job.spec.grid.get_or_insert(GridSpec::new(readers, job.spec.seed)).readers = readers;
+            job
+        };
+        let under = |is_the_job: bool, forecast: &dyn Fn() -> Option<u64>| match job.transport {
             Transport::Peers => None,
-            _ if scheme == job.spec.scheme => Some(link_bytes),
+            _ if is_the_job => Some(link_bytes),
             _ => forecast(),
         };
+        let grid_bytes = |with| {
+            under(job.spec.scheme == SchemeKind::Grid && readers == Some(with), &|| {
+                let job = Some(as_grid(with)).filter(|it| it.spec.is_valid())?;
+                Some(forecast(&job, EPOCHS).ok()?.steady.link_bytes)
+            })
+        };
+        let most = GridSpec::advised_readers(job.spec.sizes.samples(), workers);
+        let ring_link_bytes = under(job.spec.scheme == SchemeKind::Ring, &|| ring_link_bytes(&as_grid(most)));
+        // With fewer readers a band spans fewer sizes, so that its XORs pad less.
+        let mut fewer = successors(Some(most), |it| it.is_multiple_of(2 * workers).then_some(it / 2));
+        let cheaper =
+            ring_link_bytes.and_then(|ring| fewer.find(|&it| grid_bytes(it).is_some_and(|grid| grid < ring)));
+        let advised_readers = cheaper.unwrap_or(most);
+        let taken = readers.unwrap_or(advised_readers);
         Self {
             advised_readers,
             readers,
-            steps: Grid::new(&as_grid.spec).stretches(0).iter().map(|it| it.rows.len() as u32).sum(),
-            grid_link_bytes: under(SchemeKind::Grid, &|| {
-                Some(forecast(&as_grid, EPOCHS).ok()?.steady.link_bytes)
-            }),
-            ring_link_bytes: under(SchemeKind::Ring, &|| ring_link_bytes(&as_grid)),
+            steps: Grid::new(&as_grid(taken).spec).stretches(0).iter().map(|it| it.rows.len() as u32).sum(),
+            grid_link_bytes: grid_bytes(taken),
+            ring_link_bytes,
         }
     }
 }
