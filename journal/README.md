@@ -516,6 +516,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Figures used up a master's room](bug-figures-filled-the-masters-disk.md)
 - [`reshuffle index` kept a damaged manifest](bug-index-kept-a-damaged-manifest.md)
 - [`init` founded nothing after a leftover folder was emptied](bug-init-ignored-after-a-leftover-folder.md)
+- [With readers, no one length fits every epoch](bug-length-before-the-first-epoch.md)
 - [Lightning kept an epoch's old length](bug-lightning-kept-an-old-length.md)
 - [Lists of splits that were typed otherwise were passed over](bug-lists-that-were-typed-otherwise.md)
 - [Long keys brought a needless repack](bug-long-keys-brought-a-needless-repack.md)
@@ -573,6 +574,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
+- [Three leads in streams and layouts](bug-three-leads-in-streams-and-layouts.md)
 - [Three more ways in which `corpus add` mistook a copy](bug-three-more-ways-to-mistake-a-copy.md)
 - [`--train-on` made data of token files' indexes](bug-train-on-made-data-of-token-indexes.md)
 - [Trainers with no process group guessed](bug-trainers-with-no-group.md)
