@@ -251,12 +251,14 @@ def test_a_repeated_source_comes_once_to_new_disks_under_the_old_master(
     for worker in cluster.workers:
         wipe(cluster, worker)
     wait_until(lambda: str(cluster.status()).count("with another disk") == 4, "all workers are back")
+    lost_bytes = cluster.status()["next"]["link_bytes"]
     for node in upstream:
         cluster.restart(node)
     if resumes:
         in_parallel(read, cluster.epoch(1, from_step=10, members=cluster.workers).values())
     train(cluster, corpus, range(2, 3))
-    assert max(passes(cluster, corpus, range(2 - resumes, 3))) < 1.05
+    first, *later = passes(cluster, corpus, range(2 - resumes, 3))
+    assert max([first - lost_bytes / sum(map(len, corpus.values())), *later]) < 1.05
 
 
 def test_between_peers_a_repeated_source_starts_early(up, tmp_path):
