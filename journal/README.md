@@ -594,4 +594,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
 - [What the guards leave open](what-the-guards-leave-open.md)
+- [Where half the bytes is out of reach](where-half-the-bytes-is-out-of-reach.md)
 - [Which job is this?](which-job-is-this.md)

@@ -18,5 +18,8 @@ It now has each sample's first draw (`Clocks::between_peers`), and costs 1.01.
 **New disks under the old master** cost up to 2.2 passes, as a tester of the workers found. The master took the layout to stand, so each worker fetched its own slice. Once most members have come back with other disks, it now begins as on empty ones.
 That costs 1.01 if nothing was fetched before then. The tester's case, whose workers return one by one and fetch meanwhile, still counts up to 1.23. Jobs with rounds, or whose epochs weigh no more than a pass, are as before.
 
-**Tests.** `test_a_repeated_source_comes_once_to_new_disks_under_the_old_master`, `test_an_early_start_sends_a_repeated_source_once`, `test_the_rest_of_an_epoch_sends_a_repeated_source_once`, `test_between_peers_a_repeated_source_starts_early`,
+**With `--scheme uncoded` or no spare,** each pass of an epoch was sent by itself, for 2.5 passes with no warning. That tester saw it too. If the steps would send over a pass, every epoch now comes as a jump does.
+With 4 workers that costs 0.67 to 0.70, where `plan` says 0.72. With rounds it cannot: a small disk must be sent a sample again for a later round.
+
+**Tests.** `test_a_repeated_source_that_is_not_coded_costs_one_pass`, `test_a_repeated_source_comes_once_to_new_disks_under_the_old_master`, `test_an_early_start_sends_a_repeated_source_once`, `test_the_rest_of_an_epoch_sends_a_repeated_source_once`, `test_between_peers_a_repeated_source_starts_early`,
 `test_a_rest_that_starts_early_sends_a_repeated_source_once`, `test_a_fractional_repeat_costs_one_pass_on_new_disks`.

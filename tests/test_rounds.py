@@ -8,7 +8,7 @@ from itertools import chain, islice, pairwise
 import pytest
 from torch.utils.data import DataLoader
 
-from cluster import in_parallel, wait_until, write_corpus
+from cluster import in_parallel, run_reshuffle, wait_until, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
 from reshuffle.torch import Dataset, Stream
@@ -259,6 +259,20 @@ def test_a_repeated_source_comes_once_to_new_disks_under_the_old_master(
     train(cluster, corpus, range(2, 3))
     first, *later = passes(cluster, corpus, range(2 - resumes, 3))
     assert max([first - lost_bytes / sum(map(len, corpus.values())), *later]) < 1.05
+
+
+@pytest.mark.parametrize("scheme", ["uncoded", "grid"])
+def test_a_repeated_source_that_is_not_coded_costs_one_pass(up, tmp_path, scheme):
+    flags = ["--scheme", scheme, "--spare", 0]
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, *flags)
+    train(cluster, corpus, range(3))
+    [_, real] = later = passes(cluster, corpus, range(1, 3))
+    assert max(later) < 1.05
+    sources = [f"--source={name}={tmp_path / name}" for name in ["web", "books"]]
+    plan = run_reshuffle("plan", *sources, "--repeat=books=4", "--workers=4", "--readers=8", *flags, "--json")
+    assert json.loads(plan.stdout)["link_bytes"] / sum(map(len, corpus.values())) == pytest.approx(
+        real, rel=0.1
+    )
 
 
 def test_between_peers_a_repeated_source_starts_early(up, tmp_path):

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NarrowId, SizeProfile,
-    grid::{GridSpec, Source, Weight, heaviest_round_of_rows},
+    grid::{Band, Grid, GridSpec, Source, Weight, heaviest_round_of_rows},
 };
 
 /// Advice may fail in one epoch of a million.
@@ -93,6 +93,20 @@ impl JobSpec {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };
         let sources = grid.sources_of(&self.sizes).into_iter();
         sources.map(|(it, ids)| it.weight.times(self.sizes.estimate_range(ids))).fold(0, u64::saturating_add)
+    }
+
+    /// Whether sources are repeated so often, and coded so little, that an epoch's steps would send over a pass. Each
+    /// epoch then comes as a jump does, with every sample once.
+    pub fn fills_every_epoch(&self) -> bool {
+        if self.rounds() > 1 || self.epoch_bytes() <= self.sizes.bytes() {
+            return false;
+        }
+        let grid = Grid::new(self);
+        let sent_bytes = |band: Band| {
+            let for_each_row = band.shape().packets().len() as f64 / f64::from(band.shape().rows());
+            for_each_row * band.lot().content().weight.times(grid.bytes_of(band)) as f64
+        };
+        grid.bands().map(sent_bytes).sum::<f64>() > self.sizes.bytes() as f64
     }
 
     /// About how many samples all readers draw in an epoch.

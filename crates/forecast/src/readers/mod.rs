@@ -75,6 +75,13 @@ impl Bands<'_> {
             traffic = traffic + self.plain_passes(1.0, |number, _| supplies[number].by_senders);
         } else if Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count()) {
             traffic = traffic + self.plain(&stretches, workers, |it| f64::from(u8::from(it.tick == 0)));
+        } else if epoch > 0 && job.spec.fills_every_epoch() {
+            let sources = Vec::from_iter(job.spec.grid.iter().flat_map(|it| it.sources_of(&job.spec.sizes)));
+            let receivers = (read_bytes / job.spec.sizes.bytes() as f64).clamp(1.0, workers);
+            traffic = traffic
+                + self.plain_passes(receivers, |number, _| {
+                    share_that_moves(sources[number].0.weight.as_f64(), workers)
+                });
         } else {
             // The fill brings all of the first round, with each sample once.
             let is_filled = |it: &Stretch| epoch == 0 && it.round == 0 && it.tick > 0;
@@ -149,4 +156,20 @@ impl Bands<'_> {
         let records = if stretch.tick == 0 { band.shape().disk().full } else { band.shape().disk().writes };
         self.grid.bytes_of(band) as f64 * f64::from(records) / f64::from(band.shape().rows())
     }
+}
+
+/// About what share of a source has a reader in one epoch whose worker did not read it in the last.
+fn share_that_moves(weight: f64, workers: f64) -> f64 {
+    // For each number of workers, the chance that just so many have read a sample.
+    let (draws, mut chances) = (weight.round().max(1.0), vec![1.0]);
+    for _ in 0..draws as u32 {
+        chances.push(0.0);
+        for had in (0..chances.len() - 1).rev() {
+            let is_new = chances[had] * (1.0 - had as f64 / workers);
+            (chances[had], chances[had + 1]) = (chances[had] - is_new, chances[had + 1] + is_new);
+        }
+    }
+    let stays: f64 =
+        (0..).zip(chances).map(|(had, chance)| chance * (f64::from(had) / workers).powf(draws)).sum();
+    weight.min(1.0) * (1.0 - stays * weight.min(1.0))
 }

@@ -148,13 +148,6 @@ impl Director {
         if self.log.proposed.is_some() {
             return;
         }
-        // A step's earlier legs are gone with the disks. Each leg of an exchange is planned from the last release.
-        if self.goal().is_some_and(|goal| goal.stream == Stream::Step)
-            && !self.state.is_filling
-            && self.is_lost(self.state.serial())
-        {
-            self.state.leg = None;
-        }
         let portion = self.goal_portion();
         let wanted = portion.as_ref().map(|portion| (portion.epoch, self.stream_to(portion)));
         let turn = portion.filter(|portion| Some(portion) != self.state.coming().as_ref());
@@ -256,11 +249,19 @@ impl Director {
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &self.spec(), workers))
         {
             Stream::Everything
-        } else if goes_on || self.follows_the_layout(portion.epoch) {
+        } else if goes_on || (self.follows_the_layout(portion.epoch) && !self.fills_every_epoch()) {
             Stream::Step
         } else {
             Stream::Fill
         }
+    }
+
+    fn fills_every_epoch(&self) -> bool {
+        let spec = self.spec();
+        if self.fills_every_epoch.get().0 != spec.sizes.samples() {
+            self.fills_every_epoch.set((spec.sizes.samples(), spec.fills_every_epoch()));
+        }
+        self.fills_every_epoch.get().1
     }
 
     /// Whether the rest of an epoch repeats samples so often that to send each once costs less than all fetches.

@@ -36,7 +36,7 @@ mod status;
 mod waiting_senders;
 mod waits;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership};
@@ -125,6 +125,8 @@ pub struct Director {
     has_released: bool,
     /// The bytes that changed owner in those rounds of the last release that are whole.
     moved_in_earlier_rounds: u64,
+    /// [`JobSpec::fills_every_epoch`] for a corpus of so many samples. It is too slow to work out at every turn.
+    fills_every_epoch: Cell<(u64, bool)>,
     has_taken_work_back: bool,
     outage: TotalOutage,
     accounts: Accounts,
@@ -157,6 +159,7 @@ impl Director {
             goals_set: 0,
             has_released: false,
             moved_in_earlier_rounds: 0,
+            fills_every_epoch: Cell::default(),
             has_taken_work_back: false,
             outage: TotalOutage::default(),
             accounts: Accounts::default(),

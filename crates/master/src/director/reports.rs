@@ -178,7 +178,9 @@ impl Director {
             self.log.note(&self.state, now, format!("worker {name} is served by unicast: {cause}"));
         }
         let identity = report.store_identity;
-        if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
+        let has_another_disk =
+            identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity);
+        if has_another_disk {
             self.log.note(&self.state, now, format!("worker {name} came back with another disk"));
             slot.lost_its_disk_in = Some(self.state.serial());
         }
@@ -191,6 +193,10 @@ impl Director {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
         }
         slot.report = Some(report);
+        let may_begin_afresh = has_another_disk && !self.state.is_filling && self.log.proposed.is_none();
+        if may_begin_afresh && self.is_lost(self.state.serial()) {
+            (self.state.leg, self.delivery) = (None, None);
+        }
     }
 
     fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
