@@ -200,12 +200,12 @@ def test_reads_in_a_shuffled_order_cost_one_pass(up, tmp_path):
     assert passes_with_shuffled_reads(up(2, *SMALL_DISKS, corpus=tmp_path / "few"), corpus) < 2 * 1.05
 
 
-def up_with_a_repeated_source(up, tmp_path, *flags):
+def up_with_a_repeated_source(up, tmp_path, *flags, workers=4):
     corpus, sources = {}, []
     for name, samples in [("web", 80), ("books", 240)]:
         corpus |= {f"{name}/{key}": it for key, it in write_corpus(tmp_path / name, samples, 20_000).items()}
         sources += ["--source", f"{name}={tmp_path / name}"]
-    return up(4, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
+    return up(workers, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
 
 
 @pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
@@ -237,23 +237,22 @@ def test_a_fractional_repeat_costs_one_pass_on_new_disks(up, tmp_path, repeat):
     assert second < 0.05
 
 
-@pytest.mark.parametrize(("transport", "spare"), [("relay", 0.2), ("peers", 2)])
+@pytest.mark.parametrize(("transport", "spare"), [("relay", 1), ("peers", 2)])
 @pytest.mark.parametrize("resumes", [True, False])
 def test_a_repeated_source_comes_once_to_new_disks_under_the_old_master(
     up, tmp_path, transport, spare, resumes
 ):
-    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", transport, "--spare", spare)
+    cluster, corpus = up_with_a_repeated_source(
+        up, tmp_path, "--transport", transport, "--spare", spare, workers=8
+    )
     train(cluster, corpus, range(2))
     # So that no worker fetches anything before the master has seen them all.
-    upstream = ["s0", "r0"] if transport == "relay" else ["s0"]
-    for node in upstream:
-        cluster.kill(node)
+    cluster.kill("s0")
     for worker in cluster.workers:
         wipe(cluster, worker)
-    wait_until(lambda: str(cluster.status()).count("with another disk") == 4, "all workers are back")
+    wait_until(lambda: str(cluster.status()).count("with another disk") == 8, "all workers are back")
     lost_bytes = cluster.status()["next"]["link_bytes"]
-    for node in upstream:
-        cluster.restart(node)
+    cluster.restart("s0")
     if resumes:
         in_parallel(read, cluster.epoch(1, from_step=10, members=cluster.workers).values())
     train(cluster, corpus, range(2, 3))

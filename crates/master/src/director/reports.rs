@@ -193,7 +193,8 @@ impl Director {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
         }
         slot.report = Some(report);
-        let may_begin_afresh = has_another_disk && !self.state.is_filling && self.log.proposed.is_none();
+        let may_begin_afresh =
+            has_another_disk && self.job.is_some() && !self.state.is_filling && self.log.proposed.is_none();
         if may_begin_afresh && self.is_lost(self.state.serial()) {
             (self.state.leg, self.delivery) = (None, None);
         }

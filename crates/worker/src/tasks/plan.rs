@@ -502,6 +502,11 @@ impl PlanTask {
         if *stream == Stream::Owners && !self.spec.has_plain_epochs() {
             share.kept = training_samples(&self.held, &self.spec);
         }
+        // What it only passes on to the readers of a rest must fit in the spare.
+        if let Some(rest) = coming.filter(|it| share.precedes_repeats && it.rest.is_some()) {
+            let is_ours = |record: RecordId| rest.positions.get(record.greatest_sample()).next().is_some();
+            share.holdings.iter_mut().filter(|it| !is_ours(it.record)).for_each(|it| it.due = Some(1));
+        }
         Ok(share)
     }
 
