@@ -14,9 +14,10 @@ Under `peers` that stream goes to the first readers of the whole epoch, so there
 
 **A fractional `--repeat`** under `peers`, found by a tester of the disks, cost over 1.05 passes on new disks. The first leg had one tick of each band, and so the end of one pass and the start of the next, which share samples.
 It now has each sample's first draw (`Clocks::between_peers`), and costs 1.01.
+Before a rest, that leg could outweigh the slice, and took seed 202001000149 over its budget. What a worker only passes on now has to fit in its spare.
 
 **New disks under the old master** cost up to 2.2 passes, as a tester of the workers found. The master took the layout to stand, so each worker fetched its own slice. Once most members have come back with other disks, it now begins as on empty ones.
-That costs 1.01 if nothing was fetched before then. The tester's case, whose workers return one by one and fetch meanwhile, still counts up to 1.23. Jobs with rounds, or whose epochs weigh no more than a pass, are as before.
+That costs 1.01 if nothing was fetched before then. The tester's case, whose workers return one by one and fetch meanwhile, still counts 1.1 to 1.2. Jobs with rounds, or whose epochs weigh no more than a pass, are as before.
 
 **With `--scheme uncoded` or no spare,** each pass of an epoch was sent by itself, for 2.5 passes with no warning. That tester saw it too. If the steps would send over a pass, every epoch now comes as a jump does.
 With 4 workers that costs 0.67 to 0.70, where `plan` says 0.72. With rounds it cannot: a small disk must be sent a sample again for a later round.
