@@ -162,8 +162,8 @@ impl Bands<'_> {
 fn share_that_moves(weight: f64, workers: f64) -> f64 {
     // For each number of workers, the chance that just so many have read a sample.
     let (draws, mut chances) = (weight.round().max(1.0), vec![1.0]);
+    chances.resize(draws as usize + 1, 0.0);
     for _ in 0..draws as u32 {
-        chances.push(0.0);
         for had in (0..chances.len() - 1).rev() {
             let is_new = chances[had] * (1.0 - had as f64 / workers);
             (chances[had], chances[had + 1]) = (chances[had] - is_new, chances[had + 1] + is_new);
