@@ -86,6 +86,21 @@ def standby_with_no_route(transport):
     with_a_standby(transport, "192.0.2.1:7400")
 
 
+def lowered_mtus(transport):
+    """The sender's falls in mid-job, and one worker's further. Nodes look at theirs once a second."""
+    job = Job(transport, 3, 90, 10_000, "--scheme", "uncoded", "--spare", 0, network="--mtu 9000")
+    job.add_sender()
+    job.epoch(0)
+    job.fabric.set_host_mtu(SENDER, 4000)
+    job.fabric.set_host_mtu("w0", 3000)
+    epoch, cause, deadline = 0, "", time.monotonic() + PATIENCE_S
+    while "its MTU is 3000, and a sender's 4000" not in cause:
+        assert time.monotonic() < deadline, cause
+        time.sleep(1)
+        job.epoch(epoch := epoch + 1)
+        cause = str([it["unicast_cause"] for it in job.await_status(bool)["workers"]])
+
+
 def black_hole(transport):
     """One port drops the jumbo packets that every machine is set up for."""
     job = Job(transport, 3, 30, 100_000, network="--mtu 9000 --port-mtu w0=1500")

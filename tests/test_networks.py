@@ -21,6 +21,10 @@ def test_a_worker_is_served_though_each_block_takes_it_long(transport):
     run_case("slow_worker", transport)
 
 
+def test_advice_on_an_mtu_goes_by_the_senders_present_one():
+    run_case("lowered_mtus", "multicast")
+
+
 @pytest.mark.parametrize("transport", ["peers", "relay"])
 def test_a_worker_is_served_though_its_port_drops_large_packets(transport):
     run_case("black_hole", transport)

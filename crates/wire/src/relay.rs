@@ -197,6 +197,7 @@ pub enum FromRelay {
     SenderGone { sender: Incarnation },
 
     /// From a multicast sender, in answer to a worker's hello: what opens its datagrams, and how long they may be.
+    /// It comes again, with the same key, when that length changes.
     Key { sender: Incarnation, key: [u8; 20], mtu: u16 },
     /// From a multicast sender: blocks that it has sent to this worker. Their bytes count towards `Consumed`.
     Announced(#[serde(deserialize_with = "at_most::<_, _, MAX_ANNOUNCEMENTS>")] Vec<Announcement>),

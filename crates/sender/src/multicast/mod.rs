@@ -152,7 +152,9 @@ impl MulticastTransport {
             }
             Ok(SocketReport::Sending { address, mtu, .. }) => {
                 let mtu = usable(mtu);
-                self.datagrams().mtu = mtu;
+                if std::mem::replace(&mut self.datagrams().mtu, mtu) != mtu {
+                    self.links.workers.links().into_iter().for_each(|link| self.send_key(link, out));
+                }
                 tracing::info!(address, mtu, "sending by multicast from a new address or interface");
                 self.open = self.open.take().map(|open| Open { address, ..open });
                 self.departures.count_all_as_sent();
@@ -172,7 +174,12 @@ impl MulticastTransport {
         let Some(Open { datagrams, .. }) = &mut self.open else { return self.hang_up(now, link, out) };
         datagrams.add_worker(link, name);
         self.receiver_pace.add(link);
-        let key = FromRelay::Key { sender: self.incarnation, key: datagrams.key(), mtu: datagrams.mtu };
+        self.send_key(link, out);
+    }
+
+    fn send_key(&mut self, link: LinkId, out: &mut Outbox) {
+        let (sender, datagrams) = (self.incarnation, self.datagrams());
+        let key = FromRelay::Key { sender, key: datagrams.key(), mtu: datagrams.mtu };
         self.send_to(link, &key, out);
     }
 

@@ -414,9 +414,10 @@ impl Connection {
                     }
                 }
             }
-            (FromRelay::Key { sender, key, mtu }, _) => {
-                self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu));
-            }
+            (FromRelay::Key { sender, key, mtu }, _) => match &mut self.datagrams {
+                Some(stream) => stream.follow_mtu(mtu),
+                None => self.datagrams = Some(member.ok_or(Malformed("key"))?.stream_from(sender, key, mtu)),
+            },
             (FromRelay::Announced(blocks), _) => {
                 let (stream, member) =
                     self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;

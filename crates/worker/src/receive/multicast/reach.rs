@@ -14,6 +14,8 @@ pub enum Heard {
     Block(usize),
     NothingOfBlock(usize),
     ShortDatagram,
+    /// A sender's has changed, so earlier blocks say nothing of the next.
+    NewMtu,
 }
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl Reach {
     }
 
     pub fn joined(&mut self, mtu: u16) {
-        self.join = Join::Done { mtu };
+        *self = Self { join: Join::Done { mtu }, ..Self::default() };
     }
 
     pub fn cannot_join(&mut self, cause: String) {
@@ -58,6 +60,7 @@ impl Reach {
                 (frame_bytes, false)
             }
             Heard::ShortDatagram => return self.blocks_since_short_datagram = Some(0),
+            Heard::NewMtu => return self.recent.clear(),
         };
         if self.recent.len() == REMEMBERED_BLOCKS {
             self.recent.pop_front();

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use reshuffle_multicast::{
     datagram::{Opener, Rejected},
-    framing::header_digest,
+    framing::{header_digest, shard_limit},
 };
 use reshuffle_node::Time;
 use reshuffle_wire::{
@@ -80,6 +80,11 @@ impl DatagramStream {
             unmended_losses: 0,
             heard,
         }
+    }
+
+    pub fn follow_mtu(&mut self, mtu: u16) {
+        self.mtu = mtu;
+        self.heard.push(Heard::NewMtu);
     }
 
     /// Opens a datagram into `buffer`, and returns its frame if it has one. Fails if it is another sender's.
@@ -210,7 +215,9 @@ impl DatagramStream {
         *parity_to_trust = Some(if is_mostly_lost { missing.div_ceil(2) } else { 0 });
         self.unmended_losses = self.unmended_losses.saturating_add(is_mostly_lost.into());
         if *loss == BlockLoss::Partial && missing == all && request.parity_from == NO_PARITY {
-            self.heard.push(Heard::NothingOfBlock(sharding.shard_bytes));
+            // One that was planned for a larger MTU never left the sender.
+            let fits = announcement.shard_limit <= shard_limit(self.mtu, 0);
+            self.heard.extend(fits.then_some(Heard::NothingOfBlock(sharding.shard_bytes)));
             *loss = BlockLoss::Unreached;
         }
     }
