@@ -98,7 +98,7 @@ def lowered_mtus(transport):
         assert time.monotonic() < deadline, cause
         time.sleep(1)
         job.epoch(epoch := epoch + 1)
-        cause = str([it["unicast_cause"] for it in job.await_status(bool)["workers"]])
+        cause = str([it["unicast_cause"] for it in (job.status() or {}).get("workers", [])])
 
 
 def black_hole(transport):
