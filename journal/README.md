@@ -530,6 +530,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
+- [Advice on multicast named an MTU that no sender had](bug-multicast-advice-named-an-old-mtu.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
