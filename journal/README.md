@@ -535,6 +535,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Advice on multicast named an MTU that no sender had](bug-multicast-advice-named-an-old-mtu.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
+- [A slow multicast epoch under heavy loss](a-slow-epoch-under-heavy-loss.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
 - [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
