@@ -487,6 +487,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition rewrote epochs that had checkpoints](bug-an-addition-rewrote-released-epochs.md)
 - [An addition was confirmed before its manifest was kept](bug-an-addition-was-confirmed-without-its-manifest.md)
 - [An addition was read unlike its source](bug-an-addition-was-read-unlike-its-source.md)
+- [The advised readers cost more than `ring`](bug-advised-readers-cost-more-than-ring.md)
 - [The advised `--exclude` deleted a job on a new head](bug-an-advised-exclude-deleted-a-job.md)
 - [An idle standby of 0.1.0 never took over](bug-an-idle-standby-of-0-1-0.md)
 - [An old master evicted upgraded workers](bug-an-old-master-evicted-upgraded-workers.md)
@@ -532,8 +533,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines that left a launch ended it, or could not come back whole](bug-machines-that-left-a-launch.md)
 - [Machines with only the worker's part made the head delete its job](bug-made-up-votes-deleted-the-heads-job.md)
 - [Messages to relays, senders, peers and a head had no bounds](bug-messages-had-no-bounds.md)
+- [Advice on multicast named an MTU that no sender had](bug-multicast-advice-named-an-old-mtu.md)
 - [Multicast drowned out a worker, which was then evicted](bug-multicast-drowned-out-a-worker.md)
 - [Multicast never returned after an interface was made anew](bug-multicast-ended-with-its-interface.md)
+- [A slow multicast epoch under heavy loss](a-slow-epoch-under-heavy-loss.md)
 - [Masters of two runs did not name each other](bug-masters-of-two-runs-did-not-name-each-other.md)
 - [Merged items in a resume](bug-merged-items-in-a-resume.md)
 - [One launch caught the machines of the next](bug-one-launch-caught-the-next.md)
@@ -607,4 +610,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [What no quorum can survive](what-no-quorum-can-survive.md)
 - [What the fixes since 0.3.0 cost](what-the-fixes-since-0-3-0-cost.md)
 - [What the guards leave open](what-the-guards-leave-open.md)
+- [Where half the bytes is out of reach](where-half-the-bytes-is-out-of-reach.md)
 - [Which job is this?](which-job-is-this.md)
