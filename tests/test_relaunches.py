@@ -1,7 +1,9 @@
 """A mistaken line, a bad sector or an upgrade costs no job its manifest or its launch."""
 
+import contextlib
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -45,15 +47,22 @@ def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpu
 
 
 def test_a_machine_that_gets_another_name_keeps_to_its_disk(site, tmp_path):
-    """The kernel would refuse a longer file."""
     corpus, disk = write_corpus(tmp_path / "large", 120, 50_000), 4_000_000
-    line, names = ["--corpus", tmp_path / "large", "--disk", disk], []
-    for epoch, hosts in enumerate(["ab", "cde", "cdb"]):
-        machines = site.launch(hosts, *NAMED, *line, prefix=["prlimit", f"--fsize={disk}"])
-        names.append(dict(zip(hosts, train(machines, epoch, corpus), strict=True)))
-        assert "too large" not in str(machines[0].status()["events"])
+
+    def name_in(epoch, hosts):
+        machines = site.launch(hosts, *NAMED, "--corpus", tmp_path / "large", "--disk", disk)
+        name = train(machines, epoch, corpus)[-1]
         finish(machines)
-    assert names[0]["b"] != names[2]["b"]
+        return name
+
+    with ThreadPoolExecutor(1) as pool:
+        names, lengths = [pool.submit(name_in, *it) for it in enumerate(["ab", "cde", "cdb"])], set()
+        while not names[-1].done():
+            with contextlib.suppress(FileNotFoundError):
+                lengths |= {it.stat().st_size for it in (tmp_path / "b").rglob("reshuffle.data")}
+            time.sleep(0.005)
+    assert names[0].result() != names[2].result()
+    assert disk / 2 < max(lengths) <= disk
 
 
 @pytest.mark.root
