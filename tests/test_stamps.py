@@ -3,11 +3,13 @@
 import json
 import pickle
 import random
+import textwrap
 from collections import Counter
 from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -445,6 +447,22 @@ def test_the_jax_guides_resumes_on_other_machines_and_then_on_the_same(up, tmp_p
     assert [part.job, part.members] == same
     assert_each_once(map(number_of, trained))
     assert "the steps done in it, `part.checkpoint`" in (ROOT / "docs/jax.md").read_text()
+
+
+def test_the_jax_guides_whole_steps_repeat_nothing_in_an_epoch_with_holes(up, tmp_path):
+    write_corpus(tmp_path / "web", SAMPLES + 5, 200)
+    guide, trained, first = {"np": np}, [], 0
+    exec(
+        textwrap.dedent((ROOT / "docs/jax.md").read_text().split("  ```python\n")[1].split("  ```")[0]), guide
+    )
+    for machines, batches in (2, 3), (3, 2), (5, None):
+        parts = up(machines, "--readers", 12, corpus=tmp_path / "web").epoch(0, from_step=first).values()
+        end = 1 + max(part.steps[-1] for part in parts)
+        for part in parts:
+            taken = list(islice(guide["whole_steps"](part, first, end, 2), batches))
+            trained += [part.keys[it] for positions, _ in taken for it in positions]
+        first = taken[-1][1]
+    assert sorted(map(number_of, trained)) == list(range(SAMPLES + 5))
 
 
 def open_apart(socket, global_batch, state=None, tail="uneven"):

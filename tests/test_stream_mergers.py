@@ -153,6 +153,22 @@ def test_a_stage_that_filters_and_tokenises_resumes_after_a_drop(up, tmp_path):
     check_a_filter_that_changes(start(up, tmp_path), lambda item: [it + 10**6 for it in item])
 
 
+def test_a_stage_that_filters_by_memory_and_shortens_resumes_after_a_drop(up, tmp_path):
+    seen = set()
+
+    def stage(pairs):
+        for item, mark in pairs:
+            if item[0] not in seen and item[0] // 10 != order[0]:
+                seen.add(item[0])
+                yield item[:8], mark
+
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=1)[0], reshuffle.pack(5, 1)
+    state = state_after_a_batch(job, stage, pack)
+    drop(job, [order[1]])
+    seen.clear()
+    assert tokens_after(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
+
+
 def test_a_stage_that_filters_and_adds_a_separator_may_come_before_a_merger(up, tmp_path):
     def stage(pairs):
         return (([*item, SEPARATOR], mark) for item, mark in pairs if item[0] // 10 != order[1])
