@@ -250,14 +250,15 @@ def test_a_subfolder_does_not_become_a_copy_of_its_source_by_a_drop(up, folder):
 
 
 @pytest.mark.parametrize("first", [0, 10], ids=["dropped", "held out"])
-def test_a_grown_shard_is_known_outside_its_partition(up, folder, first):
+@pytest.mark.parametrize("place", ["new", "new/export=2"])
+def test_a_grown_shard_is_known_outside_its_partition(up, folder, first, place):
     def shard(path, numbers):
         (folder / path).parent.mkdir(parents=True)
         pq.write_table(pa.table({"text": [f"row {it}" for it in numbers]}), folder / path)
 
     shard("a/lang=de/x.parquet", range(4))
     shard("a/lang=en/val.parquet", range(10, 14))
-    shard("new/y.parquet", [*range(first, first + 4), 99])
+    shard(f"{place}/y.parquet", [*range(first, first + 4), 99])
     job = up(1, "--readers", 1, "--validation", "val.parquet", corpus=folder / "a")
     drop(job, "lang=de/x.parquet#0")
     assert (PARTLY_EQUAL if first else PARTLY_DROPPED) in refused(job, f"new={folder}/new")

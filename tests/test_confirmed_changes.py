@@ -116,7 +116,8 @@ def test_a_named_copy_changes_its_original_only_once_it_is_told_to(tmp_path, pin
         assert GONE not in keys_in(job, 1)
 
 
-def test_a_copy_takes_its_originals_later_drops_and_no_later_addition(tmp_path, pinned):
+@pytest.mark.parametrize("case", ["marked", "unmarked", "with its own"])
+def test_an_addition_in_the_original_changes_no_epoch_of_a_copy(tmp_path, pinned, case):
     with up_in(tmp_path, "first", *pinned) as job:
         keys_in(job, 0)
     subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
@@ -126,13 +127,28 @@ def test_a_copy_takes_its_originals_later_drops_and_no_later_addition(tmp_path, 
     with up_in(tmp_path, "copy", *pinned) as job:
         released = keys_in(job, 3)
         assert len(released) == 109
+        if case == "with its own":
+            job.command("corpus", "add", "own=synthetic:samples=5,size=60", "--on-disks-only")
+    if case == "unmarked":
+        (tmp_path / "copy/is-a-copy").unlink()
     with up_in(tmp_path, "first", *pinned) as job:
         keys_in(job, 1)
         job.command("corpus", "add", "later=synthetic:samples=9,size=50")
         assert drop(tmp_path, job.run, GONE).returncode == 0
-    assert len(output_of("slice", tmp_path / "copy", "--epoch", 3, "--worker", "w0").split()) == 108
+    assert "start the copy" in refusal("slice", tmp_path / "copy", "--epoch", 3, "--worker", "w0")
     with up_in(tmp_path, "copy", *pinned) as job:
         assert keys_in(job, 3) == released - {GONE}
+        assert len(keys_in(job, 4)) == 108 + (5 if case == "with its own" else 9)
+
+
+def test_a_copy_is_marked_though_its_original_has_been_named_since(tmp_path, pinned):
+    with up_in(tmp_path, "first", *pinned) as job:
+        keys_in(job, 0)
+    subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
+    with up_in(tmp_path, "first", *pinned, "--job", "named") as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "copy", *pinned, "--job", "named") as job:
+        assert "is-a-copy" in drop(tmp_path, job.run, GONE).stderr
 
 
 def test_a_copy_that_0_3_0_has_started_is_marked_once(tmp_path, pinned, etcd):
@@ -140,7 +156,7 @@ def test_a_copy_that_0_3_0_has_started_is_marked_once(tmp_path, pinned, etcd):
     with up_in(tmp_path, "first", *flags) as job:
         keys_in(job, 0)
     subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "copy"], check=True)
-    for names in ["is-a-copy", "inherited-additions"], ["is-a-copy"]:
+    for names in ["is-a-copy", "next-epoch"], ["is-a-copy"]:
         with up_in(tmp_path, "copy", *flags) as job:
             assert "is-a-copy" in drop(tmp_path, job.run, GONE).stderr
         for name in names:
@@ -180,6 +196,11 @@ def test_slice_finds_the_changes_though_it_is_given_a_copy_of_the_manifest(tmp_p
     copy = shutil.copy(pinned[-1], tmp_path / "copy")
     keys = output_of("slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy)
     assert (len(keys.split()), GONE in keys) == (100, False)
+    with up_in(tmp_path, "new", *pinned[:-1], copy) as job:
+        assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
+    assert GONE_TOO not in output_of(
+        "slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy
+    )
 
 
 def test_a_backup_that_is_put_back_confirms_changes(tmp_path, pinned, etcd):
@@ -413,7 +434,8 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
         assert (len(keys), GONE in keys) == (107, False)
         assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
         job.command("corpus", "add", f"more={tmp_path}/more")
-    with up_in(tmp_path, "third", *pinned[:-1], aside) as job:
+    output_of("index", tmp_path / "corpus", "--manifest", aside)
+    with up_in(tmp_path, "third", *pinned[:-1], f"{aside}{aside.suffix}") as job:
         assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
     with up_in(tmp_path, "other", *pinned) as job:
         assert len(keys_in(job, 0)) == 102

@@ -198,14 +198,16 @@ def test_a_shard_is_held_to_the_count_that_img2dataset_has_written(folder):
         ("SHA256SUMS", "sha256", f"{'0' * 64}  10.tar\n{{}} *./0.tar\n{'1' * 64}  other/0.tar\n"),
         ("md5sum.txt", "md5", "\ufeff{}  0.tar\r\n"),
         ("checksums.sha512", "sha512", "SHA2-512(0.tar)= {}\n"),
+        ("SHA1SUMS", "sha1", "{}  data/0.tar\n"),
     ],
-    ids=["GNU", "BSD", "bare", "list", "Windows", "OpenSSL"],
+    ids=["GNU", "BSD", "bare", "list", "Windows", "OpenSSL", "made above"],
 )
 def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
     def line(shard):
         return form.format(hashlib.new(name, shard).hexdigest().upper()).encode()
 
     write(folder, {"0.tar": TAR, file: line(TAR)})
+    assert indexed(folder)[0] == 1 + (not file.endswith((".md5", ".sha256")))
     assert indexed(folder, "--exclude", file)[0] == 1
     write(folder, {file: line(TAR + b"what the download lacks")})
     for flags in [], [], ["--exclude", file]:
@@ -221,6 +223,20 @@ def test_a_range_or_a_single_shard_is_held_to_its_checksums(folder, name):
         for corpus in f"{server.url}/{{0..1}}.tar", folder / "1.tar":
             assert_refused(["index", corpus], "1.tar does not have the checksum")
     assert indexed(folder / "0.tar")[0] == 1
+
+
+@pytest.mark.parametrize("wrong", ["0.tar.md5", "MD5SUMS"])
+def test_a_shard_is_held_to_each_of_its_checksums(folder, wrong):
+    line = f"{hashlib.md5(TAR).hexdigest()}  0.tar".encode()
+    write(folder, {"0.tar": TAR, "0.tar.md5": line, "MD5SUMS": line, wrong: b"0" * 32 + line[32:]})
+    assert_refused(["index", folder], f"{wrong} gives")
+
+
+def test_a_single_shard_is_held_to_a_checksum_that_came_after_it_was_indexed(folder):
+    write(folder, {"0.tar": TAR})
+    indexed(folder / "0.tar")
+    write(folder, {"0.tar.md5": b"0" * 32})
+    assert_refused(["index", folder / "0.tar"], "does not have the checksum")
 
 
 def test_checksums_in_utf_16_are_named(folder):

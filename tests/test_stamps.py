@@ -3,7 +3,6 @@
 import json
 import pickle
 import random
-import textwrap
 from collections import Counter
 from functools import partial
 from itertools import chain, islice
@@ -452,9 +451,7 @@ def test_the_jax_guides_resumes_on_other_machines_and_then_on_the_same(up, tmp_p
 def test_the_jax_guides_whole_steps_repeat_nothing_in_an_epoch_with_holes(up, tmp_path):
     write_corpus(tmp_path / "web", SAMPLES + 5, 200)
     guide, trained, first = {"np": np}, [], 0
-    exec(
-        textwrap.dedent((ROOT / "docs/jax.md").read_text().split("  ```python\n")[1].split("  ```")[0]), guide
-    )
+    exec(*code_blocks(ROOT / "docs/jax.md", "py"), guide)
     for machines, batches in (2, 3), (3, 2), (5, None):
         parts = up(machines, "--readers", 12, corpus=tmp_path / "web").epoch(0, from_step=first).values()
         end = 1 + max(part.steps[-1] for part in parts)

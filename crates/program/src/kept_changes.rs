@@ -5,7 +5,7 @@
 
 use std::{
     cell::Cell,
-    fs, io,
+    fs, io, iter,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -136,25 +136,6 @@ impl KeptChanges {
         self.job(filed_as(job), spec)
     }
 
-    /// As [`Self::look_up`], for the job with these paths. A copy has every drop of its original's, but no addition from
-    /// after they parted: that would change epochs which the copy has released.
-    pub fn look_up_for(
-        &mut self,
-        paths: &CorpusPaths,
-        job: Option<&JobName>,
-        spec: &JobSpec,
-    ) -> Result<Option<JobSpec>> {
-        let (all, mark) = (self.look_up(job, spec)?, copy_mark_of(paths));
-        let Some((all, mark)) = all.as_ref().zip(mark) else { return Ok(all) };
-        let note = mark.with_file_name(INHERITED_ADDITIONS);
-        let read = || anyhow::Ok(fs::read_to_string(&note)?.trim().parse()?);
-        let inherited: usize = read().with_context(|| format!("cannot read {}", note.display()))?;
-        let earlier =
-            self.entries_of(filed_as(job), spec).filter(|(_, it)| it.additions().len() <= inherited);
-        let own = united(earlier)?.map_or(spec.clone(), |it| spec.with_changes_of(&it, 0));
-        Ok(Some(own.with_drops_of(all, 0)))
-    }
-
     /// As [`Self::look_up`], once the files durably have all of these changes.
     pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>> {
         self.catch_up()?;
@@ -268,8 +249,27 @@ pub fn is_made_up(name: &str) -> bool {
 
 /// Marks a copy of `up`'s folder, beside the manifest in it. The change files are its original's, so it writes none.
 pub const COPY_MARK: &str = "is-a-copy";
-/// Beside that mark: how many additions the original had when the copy first started. It stays if the mark is deleted.
-pub const INHERITED_ADDITIONS: &str = "inherited-additions";
+/// Beside that mark: how many additions the copy had when it last started, and the epoch after its highest.
+/// It stays if the mark is deleted.
+pub const COPYS_NEXT_EPOCH: &str = "next-epoch";
+
+/// What the files have `kept`, for the job with these paths and its `own` settings. The original knows nothing of a
+/// copy's epochs, so its additions begin after those. A copy that has added other samples takes only the drops.
+pub fn as_seen_from(paths: &CorpusPaths, own: &JobSpec, kept: Option<JobSpec>) -> Result<Option<JobSpec>> {
+    let note = Path::new(&paths.manifest).with_file_name(COPYS_NEXT_EPOCH);
+    let Some(all) = kept.as_ref().filter(|_| note.exists()) else { return Ok(kept) };
+    if own.has_other_additions_than(all) && copy_mark_of(paths).is_some() {
+        return Ok(Some(own.clone().with_drops_of(all, 0)));
+    }
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&note)?)?);
+    let (had, next) = read().with_context(|| format!("cannot read {}", note.display()))?;
+    let unchanged = iter::repeat_n(None, own.additions_shared_with(all).max(had));
+    Ok(kept.map(|it| it.putting_off_additions(unchanged.chain(iter::repeat(Some(next))))))
+}
+
+pub fn is_or_was_a_copy(paths: &CorpusPaths) -> bool {
+    Path::new(&paths.manifest).with_file_name(COPYS_NEXT_EPOCH).exists()
+}
 
 pub fn copy_mark_of(paths: &CorpusPaths) -> Option<PathBuf> {
     Some(Path::new(&paths.manifest).with_file_name(COPY_MARK)).filter(|mark| mark.exists())

@@ -12,11 +12,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Strays, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_plan::{JobSpec, SchemeKind};
+use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     corpus::CorpusSpec,
     host, indexing,
-    kept_changes::{COPY_MARK, INHERITED_ADDITIONS, TO_FIND_THE_MANIFEST},
+    kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST},
     logging,
     pinning::{self, ManifestPlace},
 };
@@ -25,7 +25,7 @@ use reshuffle_shell::ledger::{
     etcd::{Etcd, Owner},
 };
 use reshuffle_store::FolderDisk;
-use reshuffle_wire::record::Decisions;
+use reshuffle_wire::record::{Decisions, RecordLabel};
 use reshuffle_worker::WorkerRecord;
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
@@ -60,31 +60,22 @@ impl RunFolder {
         })?;
         let folder = Self { path: path.canonicalize().map_err(unusable)?, handle: lock };
         if let Some(original) = folder.recorded_owner().filter(|it| folder.has_a_twin_at(it.path.as_ref())) {
-            folder.mark_as_a_copy_of(&original)?;
+            folder.save(COPY_MARK, &original.path)?;
         }
         Ok(folder)
     }
 
-    /// Notes, if this is a copy that starts for the first time, what it has from these jobs beside its `--manifest`.
-    pub fn inherit(&self, jobs: &[JobSpec]) -> Result<()> {
-        if !self.path.join(COPY_MARK).exists() || self.path.join(INHERITED_ADDITIONS).exists() {
+    pub fn note_a_copys_epoch(&self) -> Result<()> {
+        if ![COPY_MARK, COPYS_NEXT_EPOCH].iter().any(|it| self.path.join(it).exists()) {
             return Ok(());
         }
-        let own = self.records().next();
-        let original = jobs.iter().find(|it| own.as_ref().is_some_and(|own| own.spec.is_same_job(it)));
-        self.save(INHERITED_ADDITIONS, &original.map_or(0, |it| it.additions().len()).to_string())
-    }
-
-    fn mark_as_a_copy_of(&self, original: &Owner) -> Result<()> {
-        // The original may itself have been a copy once.
-        if !self.path.join(COPY_MARK).exists() {
-            _ = fs::remove_file(self.path.join(INHERITED_ADDITIONS));
-        }
-        self.save(COPY_MARK, &original.path)
+        let last = self.records().map(|it| (it.spec.additions().len(), it.first_unreleased())).max();
+        self.save(COPYS_NEXT_EPOCH, &serde_json::to_string(&last.unwrap_or_default())?)
     }
 
     fn has_a_twin_at(&self, place: &Path) -> bool {
-        let job_in = |run| Self::masters_records_in(run).next().map(|record| (record.spec.id(), record.name));
+        let run_in = |dir: &PathBuf| Some(RecordLabel::of(FileLedger::read(dir).ok()??.holder.record()?).run);
+        let job_in = |folder| Self::master_dirs(folder).iter().find_map(run_in);
         matches!(self.handle.is_at(place), Ok(false))
             && job_in(place).is_some_and(|job| Some(job) == job_in(&self.path))
     }
@@ -180,12 +171,8 @@ impl RunFolder {
     }
 
     pub fn masters_records(&self) -> impl Iterator<Item = Decisions> {
-        Self::masters_records_in(&self.path)
-    }
-
-    fn masters_records_in(run: &Path) -> impl Iterator<Item = Decisions> {
         let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
-        Self::master_dirs(run).into_iter().filter_map(record_in)
+        Self::master_dirs(&self.path).into_iter().filter_map(record_in)
     }
 
     fn build_or_check(
@@ -274,12 +261,12 @@ impl RunFolder {
                     // Up to 0.3.0 a copy got its suffix, and no mark.
                     let first = without_suffix(&old);
                     if first != old
-                        && !self.path.join(INHERITED_ADDITIONS).exists()
+                        && !self.path.join(COPYS_NEXT_EPOCH).exists()
                         && let Some(original) =
                             keys_of(first)?.at_any_member(Etcd::owner).map_err(unreachable)?
                         && is_in_sight(&original, first)
                     {
-                        self.mark_as_a_copy_of(&original)?;
+                        self.save(COPY_MARK, &original.path)?;
                     }
                     return Ok(old);
                 };
@@ -293,7 +280,7 @@ impl RunFolder {
                 }
                 // In another container it may have the very same path.
                 if original.path != us.path || keys.at_any_member(Etcd::stays_led).map_err(unreachable)? {
-                    self.mark_as_a_copy_of(&original)?;
+                    self.save(COPY_MARK, &original.path)?;
                 }
                 logging::notice(&format!(
                     "{} is a copy of {}, and goes on as a job of its own",

@@ -167,7 +167,7 @@ impl Cluster {
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        cluster.start_masters(&corpus_args, job, nodes, &kept.all())?;
+        cluster.start_masters(&corpus_args, job, nodes)?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
@@ -210,19 +210,13 @@ impl Cluster {
     }
 
     /// Starts the first master, and the standbys once it has accepted the job.
-    fn start_masters(
-        &mut self,
-        corpus_args: &[String],
-        job: &JobFlags,
-        nodes: &NodeFlags,
-        kept: &[reshuffle_plan::JobSpec],
-    ) -> Result<()> {
+    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
         let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
         let election = masters::election_args(nodes, &self.folder)?;
-        self.folder.inherit(kept)?;
+        self.folder.note_a_copys_epoch()?;
         let launch_master = |cluster: &mut Self, number: usize| {
             let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
             let metrics = ["--metrics".to_owned(), masters::metrics_address(nodes, number)?];

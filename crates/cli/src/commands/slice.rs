@@ -5,7 +5,12 @@ use reshuffle_plan::{
     Checkpoint, Epoch, JobId, JobSpec, Membership, Rest,
     grid::{Dealing, Grid},
 };
-use reshuffle_program::{flags, job_corpus::JobManifests, kept_changes::KeptChanges, pinning::ManifestPlace};
+use reshuffle_program::{
+    flags,
+    job_corpus::JobManifests,
+    kept_changes::{KeptChanges, is_or_was_a_copy},
+    pinning::ManifestPlace,
+};
 use reshuffle_wire::status::Status;
 
 use crate::{keys, run_argument::RunArgument};
@@ -72,17 +77,15 @@ pub fn run(args: Args) -> Result<()> {
          (this one last knew {})",
         status.members.names().join(",")
     );
-    // The change files lie beside the job's own manifest, and not beside a copy.
+    // The change files lie beside the job's own manifest, unless they have moved with the one that is given.
     let pinned = ManifestPlace::pinned_in(&status.corpus).filter(|_| spec.grid.is_some() && !status.leads);
     let pinned = pinned.filter(|it| args.manifest.is_none() || it.open_existing().is_ok());
     ensure!(
         spec.grid.is_none() || pinned.is_some() || !args.run.may_be_outdated(&status),
         "no leader answers, and another of the job's masters may have added or dropped samples; start the job"
     );
-    let spec = &match pinned.or(args.manifest).filter(|_| spec.grid.is_some() && !status.leads) {
-        Some(place) => with_kept_changes(spec, &status, &place)?,
-        None => spec.clone(),
-    };
+    let mut places = pinned.iter().chain(&args.manifest).filter(|_| spec.grid.is_some() && !status.leads);
+    let spec = &places.try_fold(spec.clone(), |spec, place| with_kept_changes(&spec, &status, place))?;
     // The epoch that is being read keeps the members that it was released to.
     let is_released = args.epoch.is_some()
         && args.epoch == status.epoch
@@ -136,7 +139,12 @@ pub fn run(args: Args) -> Result<()> {
 
 /// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.
 fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> Result<JobSpec> {
-    let kept = KeptChanges::beside(place).look_up_for(&status.corpus, status.job.as_ref(), spec)?;
+    let kept = KeptChanges::beside(place).look_up(status.job.as_ref(), spec)?;
+    ensure!(
+        !is_or_was_a_copy(&status.corpus)
+            || kept.as_ref().is_none_or(|it| it.additions_shared_with(spec) == it.additions().len()),
+        "the job that this is a copy of has added samples since; start the copy first"
+    );
     Ok(kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept)))
 }
 

@@ -15,7 +15,7 @@ use super::{
     options::IndexOptions,
     records::{self, Listed},
     tar_indexes,
-    vetting::OuterLists,
+    vetting::{OuterLists, unlisted_checksums},
 };
 use crate::{
     CorpusError, Format, IndexStage, Location, Manifest, Selection,
@@ -228,8 +228,12 @@ pub fn is_unchanged(
 ) -> Result<bool, CorpusError> {
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
-    let is_in_question = AtomicBool::new(false);
+    let (is_in_question, first_shard) = (AtomicBool::new(false), Mutex::new(None::<Vec<u8>>));
     sieve.list(source, meter, &|file| {
+        if FileKind::by_name(&file.path) == FileKind::Tar {
+            let mut first = first_shard.lock().unwrap();
+            *first = first.take().into_iter().chain([file.path.clone()]).min();
+        }
         let fingerprint = sieve.fingerprint(&file);
         if fingerprint != 0 && file.stamp.version.is_empty() {
             is_in_question.store(true, Relaxed);
@@ -239,6 +243,7 @@ pub fn is_unchanged(
     })?;
     let outer_lists = OuterLists::find(source, &indexed.selection, typed_paths)?;
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
+    let sum = sum.wrapping_add(unlisted_checksums(source, first_shard.into_inner().unwrap().as_deref())?);
     Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
 }
 
@@ -301,6 +306,9 @@ impl Listing {
         let fingerprint =
             files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
         let outer_lists = OuterLists::find(source, selection, typed_paths)?;
+        let first_shard =
+            files.iter().map(|it| &it.path[..]).find(|it| FileKind::by_name(it) == FileKind::Tar);
+        let fingerprint = fingerprint.wrapping_add(unlisted_checksums(source, first_shard)?);
         let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
         let describes_others =
             |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();

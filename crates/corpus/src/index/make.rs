@@ -149,10 +149,12 @@ impl Manifest {
 
 /// Where the manifest at this path lay, if it has been set aside from there.
 pub fn set_aside_from(path: &Path) -> Option<PathBuf> {
-    let former = path.extension().filter(|it| it.len() == 16).map(|_| path.with_extension(""))?;
-    // It may have been taken back meanwhile.
-    let manifest = Manifest::open(path).or_else(|_| Manifest::open(&former)).ok()?;
-    (set_aside_path(&former, manifest.digest()) == path).then_some(former)
+    let is_a_digest = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
+    Some(path.with_extension("")).filter(|former| {
+        path.extension().and_then(|it| it.to_str()).is_some_and(is_a_digest)
+            && (former.is_file()
+                || Manifest::open(path).is_ok_and(|it| set_aside_path(former, it.digest()) == path))
+    })
 }
 
 fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {

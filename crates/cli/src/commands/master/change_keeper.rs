@@ -35,11 +35,12 @@ impl ChangeKeeper {
             for errand in to_do {
                 let name = errand.name.as_ref();
                 let outcome = match errand.writes && kept_changes::copy_mark_of(&paths).is_none() {
-                    true => kept.keep(name, &errand.spec).map_err(|error| format!("{error:#}")),
-                    false => {
-                        kept.look_up_for(&paths, name, &errand.spec).map_err(|error| format!("{error:#}"))
-                    }
+                    true => kept.keep(name, &errand.spec),
+                    false => kept.look_up(name, &errand.spec).map_err(Into::into),
                 };
+                let outcome = outcome
+                    .and_then(|it| kept_changes::as_seen_from(&paths, &errand.spec, it))
+                    .map_err(|error| format!("{error:#}"));
                 if let Some(line) = outcome.as_ref().err().filter(|&line| Some(line) != logged.as_ref()) {
                     tracing::warn!("cannot keep the corpus's changes beside --manifest: {line}");
                 }

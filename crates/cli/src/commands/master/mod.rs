@@ -145,7 +145,14 @@ pub fn run(args: Args) -> Result<()> {
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
-    config.expected.changed.clone_from(&changed.own);
+    for kept in &changed.own {
+        config.expected.changed.extend(match record.filter(|it| it.payload.spec.is_same_job(kept)) {
+            Some(own) => {
+                reshuffle_program::kept_changes::as_seen_from(paths, &own.payload.spec, Some(kept.clone()))?
+            }
+            None => Some(kept.clone()),
+        });
+    }
     let changed = Arc::new(changed);
     let mut node = MasterNode {
         advice: Advice::start(&args.job, corpus.as_ref().map(|it| it.manifest_path().to_owned()))?,

@@ -259,8 +259,8 @@ impl Side<'_> {
 
 impl Pair<'_> {
     /// A shard's rows also depend on its folder, its neighbours and the flags. So it is read as the job's own are:
-    /// those of its size, or else those of its partition and those of none that have dropped rows. One that lies in no
-    /// partition is read as all that have dropped or held-out rows.
+    /// those of its size, or else those of its partition and those of none that have dropped rows. One that lacks their
+    /// partitions' columns is read as all that have dropped or held-out rows.
     fn read_as_its_own(&self, files: &ByPath, by_size: bool, each: EachSample) -> Result<(), CorpusError> {
         let root = root_of(self.offer.source.location()).unwrap_or_default();
         let (ours, theirs) = (self.indexed.partitioning(), self.offer.indexed.partitioning());
@@ -297,8 +297,7 @@ impl Pair<'_> {
                 let is_related = (has_dropped || !own_values.is_empty())
                     && partitions.all(|own| full_path.split(|&it| it == b'/').any(|it| it == own));
                 let has_left_its_partition = (has_dropped || has_held_out)
-                    && values.is_empty()
-                    && !own_values.is_empty()
+                    && own_values.iter().any(|own| values.iter().all(|it| it.0 != own.0))
                     && FileKind::by_name(path) == FileKind::by_name(own_path);
                 if !by_size && !is_related && !has_left_its_partition {
                     continue;

@@ -12,7 +12,7 @@ use crate::{
     file_kind::{FileKind, extension, file_name, folder_of, hash_of_checksums},
     formats::{Input, NamedHash, read_pieces},
     parallel::on_threads,
-    source::File,
+    source::{File, Source},
 };
 
 /// Enough for half a million shards.
@@ -30,6 +30,18 @@ struct Claim<'a> {
     digits: Option<Vec<u8>>,
 }
 
+fn first_guesses(shard: &[u8]) -> Vec<Vec<u8>> {
+    let lists = LISTS.iter().map(|it| [folder_of(shard), it.as_bytes()].concat());
+    lists.chain(ENDINGS.iter().map(|it| [shard, it.as_bytes()].concat())).collect()
+}
+
+/// Of the checksum files that a listing does not give, so that new ones make a manifest out of date.
+pub fn unlisted_checksums(source: &dyn Source, first_shard: Option<&[u8]>) -> Result<u128, CorpusError> {
+    let paths = first_shard.filter(|_| !source.is_a_whole_folder()).map(first_guesses).unwrap_or_default();
+    let found = on_threads(paths.len(), paths, |path| source.companion(&path))?;
+    Ok(found.iter().flatten().map(|(_, file)| file.fingerprint()).fold(0, u128::wrapping_add))
+}
+
 impl Vetting<'_> {
     pub fn find_wrong_checksum(&self) -> Verdict {
         let shards = || self.files.iter().filter(|it| self.needs_a_checksum(it));
@@ -42,15 +54,13 @@ impl Vetting<'_> {
                 Some((source, list)) => self.claims_in(Input::new(&*source, &list, self.meter)),
                 None => Ok(Vec::new()),
             };
-            let lists = LISTS.iter().map(|it| [folder_of(&first.path), it.as_bytes()].concat());
-            let own = ENDINGS.iter().map(|it| [&first.path, it.as_bytes()].concat());
-            claims.extend(on_threads(threads, lists.chain(own).collect(), look_for)?);
+            claims.extend(on_threads(threads, first_guesses(&first.path), look_for)?);
             let ending = claims.iter().flatten().find_map(|it| it.list.strip_prefix(&first.path[..]));
             let others = shards().skip(1).filter_map(|it| Some([&it.path, ending?].concat())).collect();
             claims.extend(on_threads(threads, others, look_for)?);
         }
-        // One hash of a shard is enough.
-        let by_shard = BTreeMap::from_iter(claims.into_iter().flatten().map(|it| (&it.shard.path, it)));
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        claims.into_iter().flatten().for_each(|it| by_shard.entry(&it.shard.path).or_default().push(it));
         Ok(on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?
             .into_iter()
             .flatten()
@@ -85,32 +95,49 @@ impl Vetting<'_> {
                 .map(|it| claim(it, None))
                 .collect());
         }
-        let claims = LINE.captures_iter(&text).filter_map(|line| {
-            let (name, digits) =
-                (line.get(1).or(line.get(4))?.as_bytes(), line.get(2).or(line.get(3))?.as_bytes());
-            let shard = namesake.or_else(|| self.file(&[folder_of(&list.path), name].concat()))?;
-            (Some(digits.len()) == length && self.needs_a_checksum(shard))
-                .then(|| claim(shard, Some(digits.into())))
-        });
-        Ok(claims.collect())
+        let lines = Vec::from_iter(LINE.captures_iter(&text).filter_map(|line| {
+            let (name, digits) = (line.get(1).or(line.get(4))?, line.get(2).or(line.get(3))?);
+            (Some(digits.len()) == length).then_some((name.as_bytes(), digits.as_bytes()))
+        }));
+        let claims_without = |prefix: &[u8]| {
+            Vec::from_iter(lines.iter().filter_map(|&(name, digits)| {
+                let shard = namesake
+                    .or_else(|| self.file(&[folder_of(&list.path), name.strip_prefix(prefix)?].concat()))?;
+                Some(claim(shard, Some(digits.into())))
+            }))
+        };
+        let mut claims = claims_without(b"");
+        // As after `sha256sum data/*.tar > data/SHA256SUMS`.
+        if let Some(folder) = lines.first().map(|it| folder_of(it.0))
+            && claims.is_empty()
+            && lines.iter().all(|it| folder_of(it.0) == folder)
+        {
+            claims = claims_without(folder);
+        }
+        claims.retain(|it| self.needs_a_checksum(it.shard));
+        Ok(claims)
     }
 
-    fn hold_to(&self, Claim { list, shard, hash, digits }: &Claim) -> Verdict {
-        let (list, mut hash) =
-            (self.source.name(list), NamedHash::new(hash).expect("a claim has a known hash"));
-        let doubt = |problem| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), problem);
-        let Some(digits) = digits else {
-            return Ok(Some(doubt(format!(
-                "cannot be checked until {list} is saved as UTF-8, and not as UTF-16"
-            ))));
-        };
+    /// These are all of one shard.
+    fn hold_to(&self, claims: &[Claim]) -> Verdict {
+        let shard = claims[0].shard;
+        let mut hashes = Vec::from_iter(
+            claims.iter().map(|it| NamedHash::new(&it.hash).expect("a claim has a known hash")),
+        );
         let read = read_pieces(&mut self.input(shard).reader(), shard.stamp.bytes, |piece| {
-            hash.update(piece);
+            hashes.iter_mut().for_each(|it| it.update(piece));
             Ok(())
         });
-        let differs = !digits.eq_ignore_ascii_case(hash.finish().as_bytes());
+        let problem = claims.iter().zip(hashes).find_map(|(claim, hash)| {
+            let list = self.source.name(&claim.list);
+            match &claim.digits {
+                Some(digits) if digits.eq_ignore_ascii_case(hash.finish().as_bytes()) => None,
+                Some(_) => Some(format!("does not have the checksum that {list} gives")),
+                None => Some(format!("cannot be checked until {list} is saved as UTF-8, and not as UTF-16")),
+            }
+        });
         Ok(if_readable(read)?
-            .filter(|()| differs)
-            .map(|()| doubt(format!("does not have the checksum that {list} gives"))))
+            .and(problem)
+            .map(|it| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), it)))
     }
 }

@@ -17,6 +17,7 @@ mod yaml;
 
 use std::num::NonZeroU32;
 
+pub use checksums::unlisted_checksums;
 use counts::Counts;
 pub use counts::find_cut;
 use other_configs::Configs;
