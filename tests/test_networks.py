@@ -21,6 +21,10 @@ def test_a_worker_is_served_though_each_block_takes_it_long(transport):
     run_case("slow_worker", transport)
 
 
+def test_advice_on_an_mtu_goes_by_the_senders_present_one():
+    run_case("lowered_mtus", "multicast")
+
+
 @pytest.mark.parametrize("transport", ["peers", "relay"])
 def test_a_worker_is_served_though_its_port_drops_large_packets(transport):
     run_case("black_hole", transport)
@@ -42,3 +46,7 @@ def test_a_machine_that_gets_a_new_address_is_dialled_there(transport):
 
 def test_workers_copy_from_one_whose_port_drops_only_the_large_packets_that_it_sends():
     run_case("black_hole_out_of_an_owner", "peers")
+
+
+def test_multicast_goes_on_after_only_the_senders_mtu_is_raised():
+    run_case("raised_mtu", "multicast")

@@ -332,6 +332,14 @@ def test_plan_holds_for_a_few_samples_of_several_blocks_each(job):
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 12, rel=0.05)
 
 
+def test_the_advised_readers_cost_less_than_ring_though_sizes_are_uneven():
+    job = "plan --workers 200 --samples 200000 --sample-size 100kB --sigma 1 --epochs 2"
+    readers = ask(f"{job} --readers 200")["advised_readers"]
+    advised = ask(f"{job} --readers {readers}")
+    assert advised["link_bytes"] < advised["ring_link_bytes"]
+    assert readers > 200
+
+
 def test_plan_holds_for_slices_of_a_few_hundred_bytes():
     job = "--workers 16 --samples 64 --sample-size 100 --sigma 1"
     _, *later = ask(f"bench {job} --epochs 13")["epochs"]
@@ -379,6 +387,22 @@ def test_plan_holds_under_the_grid(job):
     _, *later = ask(f"bench {job} --epochs 7")["epochs"]
     sent = sum(epoch["link_bytes"] for epoch in later) / 6
     assert ask(f"plan {job} --epochs 6")["link_bytes"] == pytest.approx(sent, rel=0.05)
+
+
+def assert_plan_holds_on_disks_of(slices, flags=""):
+    job = f"--workers 8 --readers 16 --samples 3200 --sample-size 5000 --disk {slices * 2e6:.0f} {flags}"
+    _, *later = ask(f"bench {job} --epochs 5")["epochs"]
+    sent = sum(epoch["link_bytes"] for epoch in later) / 4
+    assert ask(f"plan {job} --epochs 4")["link_bytes"] == pytest.approx(sent, rel=0.02)
+
+
+@pytest.mark.parametrize("slices", [1.25, 2])
+def test_plan_holds_under_the_grid_on_small_disks(slices):
+    assert_plan_holds_on_disks_of(slices)
+
+
+def test_plan_holds_under_the_grid_on_small_disks_in_rounds():
+    assert_plan_holds_on_disks_of(1.25, "--rounds 2")
 
 
 def test_plan_holds_for_the_first_epoch_of_a_repeated_source():

@@ -8,7 +8,7 @@ from itertools import chain, islice, pairwise
 import pytest
 from torch.utils.data import DataLoader
 
-from cluster import in_parallel, write_corpus
+from cluster import in_parallel, run_reshuffle, wait_until, write_corpus
 from grid_runs import data_file, passes, planned, read, train, wipe
 from reshuffle.errors import Refused
 from reshuffle.torch import Dataset, Stream
@@ -200,12 +200,12 @@ def test_reads_in_a_shuffled_order_cost_one_pass(up, tmp_path):
     assert passes_with_shuffled_reads(up(2, *SMALL_DISKS, corpus=tmp_path / "few"), corpus) < 2 * 1.05
 
 
-def up_with_a_repeated_source(up, tmp_path, *flags):
+def up_with_a_repeated_source(up, tmp_path, *flags, workers=4):
     corpus, sources = {}, []
     for name, samples in [("web", 80), ("books", 240)]:
         corpus |= {f"{name}/{key}": it for key, it in write_corpus(tmp_path / name, samples, 20_000).items()}
         sources += ["--source", f"{name}={tmp_path / name}"]
-    return up(4, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
+    return up(workers, "--readers", 8, *sources, "--repeat", "books=4", *flags, corpus=tmp_path), corpus
 
 
 @pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
@@ -235,6 +235,43 @@ def test_a_fractional_repeat_costs_one_pass_on_new_disks(up, tmp_path, repeat):
     first, second = passes(cluster, corpus, range(5, 7))
     assert first < 1.05
     assert second < 0.05
+
+
+@pytest.mark.parametrize(("transport", "spare"), [("relay", 1), ("peers", 2)])
+@pytest.mark.parametrize("resumes", [True, False])
+def test_a_repeated_source_comes_once_to_new_disks_under_the_old_master(
+    up, tmp_path, transport, spare, resumes
+):
+    cluster, corpus = up_with_a_repeated_source(
+        up, tmp_path, "--transport", transport, "--spare", spare, workers=8
+    )
+    train(cluster, corpus, range(2))
+    # So that no worker fetches anything before the master has seen them all.
+    cluster.kill("s0")
+    for worker in cluster.workers:
+        wipe(cluster, worker)
+    wait_until(lambda: str(cluster.status()).count("with another disk") == 8, "all workers are back")
+    lost_bytes = cluster.status()["next"]["link_bytes"]
+    cluster.restart("s0")
+    if resumes:
+        in_parallel(read, cluster.epoch(1, from_step=10, members=cluster.workers).values())
+    train(cluster, corpus, range(2, 3))
+    first, *later = passes(cluster, corpus, range(2 - resumes, 3))
+    assert max([first - lost_bytes / sum(map(len, corpus.values())), *later]) < 1.05
+
+
+@pytest.mark.parametrize("scheme", ["uncoded", "grid"])
+def test_a_repeated_source_that_is_not_coded_costs_one_pass(up, tmp_path, scheme):
+    flags = ["--scheme", scheme, "--spare", 0]
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, *flags)
+    train(cluster, corpus, range(3))
+    [_, real] = later = passes(cluster, corpus, range(1, 3))
+    assert max(later) < 1.05
+    sources = [f"--source={name}={tmp_path / name}" for name in ["web", "books"]]
+    plan = run_reshuffle("plan", *sources, "--repeat=books=4", "--workers=4", "--readers=8", *flags, "--json")
+    assert json.loads(plan.stdout)["link_bytes"] / sum(map(len, corpus.values())) == pytest.approx(
+        real, rel=0.1
+    )
 
 
 def test_between_peers_a_repeated_source_starts_early(up, tmp_path):

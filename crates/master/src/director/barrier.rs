@@ -249,11 +249,19 @@ impl Director {
         } else if self.members().all(|(_, slot)| Budget::holds_whole_corpus(slot.disk, &self.spec(), workers))
         {
             Stream::Everything
-        } else if goes_on || self.follows_the_layout(portion.epoch) {
+        } else if goes_on || (self.follows_the_layout(portion.epoch) && !self.fills_every_epoch()) {
             Stream::Step
         } else {
             Stream::Fill
         }
+    }
+
+    fn fills_every_epoch(&self) -> bool {
+        let spec = self.spec();
+        if self.fills_every_epoch.get().0 != spec.sizes.samples() {
+            self.fills_every_epoch.set((spec.sizes.samples(), spec.fills_every_epoch()));
+        }
+        self.fills_every_epoch.get().1
     }
 
     /// Whether the rest of an epoch repeats samples so often that to send each once costs less than all fetches.
@@ -280,6 +288,8 @@ impl Director {
             return (!state.is_filling && self.begins_from_whole_slices()).then_some(release.epoch);
         }
         let figures = self.log.epochs.iter().rfind(|figures| !figures.is_rest);
-        figures.filter(|figures| figures.missing_share <= NEARLY_WHOLE).map(|figures| figures.epoch)
+        figures
+            .filter(|figures| figures.missing_share <= NEARLY_WHOLE && !self.is_lost(figures.serial))
+            .map(|figures| figures.epoch)
     }
 }

@@ -178,8 +178,11 @@ impl Director {
             self.log.note(&self.state, now, format!("worker {name} is served by unicast: {cause}"));
         }
         let identity = report.store_identity;
-        if identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity) {
+        let has_another_disk =
+            identity != 0 && slot.store_identity.replace(identity).is_some_and(|old| old != identity);
+        if has_another_disk {
             self.log.note(&self.state, now, format!("worker {name} came back with another disk"));
+            slot.lost_its_disk_in = Some(self.state.serial());
         }
         // Nobody copies from any other worker, and anybody with a worker's key can make up names.
         let owns_samples = || self.state.release.as_ref().is_some_and(|it| it.members.contains(name));
@@ -188,10 +191,18 @@ impl Director {
         }
         if let Some(process) = slot.incarnation.filter(|_| report.release_serial == self.state.serial()) {
             self.accounts.peer_bytes.insert(process, report.peer_bytes);
+            if let Some(last) = report.last_peer_bytes {
+                self.accounts.complete_peer_bytes(process, last, &mut self.log);
+            }
         }
         slot.told.was_ready =
             report.progress.and_then(|it| Some((it.goal, it.ready?))).or(slot.told.was_ready);
         slot.report = Some(report);
+        let may_begin_afresh =
+            has_another_disk && self.job.is_some() && !self.state.is_filling && self.log.proposed.is_none();
+        if may_begin_afresh && self.is_lost(self.state.serial()) {
+            (self.state.leg, self.delivery) = (None, None);
+        }
     }
 
     fn on_node_message(&mut self, now: Time, link: LinkId, message: ToMaster, out: &mut Outbox) {
