@@ -54,8 +54,10 @@ def long_job(up):
     """A stopped job whose record is as full as a record gets."""
     cluster = up(2)
     cluster.epoch(0)
-    cluster.stop()
     path = cluster.run / "masters/m0/job.json"
+    # No release waits for its figures to be saved.
+    wait_until(lambda: re.search(r'"epochs":\s*\[\s*{', path.read_text()), "the figures")
+    cluster.stop()
     record = json.loads(path.read_text())
     log = record["logbook"]
     log["epochs"] = [{**log["epochs"][0], "serial": n + 1, "epoch": n} for n in range(500, 2500)]
