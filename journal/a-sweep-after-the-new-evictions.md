@@ -87,12 +87,10 @@ Most of the ranges were then swept at the offsets 190000000 and 191000000, while
 | 13190007430 | A first version of the judge's new check, which also held a move from before the upgrade to the converted order. |
 | 13441005515 | The simulated upgrade gave the records of two sides one number, so the judge took one for the other. Their counts now differ, as those of two runs already did. |
 
-### What is open
+With all of those fixes, at dc055e9e, 4 of 100,000 failed at the offset 192000000.
 
-With all of those fixes, at dc055e9e, the offset 192000000 gave these. No fix has been tried.
-
-| seeds | what is known |
+| seeds | cause |
 |---|---|
-| 13442009424 | `--force` during a partition split a job, as it may. The judge did not excuse that, since it counted every ledger as heard, though one master gave no promise. It seems to remember for ever that this master once had another run (`runs_held`). |
-| 502192000248, 502192000326 | Under `peers`, with a weight of 1.5, the job's first goal is the rest of an epoch. A worker's file grows past the budget at once. |
-| 200192000279 | A wiped worker fetches its released slice again. The read of position 0 waits 7.7 s, while other samples come. |
+| 502192000248, 502192000326 | A file outgrew its budget, as in [seed 202001000149](bug-repeats-crossed-the-link-many-times.md). |
+| 200192000279 | [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md). |
+| 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. For a forced ballot it no longer does, if that master gave no promise and has since proposed a record of this run. |

@@ -26,3 +26,6 @@ A tester of the record cut the power under etcd. One worker stayed down, and ano
 A blank worker looks at its disk only after its welcome, and the master took no figure for room enough. A report now says whether the figure is still to come, and an eviction waits for it, unless that worker has a problem.
 
 **Test.** `an_eviction_waits_until_every_worker_has_looked_at_its_disk`. **Cost.** An eviction also waits while another member is disconnected, until that is back or overdue too.
+
+That fix bred a hang, which a tester of the core found. A worker looked at its disk only under a plan, so before the first goal nobody was evicted. It now looks as it opens its store.
+The test is `test_a_worker_that_is_lost_before_any_epoch_is_asked_for_is_evicted`.

@@ -900,3 +900,10 @@ def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_u
     for name in ("w1", "w2"):
         cluster.restart(name)
     assert_whole(cluster.epoch(1, rest), corpus)
+
+
+def test_a_worker_that_is_lost_before_any_epoch_is_asked_for_is_evicted(up):
+    cluster = up(3, *EVICTING)
+    wait_until(lambda: cluster.status()["leads"], "the job is founded")
+    cluster.kill("w2")
+    wait_until(lambda: cluster.status()["members"] == ["w0", "w1"], "w2 is evicted")

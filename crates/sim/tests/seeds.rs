@@ -652,20 +652,18 @@ fn the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_forced_split_is_known_as_such_though_a_master_once_had_another_run() {
     assert_eq!(run(13_442_009_424).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_that_begins_with_a_repeated_rest_between_peers_keeps_to_its_disk() {
     assert_eq!(run(502_192_000_248).err(), None);
     assert_eq!(run(502_192_000_326).err(), None);
+    assert_eq!(run(202_001_000_149).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
     assert_eq!(run(200_192_000_279).err(), None);
 }

@@ -516,8 +516,9 @@ impl SampleCache {
         self.reservation.disk_capacity_bytes
     }
 
-    pub fn has_checked_room(&self) -> bool {
-        self.reservation.has_checked_room
+    /// Blocks. Room checks begin only with a plan, and an eviction may need the figure before that.
+    pub fn look_at_room(&mut self, disk: &dyn reshuffle_store::Disk) {
+        self.reservation.note_room(self.store().capacity_bytes(), disk.free_bytes(), disk.file_system());
     }
 
     pub fn data_file(&self) -> Option<reshuffle_wire::control::DataFile> {

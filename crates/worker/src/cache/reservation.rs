@@ -60,7 +60,6 @@ pub struct Reservation {
     /// The file's length plus the file system's free room, at the last room check.
     pub disk_capacity_bytes: Option<u64>,
     pub data_file: Option<DataFile>,
-    pub has_checked_room: bool,
     repacking: Repacking,
     /// As foreseen when the plan began.
     may_need_a_repack: bool,
@@ -104,7 +103,6 @@ impl Reservation {
             margin_bytes: LAST_ROOM_BYTES,
             disk_capacity_bytes: None,
             data_file: None,
-            has_checked_room: false,
             repacking: Repacking::Over,
             may_need_a_repack: false,
             yields_room: false,
@@ -194,6 +192,11 @@ impl Reservation {
         }
     }
 
+    pub fn note_room(&mut self, file_bytes: u64, free_bytes: Option<u64>, file_system: Option<u64>) {
+        self.disk_capacity_bytes = free_bytes.map(|free| free.saturating_add(file_bytes));
+        self.data_file = file_system.map(|file_system| DataFile { file_system, bytes: file_bytes });
+    }
+
     pub fn note_failure(&mut self, error: &io::Error) {
         self.was_refused |= is_out_of_room(error);
     }
@@ -207,9 +210,7 @@ impl Reservation {
     pub fn finish_room_check(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
         contents.store.finish_grow(&grown);
         let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
-        self.disk_capacity_bytes = grown.free_bytes.map(|free| free.saturating_add(capacity));
-        self.data_file = grown.file_system.map(|file_system| DataFile { file_system, bytes: capacity });
-        self.has_checked_room = true;
+        self.note_room(capacity, grown.free_bytes, grown.file_system);
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
             if self.ceiling_bytes.is_none() {

@@ -93,7 +93,7 @@ impl Worker {
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
-            is_capacity_to_come: !cache.is_some_and(SampleCache::has_checked_room),
+            is_capacity_to_come: cache.is_none(),
             data_file: cache.and_then(SampleCache::data_file),
             disk_tasks: self.pool.cache_tasks,
             damaged_samples: cache.map_or(0, SampleCache::damaged_samples),

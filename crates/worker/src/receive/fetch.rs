@@ -220,7 +220,9 @@ impl Fetcher {
         let awaits_turn = |sample: SampleId| self.backoff.is_long() && self.retries.contains(sample);
         // Earlier reads may wait for a peer or the stream.
         let waits_for_a_fetch = |it: &&SampleId| awaits_turn(**it) || self.fetching.contains(it);
-        let Some(sample) = reading.awaited.iter().find(waits_for_a_fetch) else { return };
+        let mut waited_for =
+            reading.awaited.iter().chain(reading.waits_at.iter().filter_map(|&at| reading.slice.get(at)));
+        let Some(sample) = waited_for.find(waits_for_a_fetch) else { return };
         let awaits_turn = awaits_turn(*sample);
         let mut ordinary = self.fetches.iter_mut().filter(|(_, it)| !it.is_urgent && !it.is_hurried);
         if let Some((&id, fetch)) = ordinary.find(|(_, it)| awaits_turn || it.samples.contains(sample)) {

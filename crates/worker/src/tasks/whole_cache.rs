@@ -23,6 +23,7 @@ impl OpenTask {
             Store::open_with(self.read_errors, disk, self.spec.id(), &self.worker, self.fresh_identity)?;
         let mut cache = SampleCache::new(store, self.spec.sizes.clone(), self.memory, self.trust_hashes_for);
         cache.look_for_unknown_additions(&self.spec);
+        cache.look_at_room(disk);
         Ok(cache)
     }
 }
