@@ -491,6 +491,22 @@ def test_the_highest_epoch_follows_a_link_and_a_name(tmp_path, pinned, name):
             assert len(keys_in(job, 1)) == 109
 
 
+def test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch(tmp_path, site):
+    def launch(names, epoch):
+        machines = site.launch(names, "--job", "ours", "--readers", 4, "--scheme", "uncoded")
+        return machines, keys_on(machines, epoch)
+
+    end(launch("ab", 0)[0])
+    machines, _ = launch("a", 1)
+    output_of("corpus", tmp_path / "a", "add", NEWS, "--on-disks-only")
+    end(machines)
+    machines, released = launch("b", 5)
+    end(machines)
+    machines, again = launch("ab", 5)
+    assert again == released
+    assert len(keys_on(machines, 6)) == len(released) + 8
+
+
 def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:
     link = tmp_path / "latest"
     link.symlink_to("kept/job")
