@@ -1,6 +1,5 @@
 """Known issues: each of these has a twin that must pass. See journal/resumes-that-cannot-be-told-apart.md."""
 
-import json
 from contextlib import suppress
 from itertools import islice
 
@@ -8,22 +7,14 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import write_corpus
-from test_stamps import SAMPLES, drop, number_of, read, start
-from test_stamps import open_dataset as open_changing
+from test_stamps import drop, lose_a_batchs_worth, read, start
 from test_unstepped_batches import resume_an_old_checkpoint
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 def test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped(up, tmp_path):
-    write_corpus(tmp_path / "web", SAMPLES, 60_000)
-    job = start(up, tmp_path, "--rounds", 6, "--spare", 0.25)
-    bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))[202:206]
-    (dataset := open_changing(job, "uneven")).set_epoch(0)
-    for key in bad:
-        (tmp_path / key).unlink()
-    drop(job, map(number_of, bad))
+    dataset = lose_a_batchs_worth(up, tmp_path)
     assert dataset.state_dict(sum(map(len, islice(DataLoader(dataset, 4), 55))))["trained"] == 55 * 4
 
 

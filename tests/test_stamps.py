@@ -368,7 +368,7 @@ def test_a_count_holds_though_samples_were_dropped_while_their_reads_waited(
     )
 
 
-def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
+def lose_a_batchs_worth(up, tmp_path):
     write_corpus(tmp_path / "web", SAMPLES, 60_000)
     job = start(up, tmp_path, "--rounds", 6, "--spare", 0.25)
     bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))[202:206]
@@ -376,6 +376,11 @@ def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_
     for key in bad:
         (tmp_path / key).unlink()
     drop(job, map(number_of, bad))
+    return dataset
+
+
+def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
+    dataset = lose_a_batchs_worth(up, tmp_path)
     assert sum(map(len, islice(DataLoader(dataset, 4), 55))) == 54 * 4
     assert dataset.state_dict(54 * 4)["trained"] == 54 * 4
 

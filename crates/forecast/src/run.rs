@@ -250,16 +250,29 @@ pub(crate) fn figures(job: &Job, stream: Stream, traffic: Traffic, outcomes: &[D
         peer_bytes = payload_bytes + header_bytes * of_all(job, outcomes, |it| it.copied_samples as f64);
         load.peers = disk * peer_bytes / payload_bytes.max(1.0);
     }
-    let (period_s, bottleneck) = load.period(job);
-    Figures {
-        link_bytes: traffic.link.round() as u64,
-        payload_bytes: traffic.payload.round() as u64,
-        repair_bytes: traffic.repair.round() as u64,
-        port_bytes: traffic.port.round() as u64,
-        uncoded_bytes,
-        peer_bytes: peer_bytes.round() as u64,
-        period_s,
-        bottleneck,
-        peak_disk_slices: most(|outcome| outcome.peak_bytes) / job.slice_bytes().max(1.0),
+    Figures::of(job, traffic, &load, uncoded_bytes, peer_bytes, most(|outcome| outcome.peak_bytes))
+}
+
+impl Figures {
+    pub(crate) fn of(
+        job: &Job,
+        traffic: Traffic,
+        load: &Load,
+        uncoded_bytes: u64,
+        peer_bytes: f64,
+        peak_bytes: f64,
+    ) -> Self {
+        let (period_s, bottleneck) = load.period(job);
+        Self {
+            link_bytes: traffic.link.round() as u64,
+            payload_bytes: traffic.payload.round() as u64,
+            repair_bytes: traffic.repair.round() as u64,
+            port_bytes: traffic.port.round() as u64,
+            uncoded_bytes,
+            peer_bytes: peer_bytes.round() as u64,
+            period_s,
+            bottleneck,
+            peak_disk_slices: peak_bytes / job.slice_bytes().max(1.0),
+        }
     }
 }

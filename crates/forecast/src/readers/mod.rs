@@ -100,18 +100,14 @@ impl Bands<'_> {
             peers: peer_bytes * share,
             disk: written_bytes * share,
         };
-        let (period_s, bottleneck) = load.period(job);
-        Figures {
-            link_bytes: traffic.link.round() as u64,
-            payload_bytes: traffic.payload.round() as u64,
-            repair_bytes: traffic.repair.round() as u64,
-            port_bytes: traffic.port.round() as u64,
-            uncoded_bytes: moved_bytes.round() as u64,
-            peer_bytes: peer_bytes.round() as u64,
-            period_s,
-            bottleneck,
-            peak_disk_slices: self.room.peak_bytes(read_bytes) / job.slice_bytes().max(1.0),
-        }
+        Figures::of(
+            job,
+            traffic,
+            &load,
+            moved_bytes.round() as u64,
+            peer_bytes,
+            self.room.peak_bytes(read_bytes),
+        )
     }
 
     /// The bytes and the samples of a share of each stretch.
