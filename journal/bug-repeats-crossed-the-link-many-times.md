@@ -12,6 +12,9 @@ A read that comes to a repeat before the exchange waits for it, since to fetch w
 **A rest that starts early** was still fetched, since no stream had its order. The goal now names its first step, and a sample goes out with its first turn that some reader has yet to take. That costs 1.01.
 Under `peers` that stream goes to the first readers of the whole epoch, so there such a rest is released once it is over.
 
+**Both waits had no end,** as a tester of the core found. With half of the workers dead the exchange never began, and with no master the stream of a rest stood still. A worker now fetches after 5 s with no master, or 5 s after its own part of the stream has come.
+That may cost the extra passes again (`test_a_dead_worker_does_not_stop_the_others_reads_of_repeats`, `test_a_rest_that_started_early_is_read_to_its_end_with_no_master`).
+
 **A fractional `--repeat`** under `peers`, found by a tester of the disks, cost over 1.05 passes on new disks. The first leg had one tick of each band, and so the end of one pass and the start of the next, which share samples.
 It now has each sample's first draw (`Clocks::between_peers`), and costs 1.01.
 Before a rest, that leg could outweigh the slice, and took seed 202001000149 over its budget. What a worker only passes on now has to fit in its spare.

@@ -274,6 +274,22 @@ def test_a_repeated_source_that_is_not_coded_costs_one_pass(up, tmp_path, scheme
     )
 
 
+def test_a_dead_worker_does_not_stop_the_others_reads_of_repeats(up, tmp_path):
+    cluster, corpus = up_with_a_repeated_source(
+        up, tmp_path, "--transport", "peers", "--rate", "20Mbit", workers=2
+    )
+    part = cluster.epoch(0, early_start=True)["w0"]
+    cluster.kill("w1")
+    assert all(corpus[key] == sample for key, sample in read(part))
+
+
+def test_a_rest_that_started_early_is_read_to_its_end_with_no_master(up, tmp_path):
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--rate", "20Mbit", workers=2)
+    part = cluster.epoch(3, from_step=10, members=cluster.workers, early_start=True)["w0"]
+    cluster.kill("m0")
+    assert all(corpus[key] == sample for key, sample in read(part))
+
+
 def test_between_peers_a_repeated_source_starts_early(up, tmp_path):
     """At this rate a pass takes over four minutes."""
     cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "200kbit")

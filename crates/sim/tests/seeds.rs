@@ -637,6 +637,13 @@ fn trainers_keep_their_slice_though_the_job_turns_to_a_history_with_other_drops(
 }
 
 #[test]
+fn what_a_worker_only_passes_on_to_the_readers_of_a_rest_keeps_to_its_budget() {
+    for seed in [202_001_000_149, 502_192_000_248, 502_192_000_326] {
+        assert_eq!(run(seed).err(), None);
+    }
+}
+
+#[test]
 fn reads_that_run_ahead_do_not_hold_the_next_round_back() {
     assert_eq!(run(302_191_000_380).err(), None);
 }

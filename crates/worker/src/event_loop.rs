@@ -441,6 +441,7 @@ impl Worker {
         if state.is_in_effect() && state.is_filling() {
             self.receiver.fill_gaps(now, released, state, cache, out);
         }
+        self.receiver.fetch_if_held_up(now, self.master.is_welcomed(), state, cache);
         // While there is no master, the stream stands still for all. To fetch instead would send the epoch twice.
         if !self.master.is_welcomed() || state.goal.is_none() {
             self.trainers.rounds.expect_progress(now);

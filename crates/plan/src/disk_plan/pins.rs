@@ -74,6 +74,11 @@ impl DiskPlan {
         self.pins.follow_the_stream && (self.awaits(record) || is_a_repeat())
     }
 
+    /// From now on a read of a repeat has it fetched. Returns whether that is a change.
+    pub fn stop_awaiting_repeats(&mut self) -> bool {
+        std::mem::take(&mut self.precedes_repeats)
+    }
+
     pub fn unpin(&mut self, record: impl Into<RecordId>) {
         let record = record.into();
         let was_kept = self.accounts.update(record, |entry| {

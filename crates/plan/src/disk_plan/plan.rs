@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{Holding, RecordId, SampleId, SizeProfile, Stream};
 
-/// The first seven fields never change, and each of the others keeps its state to its own module.
+/// The first six fields never change, and each of the others keeps its state to its own module.
 pub struct DiskPlan {
     pub(super) sizes: SizeProfile,
     pub(super) stream: Stream,

@@ -294,6 +294,13 @@ impl SampleCache {
         self.contents.note_shortage();
     }
 
+    /// See [`DiskPlan::stop_awaiting_repeats`].
+    pub fn stop_awaiting_repeats(&mut self) {
+        if self.contents.plan.stop_awaiting_repeats() {
+            self.contents.note_shortage();
+        }
+    }
+
     /// See [`DiskPlan::await_from_peer`].
     pub fn await_from_peer(&mut self, sample: SampleId) {
         self.contents.plan.await_from_peer(sample);

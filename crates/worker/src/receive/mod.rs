@@ -23,7 +23,7 @@ mod tests;
 mod upstream;
 mod vouchers;
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId};
@@ -37,6 +37,9 @@ use super::{
     epoch::EpochState,
 };
 
+/// Far longer than workers lie apart at the end of a stream.
+const HELD_UP_FOR: Duration = Duration::from_secs(5);
+
 pub struct Receiver {
     pub transport: Upstream,
     pub peers: PeerTransport,
@@ -44,6 +47,7 @@ pub struct Receiver {
     labels: LabelFetcher,
     stream: StreamPhase,
     gaps: GapFinder,
+    held_up_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,6 +76,7 @@ impl Receiver {
             labels: LabelFetcher::default(),
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
+            held_up_since: None,
         }
     }
 
@@ -110,6 +115,27 @@ impl Receiver {
             }
         }
         self.fetcher.complete_drafts(cache);
+    }
+
+    /// An early start of a repeated source waits for the master and the other workers only to spare the link. If they
+    /// hold it up, it fetches: the repeats that an exchange would bring, and the rest of an epoch that a stream would.
+    pub fn fetch_if_held_up(
+        &mut self,
+        now: Time,
+        has_master: bool,
+        state: &EpochState,
+        cache: &mut SampleCache,
+    ) {
+        let is_starting = state.is_in_effect() && state.is_filling() && !cache.plan().has_rounds();
+        let awaits_stream = cache.plan().awaits_stream() && !self.peers.is_exchanging();
+        let is_held_up = is_starting && (!has_master || !cache.plan().awaits_stream());
+        self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(now));
+        if self.held_up_since.is_some_and(|since| now >= since + HELD_UP_FOR) {
+            cache.stop_awaiting_repeats();
+            if awaits_stream && state.released_rest().is_some() {
+                cache.end_stream();
+            }
+        }
     }
 
     /// They come to the cache, as blocks with no packets.
