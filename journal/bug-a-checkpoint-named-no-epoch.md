@@ -12,4 +12,7 @@ A text from bare names or an earlier release cannot name one: it is the same for
 
 **Test.** `test_a_checkpoint_that_is_read_again_skips_nothing_in_the_next_epoch`. One test that spelled out the text now expects the epoch too.
 
+**Later.** A tester of this fix saw that a second `worker.epoch`, or a copy of the slice, made the first no longer the last, so its text named no epoch.
+Slices of one epoch now share their list of members (`test_a_checkpoint_names_its_epoch_though_the_slice_was_opened_again`).
+
 **Cost.** Earlier releases refuse the new text.

@@ -45,10 +45,7 @@ Saving the waiting items themselves would be exact, but puts the program's own o
 
 **A regression,** from a lead by a tester of resumes: a stage that filters and also changes its items looks like a merger, so a resume after a drop raised where 0.3.0 was right.
 An item that is just its last sample, with at most one token on each side, now counts as that sample (`test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop`).
-No look at the tokens can cover a stage that shortens or tokenises. So before it raises, the resume runs the stages on copies of the item's last sample. If that alone gives the same item, the others were rejected.
-The stages have seen that sample already, so one that remembers its samples loses none. It fails the trial, and raises as a merger does, as does a rewriting stage that calls `pack` itself.
-
-**Tests.** `test_a_stage_that_filters_and_shortens_resumes_after_a_drop`, and the same with `tokenises`.
+No look at the tokens can cover a stage that shortens or tokenises. That still raises. [A trial run of the stages](bug-a-trial-run-of-a-stage-lost-a-sample.md) was built and undone.
 
 ## A state of 0.3.0
 

@@ -408,6 +408,13 @@ def test_a_checkpoint_is_refused_in_another_epoch(up):
     assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10))) == len(rest)
 
 
+def test_a_checkpoint_names_its_epoch_though_the_slice_was_opened_again(up):
+    worker = up(1).connect("w0")
+    for part in (first := worker.epoch(0)), worker.epoch(0), pickle.loads(pickle.dumps(first)):
+        with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
+            worker.epoch(1, checkpoint=reshuffle.checkpoint(part.members, 10))
+
+
 def test_a_checkpoint_that_is_read_again_skips_nothing_in_the_next_epoch(up, corpus, tmp_path):
     job, saved = up(1), tmp_path / "saved"
     saved.write_text(reshuffle.checkpoint(job.connect("w0").epoch(0).members, 10))

@@ -131,26 +131,31 @@ def test_a_stream_with_no_pack_keeps_no_item_that_its_stages_have_let_go(up, tmp
     assert max(islice(open_stream(start(up, tmp_path), decode, count_at_each_batch), 3)) <= 2
 
 
-def check_a_filter_that_changes(job, change):
+def check_a_filter_that_changes(job, change, **options):
     def stage(pairs):
         return ((change(item), mark) for item, mark in pairs if item[0] // 10 != order[0])
 
     order, pack = read(job, "dataset", stop=1)[0], reshuffle.pack(5, 1)
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
-    assert tokens_after(state, job, stage, pack)[:8] == change(tokens_of(order[2]))[:8]
+    assert tokens_after(state, job, stage, pack, **options)[:8] == change(tokens_of(order[2]))[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop(up, tmp_path):
     check_a_filter_that_changes(start(up, tmp_path), lambda item: [*item, SEPARATOR])
 
 
-def test_a_stage_that_filters_and_shortens_resumes_after_a_drop(up, tmp_path):
-    check_a_filter_that_changes(start(up, tmp_path), lambda item: item[:8])
+REWRITES = [lambda item: item[:8], lambda item: [it + 10**6 for it in item]]
 
 
-def test_a_stage_that_filters_and_tokenises_resumes_after_a_drop(up, tmp_path):
-    check_a_filter_that_changes(start(up, tmp_path), lambda item: [it + 10**6 for it in item])
+@pytest.mark.parametrize("change", REWRITES, ids=["shortens", "tokenises"])
+def test_a_stage_that_filters_and_rewrites_resumes_after_a_drop(up, tmp_path, change):
+    check_a_filter_that_changes(start(up, tmp_path), change)
+
+
+@pytest.mark.parametrize("change", REWRITES, ids=["shortens", "tokenises"])
+def test_untrained_1_takes_a_stage_that_filters_and_rewrites_past_a_drop(up, tmp_path, change):
+    check_a_filter_that_changes(start(up, tmp_path), change, untrained=1)
 
 
 def test_a_stage_that_filters_by_memory_and_shortens_resumes_after_a_drop(up, tmp_path):
@@ -318,3 +323,24 @@ def test_other_ranks_raise_if_they_merge_a_sample_that_was_cut(up, tmp_path):
         next(iter(stream))
     stream.load_state_dict(state, untrained=1)
     assert next(iter(stream))[0, 0] % 10 == 0
+
+
+def test_a_resume_takes_no_sample_from_a_merger_that_keeps_its_buffer_on_itself(up, tmp_path):
+    class Merger:
+        def __init__(self):
+            self.held, self.last = [], None
+
+        def __call__(self, pairs):
+            for item, mark in pairs:
+                self.held += item
+                if len(self.held) > 30:
+                    full, self.held = self.held[:30], self.held[30:]
+                    yield [it + 10**6 for it in full], self.last
+                self.last = mark
+
+    order, pack = read(job := start(up, tmp_path), "dataset", stop=2)[0], reshuffle.pack(15, 1)
+    state = state_after_a_batch(job, Merger(), pack)
+    drop(job, order[:1])
+    (stream := open_stream(job, Merger(), pack)).load_state_dict(state, untrained=1)
+    tokens = [it - 10**6 for batch in islice(stream, 4) for it in batch[0].tolist()]
+    assert tokens == [*chain(*map(tokens_of, order[1:7]))]

@@ -16,13 +16,15 @@ JOB_VARIABLE = "RESHUFFLE_JOB_ID"
 # the job of the last slice from there.
 _slices: weakref.WeakSet[Any] = weakref.WeakSet()
 _jobs: dict[str, str] = {}
-# Nor do they in another epoch. By socket, the last slice's very list of members, and its epoch.
-_epochs: dict[str, tuple[list[str], int]] = {}
+# Nor do they in another epoch. By socket, the latest one and the list of members that its slices share.
+_epochs: dict[str, tuple[int, list[str]]] = {}
 
 
 def remember_job(socket: str, job: str, part: Any) -> None:
     _slices.add(part)
-    _jobs[socket], _epochs[socket] = job, (part.members, part.epoch)
+    if _jobs.get(socket) == job and _epochs.get(socket) == (part.epoch, part.members):
+        part.members = _epochs[socket][1]
+    _jobs[socket], _epochs[socket] = job, (part.epoch, part.members)
 
 
 def remember_worker(socket: str) -> None:
@@ -74,7 +76,7 @@ def checkpoint(
     """A short text to save, and to pass to `Worker.epoch` for the rest of the epoch.
 
     Args:
-        members: The slice's `members`. Given the last slice's own list, the text names that slice's epoch,
+        members: The slice's `members`. Given that very list, of the latest epoch, the text names that epoch,
             and any other epoch refuses it.
         trained: On how many samples each of them has trained, from the start of its slice. One number
             stands for all. A count beyond the end of a slice means all of it.
@@ -91,7 +93,7 @@ def checkpoint(
     counts = [trained[name] for name in names] if isinstance(trained, Mapping) else [trained]
     stages = _native.checkpoint(earlier, names, [min(count, MAX_COUNT) for count in counts], pad)
     if not epoch and any(counts):
-        epoch = next((str(at) for own, at in _epochs.copy().values() if own is members), None)
+        epoch = next((str(at) for at, own in _epochs.copy().values() if own is members), None)
     return "@".join(filter(None, (stages, job, job and epoch)))
 
 

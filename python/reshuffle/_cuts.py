@@ -5,7 +5,7 @@ with the same tokens, which a digest shows. Otherwise its samples must be found 
 """
 
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -91,13 +91,11 @@ class Cut:
     has_pack: bool = False
     """Whether the stream is known to have a `pack`, which a stage may hide."""
 
-    def used_of(
-        self, tokens: Any, ingredients: Sequence[Ingredient], draws: range, is_of_one: Callable[[], bool]
-    ) -> int:
+    def used_of(self, tokens: Any, ingredients: Sequence[Ingredient], draws: range, is_of_one: bool) -> int:
         """How many tokens are done with, of an item that begins among the cut one's draws.
 
         Args:
-            is_of_one: Tells whether only the item's last sample has gone into it.
+            is_of_one: Whether the item is known to have only its last sample.
         """
         if self.found_at:
             return 0
@@ -115,17 +113,12 @@ class Cut:
             self.found_at = draws.stop
             return self.used_tokens
         # It is a later sample, or one that a stage had rejected. In that case the cut must show further on.
-        if (is_later or (draws.stop < self.draws and not self.lost)) and is_of_one():
+        if (is_later or (draws.stop < self.draws and not self.lost)) and is_of_one:
             return 0
         if self.may_repeat:
             self.found_at = draws.stop
             return 0
-        if (
-            self.digest is None
-            and draws.stop == self.draws
-            and self.used_tokens < len(tokens)
-            and is_of_one()
-        ):
+        if self.digest is None and draws.stop == self.draws and self.used_tokens < len(tokens) and is_of_one:
             self.rules_out_mergers = True
             return self.used_tokens
         raise PositionUnknown(

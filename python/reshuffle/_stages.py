@@ -10,23 +10,20 @@ import zlib
 from bisect import bisect_left, insort
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator, MutableSequence, Sequence
-from contextlib import suppress
-from copy import copy, deepcopy
-from dataclasses import dataclass, replace
+from copy import copy
+from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import Any
 
 from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
-from reshuffle._marks import Mark, checked_pair, through
+from reshuffle._marks import Mark, checked_pair
 from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
 from reshuffle.errors import Error, PositionUnknown
 
 # An item, its mark, and the draws since the item before it. A resume repeats all of those draws, so that an
 # earlier stage drops or merges them as it did before.
 _Drawn = tuple[Any, StreamMark, range]
-# How far stages may read ahead when they are tried on one sample.
-MOST_TRIAL_DRAWS = 4096
 
 
 def pack(length: int, batch_size: int) -> Callable[[Iterable[Any]], Iterator[Any]]:
@@ -60,8 +57,7 @@ def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any
     if stages and not any(isinstance(it, _HoldingStage) for it in stages):
         return [partial(_note_hidden_mergers, partial(_note_mergers, it)) for it in stages]
     before = next((at for at, it in enumerate(stages) if isinstance(it, _Pack)), 0)
-    rest = (replace(it, earlier=stages[:before]) if isinstance(it, _Pack) else it for it in stages[before:])
-    return [*(partial(_note_mergers, it, has_pack=True) for it in stages[:before]), *rest]
+    return [*(partial(_note_mergers, it, has_pack=True) for it in stages[:before]), *stages[before:]]
 
 
 def _note_mergers(
@@ -166,8 +162,6 @@ def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
 class _Pack(_HoldingStage):
     length: int
     batch_size: int
-    earlier: Sequence[Callable[[Any], Any]] = ()
-    """The stages before it."""
 
     def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
         import numpy as np  # The package itself needs no NumPy.
@@ -209,38 +203,20 @@ class _Pack(_HoldingStage):
     def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range, samples: int) -> int:
         """How many tokens were trained on before the resume, of an item that took so many samples."""
         cut.has_pack = True
-
-        def is_of_one() -> bool:
-            if samples == 1 or span_of_last(tokens, mark._ingredients):
-                return True
-            cut.rules_out_mergers = False  # the trial decides that, since one for each item costs too much
-            return self._is_made_again(tokens, mark)
-
+        if draws.start >= cut.draws and cut.divided.isdisjoint(draws) and not cut.rules_out_mergers:
+            return mark._resumed_tokens
+        is_of_one = samples == 1 or bool(span_of_last(tokens, mark._ingredients))
         if draws.start < cut.draws:
             return cut.used_of(tokens, mark._ingredients, draws, is_of_one)
-        if (cut.divided.isdisjoint(draws) and not cut.rules_out_mergers) or is_of_one():
+        if is_of_one:
             return mark._resumed_tokens
         if cut.may_repeat:
             return 0
         raise PositionUnknown(
-            "a stage merges samples, so pack() cannot go on where it had cut one on other ranks, or under "
+            "a stage may merge samples, so pack() cannot go on where it had cut one on other ranks, or under "
             "0.3.0 before a drop. To train on that item from its start, resume from the same checkpoint, "
             "and pass untrained=1 to load_state_dict()"
         )
-
-    def _is_made_again(self, tokens: Any, mark: StreamMark) -> bool:
-        """Whether the stages make this very item of its last sample alone. They have seen that already."""
-        import numpy as np
-
-        def trial() -> Iterator[tuple[Any, StreamMark]]:
-            for drawn in range(MOST_TRIAL_DRAWS):
-                yield deepcopy(mark._ingredients[-1][1][0]), StreamMark(0, drawn + 1, mark._key)
-            raise Error("the stages make no item of this sample")  # they need not expect an end
-
-        with suppress(Exception):  # they are the program's own code
-            item, last = next(through(trial(), self.earlier))
-            return last._drawn == 1 and np.array_equal(np.asarray(item), tokens)
-        return False
 
 
 def _of_kind(item: Any, batch: Any) -> Any:

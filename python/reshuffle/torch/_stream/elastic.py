@@ -116,8 +116,9 @@ def rests_of(state: State, readers: int | None) -> dict[int, Rest]:
     if any(it.cuts_merged_item for it in state.positions.values()):
         raise PositionUnknown(
             "pack() had used a part of an item that a stage may have merged from several samples, and other "
-            "ranks cannot divide its rest. Resume on the same number of machines and ranks. To save states "
-            "for any, merge nothing before pack(), and filter and change items in separate stages"
+            "ranks cannot divide its rest. Resume on the same number of machines and ranks, or pass "
+            "untrained=1 to load_state_dict() to train on that item from its start. To save states for any "
+            "ranks, merge nothing before pack(), and filter and change items in separate stages"
         )
     return state.rests | {epoch: _rest(state, epoch, readers) for epoch in state.open_epochs}
 
