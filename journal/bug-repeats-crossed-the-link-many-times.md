@@ -5,7 +5,7 @@ Found by a tester of the promises, with 8 workers and a `--repeat` of 4.
 **An early start under `peers`** cost 2.7 passes, since it was not split into a stream of each sample and an exchange of the repeats. Now it is, and costs 1.01.
 
 That fix ended the early start, as a tester of the workers found: an epoch was released only in its last leg, after 16 s in place of 0.1. It is now released in the first.
-A read that comes to a repeat before the exchange waits for it, since to fetch would bring the extra passes back. The simulation's limit on a read's wait therefore leaves that leg out, where 5 of 2,000 jobs passed it. To copy repeats while the stream runs, a peer would have to answer "not yet". That was not tried.
+A read that comes to a repeat before the exchange waits 1.5 s, and then has only that sample fetched, since to fetch ahead would bring the extra passes back. So such reads are slow until the pass has come. With no limit, 5 of 2,000 simulated jobs waited too long. To copy repeats while the stream runs, a peer would have to answer "not yet". That was not tried.
 
 **The rest of an epoch** cost 2.55 passes on empty disks, since each worker fetched its own part. A rest that weighs over a pass now comes as one plain stream, followed under `peers` by that exchange. It costs 1.01.
 

@@ -70,7 +70,7 @@ A developer who had written none of these read them.
 | its judge of eviction | True bytes of the next epoch, with validation, in place of a mean. | Stricter. |
 | its judge of forgetting | Converted records are judged too. | Stricter. As before, any harm to a worker's disk excuses all that it forgets later. |
 | its `cross_a_fork` | A worker may go from one converted record to a higher one, though that ranked lower before. | Was looser: it also excused a worker that had voted since, and came back with its converted record. It no longer does. |
-| its judge of waits | Between peers, with a repeated source, no wait counts until the repeats are copied. | **Looser.** Only the reads of repeats need that, but the judge does not know which those are. |
+| its judge of waits | Between peers, with a repeated source, no wait counted until the repeats were copied. | Was looser. It is back as it was, and a read of a repeat now fetches after 1.5 s. |
 | `test_added_copies.py` | Replaced thirteen tests. | Was looser. Three cases had gone: an inherited `--train-on` with dropped bytes, the samples after `--train-on '*'`, and a copy with a corrected shard and a grown one of an earlier addition. So had a refusal's exit status. All are back, and pass. |
 
 `slice` now reads the change files, so the check of promises hides those before it asks for slices from before any change.

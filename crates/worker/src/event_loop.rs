@@ -462,6 +462,7 @@ impl Worker {
                 self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
             }
             let awaited = &self.trainers.awaited_samples(state);
+            self.receiver.fetch_awaited_repeats(now, awaited, cache);
             due.extend(self.receiver.poll(
                 now,
                 Reading {

@@ -68,10 +68,13 @@ impl DiskPlan {
     /// Whether a trainer that wants this sample has to wait for the stream.
     pub fn is_on_its_way(&self, record: impl Into<RecordId>) -> bool {
         let record = record.into();
-        // With rounds, reads have a rule of their own for what later legs bring.
-        let is_a_repeat =
-            || self.precedes_repeats && !self.has_rounds && !self.is_in_slice(record) && !self.holds(record);
-        self.pins.follow_the_stream && (self.awaits(record) || is_a_repeat())
+        self.pins.follow_the_stream && (self.awaits(record) || self.is_left_to_the_repeats(record))
+    }
+
+    /// Whether only the next leg will bring it. With rounds, reads have a rule of their own for that.
+    pub fn is_left_to_the_repeats(&self, record: RecordId) -> bool {
+        let is_seen_to = || self.is_in_slice(record) || self.holds(record) || self.is_pinned(record);
+        self.precedes_repeats && !self.has_rounds && !is_seen_to()
     }
 
     /// From now on a read of a repeat has it fetched. Returns whether that is a change.

@@ -189,7 +189,7 @@ impl Judge {
                 let message: FromMaster = read(body);
                 if let Order::StartGoal { goal, members, .. } = &message.order {
                     self.link.legs.iter_mut().for_each(|legs| legs.began(*goal, members, &self.slices));
-                    self.waits.began(*goal, &self.slices.spec);
+                    self.waits.began(*goal);
                 }
                 if let Order::RelayAssignment(assignment) = &message.order {
                     self.link.serials.insert(host, assignment.serial);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_plan::{Itinerary, JobSpec, Stream};
+use reshuffle_plan::Stream;
 use reshuffle_wire::{
     control::Goal,
     local::{Request, Response},
@@ -20,8 +20,6 @@ pub struct WaitWatch {
     limits: Option<(Duration, u64)>,
     /// The same for one pass, if the job has rounds and the limits leave that out.
     fill: Option<(Duration, u64)>,
-    /// Between peers, repeats are copied only once each sample has come, and their reads wait for that.
-    precedes_repeats: bool,
     /// When the last fault so far will have ended. Waits count from then.
     pub calm_at: Time,
     /// The reads that have no answer, each with the time and the link's count when it was first told to wait.
@@ -38,14 +36,11 @@ impl WaitWatch {
             _ => (pass / 4 + 2 * pass / rounds, bytes / 4 + 2 * spec.epoch_bytes() / u64::from(rounds)),
         });
         let fill = pass.filter(|_| rounds > 1);
-        Self { limits, fill, precedes_repeats: false, calm_at: Time::ZERO, reads: BTreeMap::new() }
+        Self { limits, fill, calm_at: Time::ZERO, reads: BTreeMap::new() }
     }
 
     /// After a jump, a first round comes with the whole layout. The job's reads may then wait for one pass more.
-    pub fn began(&mut self, goal: Goal, spec: &JobSpec) {
-        self.precedes_repeats = spec.rounds() == 1
-            && matches!(goal.stream, Stream::Owners | Stream::Exchange)
-            && goal.leg < Itinerary::new(spec, goal.epoch).last();
+    pub fn began(&mut self, goal: Goal) {
         if let Some(limits) = self.limits.as_mut().filter(|_| goal.stream != Stream::Step && goal.epoch > 0)
             && let Some((pass, bytes)) = self.fill.take()
         {
@@ -79,7 +74,7 @@ impl WaitWatch {
         if matches!(response, Response::Waiting(_)) {
             let is_ahead =
                 self.reads.iter().any(|(end, &(other, _))| end.host == from.host && other < position);
-            let (since, bytes_then) = match since.filter(|_| !is_ahead && !self.precedes_repeats) {
+            let (since, bytes_then) = match since.filter(|_| !is_ahead) {
                 Some((since, _)) if since < self.calm_at => (now.min(self.calm_at), payload_bytes),
                 since => since.unwrap_or((now, payload_bytes)),
             };

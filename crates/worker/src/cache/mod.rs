@@ -294,6 +294,12 @@ impl SampleCache {
         self.contents.note_shortage();
     }
 
+    /// Has a sample fetched that [is left to the repeats](DiskPlan::is_left_to_the_repeats).
+    pub fn pin_a_repeat(&mut self, sample: SampleId) {
+        self.contents.plan.pin(sample);
+        self.contents.note_shortage();
+    }
+
     /// See [`DiskPlan::stop_awaiting_repeats`].
     pub fn stop_awaiting_repeats(&mut self) {
         if self.contents.plan.stop_awaiting_repeats() {

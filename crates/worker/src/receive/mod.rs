@@ -40,6 +40,9 @@ use super::{
 /// Far longer than workers lie apart at the end of a stream.
 const HELD_UP_FOR: Duration = Duration::from_secs(5);
 
+/// Fetches that are so far apart cost the stream next to nothing.
+const REPEAT_WAIT: Duration = Duration::from_millis(1500);
+
 pub struct Receiver {
     pub transport: Upstream,
     pub peers: PeerTransport,
@@ -48,6 +51,7 @@ pub struct Receiver {
     stream: StreamPhase,
     gaps: GapFinder,
     held_up_since: Option<Time>,
+    repeat_awaited_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,6 +81,7 @@ impl Receiver {
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
             held_up_since: None,
+            repeat_awaited_since: None,
         }
     }
 
@@ -135,6 +140,16 @@ impl Receiver {
             if awaits_stream && state.released_rest().is_some() {
                 cache.end_stream();
             }
+        }
+    }
+
+    /// While the stream still runs, only those repeats are fetched that reads have `awaited` for a while.
+    pub fn fetch_awaited_repeats(&mut self, now: Time, awaited: &[SampleId], cache: &mut SampleCache) {
+        let repeats =
+            Vec::from_iter(awaited.iter().filter(|&&it| cache.plan().is_left_to_the_repeats(it.into())));
+        self.repeat_awaited_since = repeats.first().map(|_| self.repeat_awaited_since.unwrap_or(now));
+        if self.repeat_awaited_since.take_if(|since| now >= *since + REPEAT_WAIT).is_some() {
+            repeats.into_iter().for_each(|&sample| cache.pin_a_repeat(sample));
         }
     }
 
