@@ -131,6 +131,12 @@ def test_a_stream_with_no_pack_keeps_no_item_that_its_stages_have_let_go(up, tmp
     assert max(islice(open_stream(start(up, tmp_path), decode, count_at_each_batch), 3)) <= 2
 
 
+def tokens_unless_refused(*arguments, **options):
+    with suppress(reshuffle.PositionUnknown):
+        return tokens_after(*arguments, **options)
+    return []
+
+
 def check_a_filter_that_changes(job, change, **options):
     def stage(pairs):
         return ((change(item), mark) for item, mark in pairs if item[0] // 10 != order[0])
@@ -138,7 +144,7 @@ def check_a_filter_that_changes(job, change, **options):
     order, pack = read(job, "dataset", stop=1)[0], reshuffle.pack(5, 1)
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
-    assert tokens_after(state, job, stage, pack, **options)[:8] == change(tokens_of(order[2]))[:8]
+    assert tokens_unless_refused(state, job, stage, pack, **options)[:8] == change(tokens_of(order[2]))[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop(up, tmp_path):
@@ -171,7 +177,7 @@ def test_a_stage_that_filters_by_memory_and_shortens_resumes_after_a_drop(up, tm
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
     seen.clear()
-    assert tokens_after(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
+    assert tokens_unless_refused(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_may_come_before_a_merger(up, tmp_path):
