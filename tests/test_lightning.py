@@ -331,8 +331,8 @@ def test_a_fit_may_validate_on_the_training_loader(lightning_parts, open_dataset
     fit(max_steps=7)
     fit(tmp_path / "last.ckpt")
     assert module.model.trained_on == order
-    # The sanity check reads epoch 1, in which `order` has left the job.
-    assert module.passes == [order[101:117], order[:101], order[:101], order[101:], order[101:]]
+    # The sanity check reads the fit's first epoch, though `order` has left the job in another.
+    assert module.passes == [order[:16], order[:101], order[:101], order[101:], order[101:]]
 
 
 @pytest.mark.parametrize("function", ["validate", "test", "predict"])
@@ -349,6 +349,44 @@ def test_an_evaluation_on_the_training_loader_leaves_the_jobs_epoch(
             getattr(evaluator, function)(module, loader)
             assert open_dataset()._await_job().epoch == 1
             assert module.passes.pop() == order[101:]
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_fit_on_the_training_loader_resumes_where_a_validation_is_due(
+    lightning_parts, order, tmp_path, is_wrapped
+):
+    def fit(module, checkpoint=None, **limit):
+        data, other = make_data(), make_data()
+        outside = behind(other, iter, passes_on=()).train_dataloader()
+        data.val_dataloader = (lambda: outside) if is_wrapped else data.train_dataloader
+        make_trainer(val_check_interval=4, **limit).fit(module, data, ckpt_path=checkpoint)
+        return module.model.trained_on
+
+    make_trainer, make_module, make_data = lightning_parts
+    first, path = make_module(), tmp_path / "last.ckpt"
+    first.on_train_batch_end = lambda *_: first.trainer.save_checkpoint(path)
+    assert fit(first, max_steps=4) + fit(make_module(), path) == order
+
+
+@pytest.mark.parametrize("tail", ["drop", "pad"])
+def test_a_second_training_loader_validates_on_the_rest_that_a_resumed_fit_reads(
+    lightning_parts, up, tmp_path, tail
+):
+    from reshuffle.lightning import DataModule
+
+    def fit(checkpoint=None, **limit):
+        data, other = (DataModule(DataLoader(open_dataset(it), 6)) for it in ("pad", tail))
+        data.val_dataloader = other.train_dataloader
+        trainer, module = make_trainer(val_check_interval=8, **limit), evaluating(make_module())
+        trainer.fit(module, data, ckpt_path=checkpoint)
+        trainer.save_checkpoint(tmp_path / f"{trainer.global_step}.ckpt")
+        return module.model.trained_on, module.passes
+
+    make_trainer, make_module, _ = lightning_parts
+    open_dataset = opener(up(1, "--readers", 6, "--rounds", 3, "--spare", 0))
+    (before, _), (whole, passes) = fit(max_steps=9), fit()
+    after, (of_rest, *later) = fit(tmp_path / "9.ckpt")
+    assert (before + after, of_rest[:42], later) == (whole, after[:42], passes[2:])
 
 
 def test_a_new_data_module_goes_on_after_an_evaluation_on_the_training_loader(lightning_parts, order):

@@ -145,9 +145,15 @@ def _check_iterable(loader: object, source: Any, *arguments: Any) -> None:
         data_connector._check_dataloader_iterable(loader, source, *arguments)
 
 
+def _check_for_evaluation(loader: object, *arguments: Any) -> None:
+    """The same, but any wrapper may hide a loader of ours, whose two passes would share a process group."""
+    if not isinstance(loader, Iterable):
+        data_connector._check_dataloader_iterable(loader, *arguments)
+
+
 fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
-evaluation_loop._process_dataloader = for_evaluation  # type: ignore[attr-defined, assignment]
-prediction_loop._process_dataloader = for_evaluation  # type: ignore[attr-defined, assignment]
+for _loop in evaluation_loop, prediction_loop:
+    vars(_loop).update(_check_dataloader_iterable=_check_for_evaluation, _process_dataloader=for_evaluation)
 
 
 def _dump_checkpoint(trainer: Trainer, *arguments: Any, **options: Any) -> dict[str, Any]:

@@ -5,6 +5,7 @@ See journal/bug-lightning-evaluated-on-the-training-loader.md.
 
 import copy
 import json
+import weakref
 from collections.abc import Generator, Iterator
 from contextlib import closing, suppress
 from itertools import islice
@@ -22,9 +23,11 @@ from reshuffle._course import Course
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Span
 from reshuffle.lightning._loader import TrainerLoader
+from reshuffle.lightning._steps import epochs_done
 from reshuffle.torch import Dataset
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.stack import fetching_trainer
+from reshuffle.torch._dataset import last_leases
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._group import has_process_group
@@ -38,6 +41,9 @@ NOT_FOR_TRAINING = (
     "train_dataloader() was called outside training, so this loader has no position and stays in one epoch. "
     "To train, call trainer.fit(model, datamodule=data). To evaluate, give any wrapper to loader.through()"
 )
+
+# The Trainers that have set up an evaluation. A wrapper may keep them from telling its loader.
+_evaluators: weakref.WeakKeyDictionary[Trainer, None] = weakref.WeakKeyDictionary()
 
 
 class EvaluationLoader:
@@ -67,7 +73,7 @@ class EvaluationLoader:
         return map(itemgetter(0), self.marked())
 
     def marked(self) -> Iterator[tuple[Any, Mark]]:
-        if (trainer := fetching_trainer()) and trainer.training:
+        if fetching_trainer():
             raise Error(NOT_FOR_TRAINING)
         return Batches(self._read_pass())
 
@@ -86,7 +92,7 @@ class EvaluationLoader:
             reader._replica.broadcast(loader, turns) if reader._replica else attempts(loader)
         ) as batches:
             for number, batch in enumerate(batches, 1):
-                if number == min(PEEK_BATCHES + 1, len(turns)) and not self._may_repeat:
+                if number == min(PEEK_BATCHES + 1, len(turns)) and not (self._may_repeat or _evaluator()):
                     if self._was_read and self.dataset._checks.is_on:
                         raise EpochRepeated(NOT_FOR_TRAINING)
                     self._was_read = True
@@ -96,27 +102,45 @@ class EvaluationLoader:
         """A split model's has a process group of its own, since a thread may be reading in training's."""
         if self._training is not None and not self._training._reader._replica:
             return self._training._reader
-        if self.trainer is None or not has_process_group():
-            return SpanReader(self._loader, None)
         if self._grouped_reader is None:
-            self._grouped_reader = SpanReader(self._loader, data_parallel_rank(self.trainer))
-        return self._grouped_reader
+            trainer = _evaluator() or self.trainer
+            if not (trainer and has_process_group() and _is_split(trainer)):
+                return SpanReader(self._loader, None)
+            self._grouped_reader = SpanReader(self._loader, data_parallel_rank(trainer))
+        return self._grouped_reader if has_process_group() else SpanReader(self._loader, None)
+
+    def _fitter(self) -> Trainer | None:
+        trainers = self.trainer, None if self._training is None else self._training.trainer, *_running()
+        return next((it for it in trainers if it and is_fitting(it)), None)
 
     def _held_slice(self) -> Slice | None:
-        if (cursor := self.dataset._cursor.get()).has_epoch:
+        """Once a fit trains, that is training's, whichever dataset has asked for it."""
+        dataset, fitter = self.dataset, self._fitter()
+        cursor = dataset._cursor.get()
+        lease = last_leases.get(dataset._socket, cursor.lease)
+        if not fitter or fitter.sanity_checking or lease % 2**64 == cursor.release:
+            lease = cursor.lease
+        if lease:
             with suppress(SliceExpired):
-                return Slice.reopen(self.dataset._socket, cursor.lease)
+                part = Slice.reopen(dataset._socket, lease)
+                if lease != cursor.lease:
+                    dataset._part_from_other_ranks()
+                    dataset._has_rounds = dataset._await_job().rounds > 1
+                    dataset._resume(part, None, is_same_slice=False)
+                return part
         return None
 
     def _open(self) -> SpanReader:
-        """Asks for the job's epoch, unless the dataset holds all of it, or a fit is reading its rest."""
-        reader, dataset, part = self._reader(), self.dataset, self._held_slice()
-        trainers = self.trainer, None if self._training is None else self._training.trainer
-        if part is None or (part.checkpoint and not any(it and is_fitting(it) for it in trainers)):
-            loaded = dataset._loaded_state, dataset._loader_resumes
+        """Asks for a whole epoch, unless the dataset holds one, or a fit is reading the rest of one."""
+        reader, dataset, part, fitter = self._reader(), self.dataset, self._held_slice(), self._fitter()
+        if part is None or (part.checkpoint and not fitter):
+            job, loaded = dataset._await_job(), (dataset._loaded_state, dataset._loader_resumes)
+            epoch = epochs_done(fitter) if fitter and fitter.sanity_checking else job.epoch or 0
+            # The job's last epoch may have had other members.
+            members = job.members if set(job.members) == set(dataset._ranks.by_worker or ()) else None
             dataset._loaded_state = dataset._resumed_from = None
             try:
-                dataset._begin(dataset._await_job().epoch or 0, None, False)
+                dataset._begin(epoch, None, False, members)
             finally:
                 dataset._loaded_state, dataset._loader_resumes = loaded
         return reader
@@ -136,6 +160,7 @@ class EvaluationLoader:
 
 def for_evaluation(trainer: Trainer, function: Any, stage: Any, loader: object) -> object:
     """Takes the place of Lightning's `_process_dataloader`, which may be given `trainer.train_dataloader`."""
+    _evaluators[trainer] = None
     inner = loader.loader if isinstance(loader, Staged) else loader
     if isinstance(inner, TrainerLoader | EvaluationLoader):
         own = EvaluationLoader(
@@ -143,6 +168,20 @@ def for_evaluation(trainer: Trainer, function: Any, stage: Any, loader: object) 
         )
         loader = own.through(*loader._stages) if isinstance(loader, Staged) else own
     return data_connector._process_dataloader(trainer, function, stage, loader)
+
+
+def _running() -> list[Trainer]:
+    """A wrapper's thread may ask while one is added, so this goes through a copy."""
+    return [it for ref in _evaluators.keyrefs() if (it := ref()) and not it.state.stopped]
+
+
+def _evaluator() -> Trainer | None:
+    return next((it for it in _running() if it.evaluating or it.sanity_checking or it.predicting), None)
+
+
+def _is_split(trainer: Trainer) -> bool:
+    ranks = trainer.world_size
+    return bool((trainer.distributed_sampler_kwargs or {}).get("num_replicas", ranks) < ranks)
 
 
 def is_fitting(trainer: Trainer) -> bool:

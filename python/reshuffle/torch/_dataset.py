@@ -43,6 +43,9 @@ A = TypeVar("A")
 
 log = logging.getLogger("reshuffle")
 
+# By socket, the lease of the slice that any of this process's datasets has asked for last.
+last_leases: dict[str, int] = {}
+
 
 class Dataset(WorkerDataset[T]):
     """This rank's samples for the epoch last given to `set_epoch`, already shuffled and already divided.
@@ -382,6 +385,7 @@ class Dataset(WorkerDataset[T]):
         if late:
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
+        last_leases[self._socket] = part.lease
         if part._table and not self._cursor.get().has_epoch:
             self._has_rounds = self._job_in_time().rounds > 1
         self._resume(part, state or (saved if checkpoint else None), is_same_slice=bool(state))
@@ -598,14 +602,16 @@ class Dataset(WorkerDataset[T]):
         epoch, self._asked_epoch = self._asked_epoch, None
         return epoch
 
-    def _begin(self, epoch: int, state: _state.State | None, is_own: bool) -> dict[str, Any]:
+    def _begin(
+        self, epoch: int, state: _state.State | None, is_own: bool, members: list[str] | None = None
+    ) -> dict[str, Any]:
         """Sets the epoch, and returns the state before its first sample."""
         if state:
             own = _state.for_ranks(state, {self._rank_name(): state["trained"]}) if is_own else state
             self._loaded_state = _state.loaded(own) | {"stamp": self._changes.loaded}
         self._is_beginning = True
         try:
-            self.set_epoch(epoch)
+            self.set_epoch(epoch, **{"members": members} if members else {})  # a subclass may take none
         finally:
             self._is_beginning = False
         self._resumed_from = None

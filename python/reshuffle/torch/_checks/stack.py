@@ -191,6 +191,8 @@ def fetching_trainer() -> Any:
     is_fetching = False
     for frame in _stack():
         is_fetching |= _module(frame).endswith(".loops.fetchers")
+        if _module(frame).endswith(".loops.evaluation_loop"):
+            break
         if _module(frame) in LIGHTNING_LOOPS:
             return getattr(frame.f_locals.get("self"), "trainer", None) if is_fetching else None
     return None
