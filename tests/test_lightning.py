@@ -389,6 +389,17 @@ def test_a_second_training_loader_validates_on_the_rest_that_a_resumed_fit_reads
     assert (before + after, of_rest[:42], later) == (whole, after[:42], passes[2:])
 
 
+def test_a_later_fits_sanity_check_on_the_training_loader_stays_in_the_open_epoch(lightning_parts, order):
+    make_trainer, make_module, make_data = lightning_parts
+    trainer, module = make_trainer(), evaluating(make_module())
+    trainer.num_sanity_val_steps = 2
+    for trainer.fit_loop.epoch_loop.max_steps in 3, 5:
+        data = make_data()
+        data.val_dataloader = data.train_dataloader
+        trainer.fit(module, data)
+    assert (module.passes, module.model.trained_on) == ([order[:16]] * 2, order[:40])
+
+
 def test_a_new_data_module_goes_on_after_an_evaluation_on_the_training_loader(lightning_parts, order):
     make_trainer, make_module, make_data = lightning_parts
     trainer, module = make_trainer(), make_module()

@@ -135,7 +135,10 @@ class EvaluationLoader:
         reader, dataset, part, fitter = self._reader(), self.dataset, self._held_slice(), self._fitter()
         if part is None or (part.checkpoint and not fitter):
             job, loaded = dataset._await_job(), (dataset._loaded_state, dataset._loader_resumes)
-            epoch = epochs_done(fitter) if fitter and fitter.sanity_checking else job.epoch or 0
+            epoch = job.epoch or 0
+            # A Trainer that goes on with no checkpoint may have counted an open epoch as done.
+            if fitter and fitter.sanity_checking and (fitter.ckpt_path or not fitter.global_step):
+                epoch = epochs_done(fitter)
             # The job's last epoch may have had other members.
             members = job.members if set(job.members) == set(dataset._ranks.by_worker or ()) else None
             dataset._loaded_state = dataset._resumed_from = None
