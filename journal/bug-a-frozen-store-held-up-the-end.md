@@ -6,8 +6,8 @@ Found by the check of promises, seed 960019.
 
 **Cause.** Their agents were blocked in calls to that store, and so never acted on the signal. `run` waits for a command that it has told to stop, unless the launch fails too.
 
-**Fix.** Torchrun gives its own ranks 30 s, so one that is still there `--launch-timeout` after SIGTERM is not saving anything. `run` kills it, though never within 40 s. Other commands may take as long as they like.
+**A fix that was undone.** Torchrun gives its own ranks 30 s, so `run` killed one that was still there `--launch-timeout` after SIGTERM.
+A tester of launches lost checkpoints to that in three ways: `--shutdown-timeout`, its variable, and a script that copies the checkpoint away once torchrun has ended.
+From outside, a command that saves looks like one that is stuck. A lost checkpoint is worse than a wait that bare torchrun has too, so the bug stays open.
 
-**Cost.** Its ranks never hear of the signal, and save nothing. A torchrun inside a script is not recognised.
-
-**Test.** `test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end` in tests/test_launch_waits.py.
+**Tests.** `test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end` in tests/test_open_launches.py is expected to fail. `test_a_torchrun_may_take_longer_to_save_than_the_launchs_timeout` in tests/test_launch_waits.py fails with the kill.

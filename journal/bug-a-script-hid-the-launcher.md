@@ -6,8 +6,7 @@ Found in the listing of promises.
 
 **Cause.** `run` looked for a launcher only in the text of `sh -c`.
 
-**Fix.** It looks in a shell script's file too, and refuses a count of several machines. If the script has branches or functions, or computes the count, it may be right on one machine, and `run` only warns.
+**A fix that was undone.** It looked in a shell script's file too, and refused a count of several machines unless the script had branches.
+A tester of launches found right scripts that 0.3.0 ran and this refused: a range from 1, a here-document, and a line after `exit`. Only the shell [can know what a script will run](what-a-launch-cannot-tell.md), so the bug stays open.
 
-**What is left.** [What an arbitrary program will start](what-a-launch-cannot-tell.md) cannot be known before it runs.
-
-**Test.** `test_a_launcher_for_several_machines_in_a_script_file_is_refused` in tests/test_run.py.
+**Tests.** `test_a_launcher_that_a_program_starts_is_refused` in tests/test_open_launches.py is expected to fail. `test_a_script_is_not_refused_for_a_launcher_that_it_never_runs` in tests/test_run.py fails with the refusal.

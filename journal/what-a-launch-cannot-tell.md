@@ -22,7 +22,7 @@ There the machine is not lost: it has moved behind a cut to a new launch, which 
 
 ## A launcher that a program starts
 
-**Tried:** [reading the script](bug-a-script-hid-the-launcher.md), which settles plain ones. Whether any program will start a launcher on several machines is as undecidable as whether it halts, and the command cannot be run before its job exists.
+**Tried:** [reading the script](bug-a-script-hid-the-launcher.md), which refused right ones and was taken out. Whether any program will start a launcher on several machines is as undecidable as whether it halts, and the command cannot be run before its job exists.
 To refuse every unknown command would refuse `python train.py`. The dataset is the first to know, and raises before any sample is read.
 
 ## A folder that anybody may rename

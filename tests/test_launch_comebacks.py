@@ -79,6 +79,61 @@ def test_the_command_of_a_machine_that_rejoins_starts_as_the_others_end_their_ep
     assert again.answer(PATIENCE_S)["members"] == ["w0", "w1", "w2"]
 
 
+def rejoin_in_epoch_1(site, corpus, **options):
+    flags = ["--masters", 2, "--evict-after", "5s", "--launch-timeout", "32s"]
+    *others, away = machines = site.launch("abc", *flags)
+    train(machines, 0, corpus)
+    away.cut_power()
+    train(others, 1, corpus)
+    again = site.start("c", *flags, NNODES=3, NODE_RANK=2, **options)
+    again.await_line("to end the epoch")
+    return others, again
+
+
+@pytest.mark.parametrize("done", [0, 1])
+def test_a_machine_rejoins_however_long_the_slowest_takes_to_end_its_epoch(site, corpus, tmp_path, done):
+    script = "import reshuffle; print(*reshuffle.connect().epoch(int(open('saved').read())).members)"
+    (saved := tmp_path / "saved").write_text("1")
+    others, again = rejoin_in_epoch_1(site, corpus, command=[sys.executable, "-uc", script])
+    for machine in others[:done]:
+        machine.tell(2)
+    again.await_line("was released without this machine")
+    wait_until(lambda: "keep-command" not in again.nodes(), "its command has failed")
+    saved.write_text("2")
+    for machine in others[done:]:
+        machine.tell(2)
+    again.await_line("w0 w1 w2")
+
+
+def test_a_machine_that_rejoins_and_fails_before_its_first_slice_ends_no_other(site, corpus):
+    others, again = rejoin_in_epoch_1(site, corpus, command=["false"])
+    train(others, 2, corpus)
+    assert again.exit_code() == 1
+    finish(others)
+
+
+def test_a_machine_that_rejoins_in_the_last_epoch_holds_up_nobodys_end(site, corpus):
+    others, again = rejoin_in_epoch_1(site, corpus, command=["false"])
+    finish(others)
+    assert again.exit_code() != 0
+
+
+@pytest.mark.usefixtures("corpus")
+def test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer(site):
+    trains = f"{sys.executable} -uc 'import reshuffle; w = reshuffle.connect(); w.epoch(0); print(\"ready\"); input(); w.epoch(1)'"
+    meets = ["sh", "-c", f"{trains}; echo meeting; until [ -e met ]; do sleep 0.1; done"]
+    flags = ["--masters", 2, "--evict-after", "5s", "--launch-timeout", "32s"]
+    *others, away = machines = site.launch("abc", *flags, command=meets)
+    for machine in machines:
+        machine.await_line("ready")
+    away.cut_power()
+    for machine in others:
+        machine.tell("")
+    others[0].await_line("meeting")
+    again = site.start("c", *flags, command=["touch", "met"], NNODES=3, NODE_RANK=2)
+    assert [it.exit_code() for it in [*others, again]] == [0, 0, 0]
+
+
 def test_replace_keeps_a_new_machine_that_came_before_the_others(site, corpus):
     train(old := site.launch("ab", "--job", "j"), 0, corpus)
     old[1].cut_power()

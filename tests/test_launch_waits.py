@@ -5,7 +5,6 @@ import shutil
 import signal
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
@@ -41,25 +40,16 @@ def test_a_launch_outlasts_a_sender_that_is_slow_to_stage_again(site, folder, mo
 
 
 @pytest.mark.usefixtures("corpus")
-def test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end(site):
-    store = f"--rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{free_port()} --local-addr 127.0.0.1"
-
-    def start(host):
-        place = f"--nnodes 2 {store} --rdzv-conf read_timeout=3600,is_host={host == 'a'} --no-python"
-        command = [*TORCHRUN, *place.split(), "sh", "-c", "echo ready; exec sleep 3600"]
-        return site.start(
-            host, "--machine-rank", "ab".index(host), "--launch-timeout", "40s", command=command
-        )
-
-    first, machine = map(start, "ab")
+def test_a_torchrun_may_take_longer_to_save_than_the_launchs_timeout(site, tmp_path):
+    rank = "trap 'sleep 43; touch saved; exit' TERM; echo ready; while :; do sleep 0.1; done"
+    options = f"--master-addr 127.0.0.1 --master-port {free_port()} --shutdown-timeout 600 --no-python"
+    machine = site.start(
+        "a", "--launch-timeout", "40s", command=[*TORCHRUN, *options.split(), "sh", "-c", rank]
+    )
     machine.await_line("ready")
-    for pid in first.processes():
-        if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:3] == TORCHRUN:
-            pid.send_signal(signal.SIGSTOP)
-    time.sleep(3)  # An agent calls its store ten times a second.
     machine.process.send_signal(signal.SIGTERM)
-    assert machine.exit_code() == 128 + signal.SIGKILL
-    assert "ignored SIGTERM" in machine.log.read_text()
+    machine.process.wait(43 + PATIENCE_S)
+    assert (tmp_path / "saved").exists()
 
 
 def test_replace_from_a_new_head_stops_no_launch_for_a_line_that_is_refused(network, corpus, tmp_path):
@@ -72,6 +62,18 @@ def test_replace_from_a_new_head_stops_no_launch_for_a_line_that_is_refused(netw
     assert "--replace has not stopped" in machines[0].log.read_text()
 
 
+def test_a_replace_that_has_given_up_stops_no_launch_later(network, corpus, tmp_path):
+    train(machines := network.launch("abcd", *NAMED, "--senders", 1), 0, corpus)
+    shutil.rmtree(tmp_path / "cache")
+    # So the request is checked only once its sender has gone.
+    machines[0].process.send_signal(signal.SIGSTOP)
+    flags = ("--senders", 1, "--replace", "--launch-timeout", "1s")
+    assert_refused_by_all([network.start("d", *NAMED, *flags, "--head", "d")], "an earlier launch")
+    machines[0].process.send_signal(signal.SIGCONT)
+    time.sleep(5)
+    train(machines, 1, corpus)
+
+
 def test_replace_with_a_sound_line_needs_no_machine_that_has_the_manifest(network, corpus, tmp_path):
     train(earlier := network.launch("abc", *NAMED), 0, corpus)
     shutil.rmtree(tmp_path / "cache")
@@ -79,9 +81,9 @@ def test_replace_with_a_sound_line_needs_no_machine_that_has_the_manifest(networ
     assert_refused_by_all(earlier, "has replaced this one")
 
 
-@pytest.mark.parametrize("is_an_outage", [False, True])
+@pytest.mark.parametrize("outage", [None, "of all", "of reads"])
 def test_a_machine_that_cannot_read_the_store_is_waited_for_only_in_an_outage(
-    site, folder, monkeypatch, is_an_outage
+    site, folder, monkeypatch, outage
 ):
     samples, is_back, is_down = write_rows(folder), threading.Event(), threading.Event()
     objects = {path.name: path.read_bytes() for path in folder.iterdir()}
@@ -91,8 +93,11 @@ def test_a_machine_that_cannot_read_the_store_is_waited_for_only_in_an_outage(
         flags = ("--corpus", "s3://bucket", "--masters", 2, "--launch-timeout", "15s")
         return site.start(host, *flags, AWS_ENDPOINT_URL=os.environ["AWS_ENDPOINT_URL"], **place)
 
-    def at_the_first(_):
-        return (500, b"", {}) if is_an_outage and is_down.is_set() and not is_back.is_set() else None
+    def at_the_first(request):
+        fails = outage == "of all" or (
+            outage == "of reads" and request.command == "GET" and ".gz" in request.path
+        )
+        return (500, b"", {}) if fails and is_down.is_set() and not is_back.is_set() else None
 
     def at_the_second(request):
         return (
@@ -107,7 +112,7 @@ def test_a_machine_that_cannot_read_the_store_is_waited_for_only_in_an_outage(
             machines.append(start("b", 1))
             machines[0].await_line("the corpus has")
             is_down.set()
-            if not is_an_outage:
+            if not outage:
                 return assert_refused_by_all(machines, "to reach the corpus's store")
             machines[1].await_line("waiting for the corpus")
             time.sleep(20)

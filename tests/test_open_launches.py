@@ -1,11 +1,14 @@
 """What a launch cannot tell. Each test is one of the README's known issues."""
 
 import shutil
+import signal
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
+from cluster import TORCHRUN, free_port
 from launches import train
 from test_job_identity import resume_with_no_manifest, write_later
 from test_named_launch import go_on
@@ -44,9 +47,13 @@ def test_a_minority_of_an_elastic_launch_goes_on_though_its_head_was_lost(networ
 
 
 @pytest.mark.usefixtures("corpus")
-def test_a_launcher_that_a_program_starts_is_refused(site, tmp_path):
+@pytest.mark.parametrize(
+    "command", [[sys.executable, "start.py"], ["bash", "start.sh"]], ids=["python", "bash"]
+)
+def test_a_launcher_that_a_program_starts_is_refused(site, tmp_path, command):
     (tmp_path / "start.py").write_text("import os\nos.system(f'echo torchrun --nnodes {1 + 1} train.py')\n")
-    assert site.start("a", command=[sys.executable, "start.py"]).exit_code() == 2
+    (tmp_path / "start.sh").write_text("torchrun() { :; }\ntorchrun --nnodes 2 train.py\n")
+    assert site.start("a", command=command).exit_code() == 2
 
 
 def test_a_launch_waits_for_you_over_a_lost_worker_that_it_cannot_evict(site, corpus):
@@ -55,3 +62,24 @@ def test_a_launch_waits_for_you_over_a_lost_worker_that_it_cannot_evict(site, co
     lost.cut_power()
     time.sleep(20)
     assert head.process.poll() is None
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end(site):
+    store = f"--rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{free_port()} --local-addr 127.0.0.1"
+
+    def start(host):
+        place = f"--nnodes 2 {store} --rdzv-conf read_timeout=3600,is_host={host == 'a'} --no-python"
+        command = [*TORCHRUN, *place.split(), "sh", "-c", "echo ready; exec sleep 3600"]
+        return site.start(
+            host, "--machine-rank", "ab".index(host), "--launch-timeout", "40s", command=command
+        )
+
+    first, machine = map(start, "ab")
+    machine.await_line("ready")
+    for pid in first.processes():
+        if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:3] == TORCHRUN:
+            pid.send_signal(signal.SIGSTOP)
+    time.sleep(3)  # An agent calls its store ten times a second.
+    machine.process.send_signal(signal.SIGTERM)
+    machine.process.wait(50)

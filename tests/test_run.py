@@ -294,18 +294,13 @@ finally:
         assert re.search("MembershipMismatch: .* separate jobs.* --machines", machine.log.read_text())
 
 
-@pytest.mark.parametrize("command", [["./train.sh"], ["bash", "-e", "train.sh"]])
+@pytest.mark.parametrize(
+    "script", ["exit\n{}\n", ": <<NOTES\n{}\nNOTES\n"], ids=["after exit", "in a comment"]
+)
 @pytest.mark.usefixtures("corpus")
-def test_a_launcher_for_several_machines_in_a_script_file_is_refused(site, tmp_path, command):
-    script, line = tmp_path / "train.sh", "echo torchrun \\\n --nnodes 2 train.py"
-    script.write_text(f"#!/usr/bin/env bash\n# It's for the cluster.\n{line}\n")
-    script.chmod(0o755)
-    assert (machine := site.start("a", command=command)).exit_code() == 2
-    assert "--machines N" in machine.log.read_text()
-    assert site.start("a", "--machines", 1, command=command).exit_code() == 0
-    script.write_text(f'#!/bin/sh\nif [ "$1" ]; then\n{line}\nfi\n')
-    assert (machine := site.start("a", command=command)).exit_code() == 0
-    assert "runs alone" in machine.log.read_text()
+def test_a_script_is_not_refused_for_a_launcher_that_it_never_runs(site, tmp_path, script):
+    (tmp_path / "train.sh").write_text(script.format("torchrun --nnodes 2 train.py"))
+    assert site.start("a", command=["bash", "train.sh"]).exit_code() == 0
 
 
 def test_the_next_experiment_replaces_the_data_unless_a_live_node_holds_it(site, corpus, tmp_path):

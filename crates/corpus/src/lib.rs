@@ -63,6 +63,6 @@ pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
-pub use source::{Patience, store_bytes, store_requests, waits_for_a_store};
+pub use source::{Patience, StoreRequest, awaited_request, store_bytes, store_requests};
 pub use staging::Erasure;
 pub use synthetic::Synthetic;

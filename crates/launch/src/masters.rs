@@ -9,7 +9,7 @@ use reshuffle_shell::{
     security::{Security, SecurityError},
 };
 use reshuffle_wire::{
-    control::{JoiningId, LaunchId, Order, ToMaster},
+    control::{EndWhen, JoiningId, LaunchId, Order, ToMaster},
     status::LaunchReport,
 };
 
@@ -131,12 +131,11 @@ impl LastLaunch {
 
     /// Has the launch end itself, which takes the operator's credentials.
     pub fn ask_to_end(&self, security: &Security) {
-        self.ask_to_end_if(security, false);
+        self.ask_to_end_if(security, EndWhen::Now);
     }
 
-    /// Likewise, but perhaps only `after_a_check` of the job's files.
-    pub fn ask_to_end_if(&self, security: &Security, after_a_check: bool) {
-        let request = ToMaster::EndLaunch { launch: self.id, after_a_check };
+    pub fn ask_to_end_if(&self, security: &Security, when: EndWhen) {
+        let request = ToMaster::EndLaunch { launch: self.id, when };
         operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
     }
 }

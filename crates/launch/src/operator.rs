@@ -37,6 +37,9 @@ const TURNS_BETWEEN_IDLE_LOOKS: u32 = 5;
 pub struct Situation {
     pub roll: Roll,
     pub has_begun: bool,
+    /// It has come back to a fixed launch that went on without it, and has had no slice since. The commands of an
+    /// elastic launch restart for such a machine.
+    pub is_rejoining: bool,
     pub is_command_running: bool,
     /// The command has ended, and the launcher puts no other in its place.
     pub has_ended: bool,
@@ -74,6 +77,7 @@ impl Lookout {
                 let now = shared.lock().expect("nothing panics under it").clone();
                 let is_needed = operator.is_some()
                     || !now.has_begun
+                    || now.is_rejoining
                     || now.is_head_silent
                     || now.has_ended != has_told_of_end;
                 if !is_needed && turn % TURNS_BETWEEN_IDLE_LOOKS != 0 {

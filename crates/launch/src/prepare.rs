@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Manifest, Sharing, waits_for_a_store};
+use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
     advice::Adviser, host, indexing::index_again, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging,
@@ -154,7 +154,7 @@ impl Launch {
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
-        let (mut to_prepare, mut is_stuck, mut stuck_host) = (None, false, None);
+        let (mut to_prepare, mut stuck_at, mut stuck_host) = (None, None, None);
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(*start),
@@ -177,19 +177,17 @@ impl Launch {
                     }
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
                         match self.prepare(preparation, found, meeting)? {
-                            Readiness::Indexing if is_stuck != waits_for_a_store() => {
-                                is_stuck = !is_stuck;
-                                meeting.attendee.report(if is_stuck {
-                                    Stage::WaitsForTheStore
-                                } else {
-                                    Stage::Waiting
-                                });
+                            Readiness::Indexing if stuck_at != awaited_request() => {
+                                stuck_at = awaited_request();
+                                meeting
+                                    .attendee
+                                    .report(stuck_at.clone().map_or(Stage::Waiting, Stage::WaitsForTheStore));
                             }
                             Readiness::Indexing => {}
                             Readiness::Awaits(line) => awaited = Some(line),
                             Readiness::Reached(stage) => {
                                 meeting.attendee.report(stage);
-                                (to_prepare, is_stuck) = (None, false);
+                                (to_prepare, stuck_at) = (None, None);
                             }
                         }
                     }
@@ -198,7 +196,7 @@ impl Launch {
                     }
                 }
             }
-            self.bear_with(stuck_host.as_deref().filter(|_| !is_stuck), &mut found.cut_off)?;
+            self.bear_with(stuck_host.as_ref().filter(|_| stuck_at.is_none()), &mut found.cut_off)?;
             let silence = meeting.attendee.silence();
             if silence >= LOOK_UP_EVERY && looked_up_at.elapsed() >= LOOK_UP_EVERY {
                 self.look_for_the_head_again(meeting)?;
@@ -211,17 +209,21 @@ impl Launch {
         }
     }
 
-    /// An outage is waited out, however long. But if the store answers here, it is the `stuck_host` that is cut off.
-    fn bear_with(&self, stuck_host: Option<&str>, cut_off: &mut Option<(Wait, Instant)>) -> Result<()> {
-        let Some(host) = stuck_host else {
+    /// An outage is waited out, however long. But if its request is served here, the `stuck_host` is cut off.
+    fn bear_with(
+        &self,
+        stuck_host: Option<&(String, StoreRequest)>,
+        cut_off: &mut Option<(Wait, Instant)>,
+    ) -> Result<()> {
+        let Some((host, request)) = stuck_host else {
             *cut_off = None;
             return Ok(());
         };
         let (wait, ask_at) =
             cut_off.get_or_insert_with(|| (Wait::new(self.args.launch_timeout), Instant::now()));
         if Instant::now() >= *ask_at {
-            let location = self.args.location();
-            match Signals::kept_from_threads(|| thread::spawn(move || location.answers()))
+            let (location, request) = (self.args.location(), request.clone());
+            match Signals::kept_from_threads(|| thread::spawn(move || location.serves(&request)))
                 .join()
                 .unwrap_or(false)
             {

@@ -14,7 +14,10 @@ use reshuffle_program::{
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::security::Security;
-use reshuffle_wire::{access::Role, control::JoiningId};
+use reshuffle_wire::{
+    access::Role,
+    control::{EndWhen, JoiningId},
+};
 
 use crate::{
     LaunchFlags,
@@ -179,7 +182,7 @@ impl LaunchFlags {
     pub(crate) fn make_way_if_sound(&self, running: &LastLaunch, manifest: &Path) -> Result<()> {
         let kept = Manifest::open(manifest).ok();
         if kept.is_none() || self.has_the_jobs_files(running, kept, None)? {
-            running.ask_to_end(&self.security.load(&[Role::Operator])?);
+            running.ask_to_end_if(&self.security.load(&[Role::Operator])?, EndWhen::IfAskedAgain);
         }
         Ok(())
     }
@@ -210,7 +213,7 @@ impl LaunchFlags {
         let Some(manifest) = at_hand.find(|it| self.gives(earlier, it)) else {
             // A master's machine has it, unless its `run` is among the silent.
             if report.silent.is_empty() && self.security.has(Role::Operator)? {
-                earlier.ask_to_end_if(&self.security.load(&[Role::Operator])?, true);
+                earlier.ask_to_end_if(&self.security.load(&[Role::Operator])?, EndWhen::IfChecked);
             }
             return Ok(!report.silent.is_empty());
         };

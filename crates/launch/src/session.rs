@@ -60,16 +60,16 @@ pub struct Session<'a> {
     inherits_the_report: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,
-    /// The others are in an epoch that has no slice for this machine.
-    has_missed_the_epoch: bool,
+    /// Some of the others have yet to end the epoch that this machine has missed.
+    is_early: bool,
     /// When a master last knew of a command that runs, and whether the last to answer knew of none.
     others_ran_at: Time,
     have_all_ended: bool,
     has_told_of_end: bool,
     /// The latest from a master that led. The others' machines may have left by the time of the report.
     status: Option<Status>,
-    /// The last check of the corpus for a launch that would replace this one, and how many have been asked for.
-    check: (Option<JoinHandle<()>>, u64),
+    /// The last check of the corpus for a launch that would replace this one.
+    check: Option<JoinHandle<()>>,
 }
 
 impl<'a> Session<'a> {
@@ -102,18 +102,18 @@ impl<'a> Session<'a> {
             signals,
             nodes: Nodes::start(launch, start)?,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
-            situation: Situation::default(),
+            situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             signalled_at: None,
             inherits_the_report: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
-            has_missed_the_epoch: false,
+            is_early: false,
             others_ran_at: Time::ZERO,
             have_all_ended: false,
             has_told_of_end: false,
             status: None,
-            check: (None, 0),
+            check: None,
         })
     }
 
@@ -132,16 +132,16 @@ impl<'a> Session<'a> {
         let mut wait = Wait::new(self.launch.args.launch_timeout);
         let handover = self.start.takes_over_from.map_or(Duration::ZERO, fence::handover_time);
         let (mut handover_wait, mut took_effect_at) = (Wait::new(Duration::MAX), None);
-        // The others may never end their epoch, if they wait for this command. Those of an elastic launch restart for it.
-        let mut epoch_wait = Wait::new(self.launch.args.launch_timeout / 4);
+        // The others may never end their epoch, if they wait for this command. Only starting it once tells.
+        let mut epoch_wait =
+            Wait::new(if self.has_begun() { Duration::MAX } else { self.launch.args.launch_timeout / 4 });
         loop {
             if let Some(awaited) = &self.awaited {
                 wait.go_on(awaited)?;
             } else if took_effect_at.get_or_insert_with(Instant::now).elapsed() < handover {
                 wait = Wait::new(self.launch.args.launch_timeout);
                 handover_wait.go_on("any command that is left of an earlier launch to stand still")?;
-            } else if self.has_missed_the_epoch
-                && self.launch.place.machines.is_fixed()
+            } else if self.is_early
                 && epoch_wait.go_on("the others to end the epoch that began without this machine").is_ok()
             {
                 wait = Wait::new(self.launch.args.launch_timeout);
@@ -170,11 +170,22 @@ impl<'a> Session<'a> {
         }
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         self.obey_the_fence(&mut keeper);
+        let was_early = self.is_early;
         let outcome = match self.await_command(&mut keeper) {
             Ok(code) if self.was_signalled() => {
                 self.serve_those_that_save();
                 Ok(code)
             }
+            Ok(1..) if self.situation.is_rejoining && was_early => {
+                logging::notice(
+                    "the command has failed with no slice; it starts again once the others end their epoch",
+                );
+                self.situation.is_command_running = false;
+                drop(keeper);
+                return self.run();
+            }
+            // The others have done without it, and will evict it again.
+            Ok(code @ 1..) if self.situation.is_rejoining => Ok(code),
             Ok(code) => {
                 self.serve_the_others(code);
                 Ok(code)
@@ -282,7 +293,9 @@ impl<'a> Session<'a> {
                     evicted: report.evicted.clone(),
                 });
             }
-            self.check_for_a_successor(report.checks_asked);
+            if report.is_check_wanted {
+                self.check_for_a_successor();
+            }
             let is_first_away = self.situation.roll.lost_masters.contains(&0)
                 || self.start.beside_masters.first().is_some_and(|name| report.silent.contains(name));
             self.inherits_the_report =
@@ -292,7 +305,10 @@ impl<'a> Session<'a> {
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
         self.awaited.clone_from(&best.awaited);
-        self.has_missed_the_epoch = best.has_missed_the_epoch;
+        if best.awaited.is_none() {
+            self.situation.is_rejoining &= best.has_missed_the_epoch;
+            self.is_early = self.situation.is_rejoining && best.are_others_in_it;
+        }
         let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
         self.have_all_ended =
             reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
@@ -301,10 +317,8 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn check_for_a_successor(&mut self, asked: u64) {
-        let is_due =
-            ![0, self.check.1].contains(&asked) && self.check.0.as_ref().is_none_or(JoinHandle::is_finished);
-        if is_due && self.start.roles.has(NodeKind::Master) {
+    fn check_for_a_successor(&mut self) {
+        if self.check.as_ref().is_none_or(JoinHandle::is_finished) && self.start.roles.has(NodeKind::Master) {
             let (launch, record) = (self.launch.clone(), self.record.clone());
             let check = move || {
                 if let Err(error) = launch.args.make_way_if_sound(&record, &launch.folder.manifest()) {
@@ -312,10 +326,8 @@ impl<'a> Session<'a> {
                     thread::sleep(CHECK_AGAIN_AFTER);
                 }
             };
-            self.check.0 = Some(Signals::kept_from_threads(|| thread::spawn(check)));
+            self.check = Some(Signals::kept_from_threads(|| thread::spawn(check)));
         }
-        // Whoever has asked during a check asks again, unless it has given up.
-        self.check.1 = asked;
     }
 
     fn permit(&mut self) -> Permit {
@@ -340,7 +352,7 @@ impl<'a> Session<'a> {
     }
 
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
-        let (mut was_stopping, mut failure, mut torchrun_ends_by) = (false, None, None);
+        let (mut was_stopping, mut failure) = (false, None);
         loop {
             if let Err(error) = self.tend() {
                 failure.get_or_insert((error, self.attendee.now()));
@@ -350,17 +362,6 @@ impl<'a> Session<'a> {
                 if received.is_to_stop() {
                     self.signalled_at = Some(self.attendee.now());
                 }
-                if received.signal == Signal::TERM && self.launch.place.runs_torchrun {
-                    torchrun_ends_by.get_or_insert(
-                        self.attendee.now() + self.launch.args.launch_timeout.max(STOP_WITHIN),
-                    );
-                }
-            }
-            if torchrun_ends_by.take_if(|by| self.attendee.now() >= *by).is_some() {
-                logging::warning(
-                    "killing torchrun, which has ignored SIGTERM, as it does while its store is frozen",
-                );
-                keeper.kill();
             }
             let told_ago = self.signalled_at.map(|at| self.attendee.now() - at);
             let is_stopping = told_ago.is_some_and(|ago| ago < self.launch.args.launch_timeout);

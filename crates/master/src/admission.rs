@@ -81,9 +81,9 @@ impl Master {
                 }
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }
-            ToMaster::EndLaunch { launch, after_a_check } => {
+            ToMaster::EndLaunch { launch, when } => {
                 if self.config.launch == Some(launch) {
-                    self.launch.note_replaced(after_a_check);
+                    self.launch.note_replaced(now, when);
                 }
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }

@@ -16,7 +16,7 @@ use std::{
 use reshuffle_node::{Time, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{JoiningId, LaunchId, Order, WorkerInfo},
+    control::{EndWhen, JoiningId, LaunchId, Order, WorkerInfo},
     status::LaunchReport,
 };
 
@@ -29,6 +29,8 @@ use crate::{
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);
 const LATER_FOR_EACH_MACHINE: Duration = Duration::from_millis(50);
 const SURVEY_HOLDS_FOR_EACH_MACHINE: Duration = Duration::from_micros(100);
+/// Both a request to check the job's files, and the word that they are unchanged.
+const CHECK_HOLDS_FOR: Duration = Duration::from_secs(30);
 
 /// What the master passes on from one machine's `reshuffle run` to the others.
 #[derive(Default)]
@@ -36,7 +38,8 @@ pub struct LaunchNotes {
     /// The workers whose machines' commands have ended.
     ended: BTreeSet<String>,
     is_replaced: bool,
-    checks_asked: u64,
+    check_wanted_until: Time,
+    checked_until: Time,
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
     survey: Survey,
@@ -58,9 +61,14 @@ impl LaunchNotes {
         self.ended.contains(worker)
     }
 
-    pub fn note_replaced(&mut self, after_a_check: bool) {
-        self.is_replaced |= !after_a_check;
-        self.checks_asked += u64::from(after_a_check);
+    pub fn note_replaced(&mut self, now: Time, when: EndWhen) {
+        match when {
+            EndWhen::IfAskedAgain => self.checked_until = now + CHECK_HOLDS_FOR,
+            EndWhen::IfChecked if now >= self.checked_until => {
+                self.check_wanted_until = now + CHECK_HOLDS_FOR
+            }
+            EndWhen::IfChecked | EndWhen::Now => self.is_replaced = true,
+        }
     }
 
     /// Notes that the `run` of this worker's machine has asked.
@@ -145,6 +153,8 @@ impl Master {
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
         let has_missed_the_epoch = director.trains_without(&worker);
+        let are_others_in_it = has_missed_the_epoch
+            && director.still_in_the_epoch().any(|name| !self.launch.has_command_ended(name));
         let was_removed = is_heard
             && roster.removed.contains(&worker)
             && !roster.evicted.contains(&worker)
@@ -162,6 +172,7 @@ impl Master {
             launch: self.config.launch.unwrap_or_default(),
             awaited,
             has_missed_the_epoch,
+            are_others_in_it,
             leads,
             outsiders: roster.removed.clone(),
             evicted: roster.evicted.clone(),
@@ -172,7 +183,7 @@ impl Master {
             was_removed,
             changed,
             is_replaced: notes.is_replaced,
-            checks_asked: notes.checks_asked,
+            is_check_wanted: (notes.checked_until..notes.check_wanted_until).contains(&now),
         }
     }
 

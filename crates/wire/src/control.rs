@@ -88,6 +88,16 @@ pub struct RelayAddress {
     pub incarnation: Incarnation,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum EndWhen {
+    #[default]
+    Now,
+    /// The asker lacks the job's manifest, and asks until a master's machine has held the corpus to that.
+    IfChecked,
+    /// From that machine, which has found no file changed. The asker may have given up meanwhile.
+    IfAskedAgain,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToMaster {
     /// The first message of every node.
@@ -166,9 +176,8 @@ pub enum ToMaster {
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch {
         launch: LaunchId,
-        /// The asker lacks the job's manifest. A master's machine is to hold the corpus to that, and then decide.
         #[serde(default)]
-        after_a_check: bool,
+        when: EndWhen,
     },
     /// From a `reshuffle run`, again and again: other machines have taken the place of the masters at these addresses,
     /// so no ballot waits for their ledgers. Answered by `Alive`.

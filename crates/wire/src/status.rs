@@ -106,9 +106,12 @@ pub struct LaunchReport {
     pub launch: LaunchId,
     /// Completes "waiting for ...", until the launch has taken effect and the worker knows that it is a member.
     pub awaited: Option<String>,
-    /// The last epoch was released without the worker, and no member has asked for another yet.
+    /// The last epoch was released without the worker.
     #[serde(default)]
     pub has_missed_the_epoch: bool,
+    /// And one of its members has neither asked for another nor ended.
+    #[serde(default)]
+    pub are_others_in_it: bool,
     /// The launch has taken effect, and this master leads it.
     #[serde(default)]
     pub leads: bool,
@@ -133,9 +136,9 @@ pub struct LaunchReport {
     pub was_removed: bool,
     /// A later launch has asked this one to end.
     pub is_replaced: bool,
-    /// How often one has asked that, on condition that the job's files are unchanged.
+    /// One has lately asked that, on condition that the job's files are unchanged.
     #[serde(default)]
-    pub checks_asked: u64,
+    pub is_check_wanted: bool,
     /// For a machine that is joining, until its worker is heard: the job's settings, if it has added or dropped samples.
     #[serde(default)]
     pub changed: Option<JobSpec>,

@@ -7,7 +7,7 @@ mod renamed;
 
 pub use folder::without_blocking;
 pub use interface::{File, FileTime, Patience, Source, Stamp};
-pub use objects::{LoneObject, store_bytes, store_requests, waits_for_a_store};
+pub use objects::{LoneObject, StoreRequest, awaited_request, store_bytes, store_requests};
 pub use renamed::Renamed;
 
 use crate::{CorpusError, Location, Sources, Synthetic};
@@ -26,18 +26,6 @@ pub fn connect(location: &Location, patience: Patience) -> Result<Storage<'_>, C
         Location::Synthetic(synthetic) => Storage::Synthetic(synthetic),
         Location::Mixture(sources) => Storage::Mixture(sources),
     })
-}
-
-impl Location {
-    /// Asks each of its stores for an object. That there is none is an answer too.
-    pub fn answers(&self) -> bool {
-        let outcome = connect(self, Patience::Reports).and_then(|storage| match storage {
-            Storage::Files(source) => source.written_at(b"reshuffle-probe", FileTime::Changed).map(|_| true),
-            Storage::Mixture(sources) => Ok(sources.iter().all(|it| it.location.answers())),
-            Storage::Synthetic(_) => Ok(true),
-        });
-        outcome.unwrap_or_else(|error| !error.is_transient())
-    }
 }
 
 /// For a corpus that is not there now, and is known to have had this file.

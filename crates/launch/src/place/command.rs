@@ -1,13 +1,13 @@
 //! The user's command, as far as it says where this machine stands: its launchers besides torchrun and accelerate,
 //! and what it wraps them in.
 
-use std::{ffi::OsString, fs, path::Path};
+use std::{ffi::OsString, path::Path};
 
 use anyhow::{Result, ensure};
 
 use super::{
     accelerate,
-    hints::{Hints, Told},
+    hints::Hints,
     options::{Options, Syntax},
     torchrun,
 };
@@ -36,7 +36,6 @@ const FABRIC: Syntax = Syntax {
     short_switches: "",
     abbreviates: false,
 };
-const LONGEST_SCRIPT_BYTES: u64 = 1 << 20;
 /// Each launcher's option for the number of machines.
 const COUNTS: [(&Syntax, &str); 4] = [
     (&torchrun::SYNTAX, "nnodes"),
@@ -80,31 +79,13 @@ pub fn assigned(command: &[String], name: &str) -> Option<OsString> {
     pairs.filter(|(set, _)| *set == name).last().map(|(_, value)| value.into())
 }
 
-/// A launcher's option for the number of machines inside a shell's script, unless that is 1, and whether it is sure to
-/// be meant for this launch. Only the shell can know what the script will run, so no place is taken from it.
-pub fn count_inside_script(command: &[String]) -> Option<(Told<String>, bool)> {
+/// A launcher's option for the number of machines inside the script of `sh -c`, and its text, unless that is 1.
+/// Only the shell can know what the script will run, so no place is taken from it.
+pub fn count_inside_script(command: &[String]) -> Option<(String, String)> {
     let scripts = command.windows(2).filter(|pair| pair[0].starts_with('-') && pair[0].ends_with('c'));
-    let file = script_in_a_file(command).into_iter().map(|text| (text, true));
-    scripts.map(|pair| (pair[1].clone(), false)).chain(file).find_map(|(text, is_a_file)| {
-        let words = shlex::split(&text.replace("\\\n", " "))?;
-        let mut counts = COUNTS
-            .iter()
-            .filter_map(|(syntax, name)| Options::read(syntax, &words).value::<String>(name).ok()?);
-        let count = counts.find(|it| it.value != "1" && it.value != "1:1")?;
-        let may_branch =
-            |word: &String| ["if", "case", "&&", "||", "{"].contains(&&**word) || word.contains("()");
-        Some((count, !is_a_file || !words.iter().any(may_branch)))
+    scripts.filter_map(|pair| shlex::split(&pair[1].replace("\\\n", " "))).find_map(|words| {
+        let counts =
+            COUNTS.iter().filter_map(|(syntax, name)| Options::read(syntax, &words).value(name).ok()?);
+        counts.map(|told| (told.source, told.value)).find(|(_, count)| count != "1" && count != "1:1")
     })
-}
-
-/// The shell script that the command is, or that it has a shell run.
-fn script_in_a_file(command: &[String]) -> Option<String> {
-    let is_a_shell =
-        |word: &str| ["sh", "bash", "dash", "zsh"].iter().any(|it| Path::new(word).ends_with(it));
-    let path = command.iter().find(|word| !is_a_shell(word) && !word.starts_with('-'))?;
-    // To read a pipe would take the script from the shell.
-    fs::metadata(path).ok().filter(|it| it.is_file() && it.len() <= LONGEST_SCRIPT_BYTES)?;
-    let text = fs::read_to_string(path).ok()?;
-    (is_a_shell(&command[0]) || text.lines().next()?.strip_prefix("#!")?.split(' ').any(is_a_shell))
-        .then_some(text)
 }

@@ -111,7 +111,6 @@ pub struct Place {
     /// With fewer machines than the most, how long after the last one came the launch goes ahead.
     pub last_call: Duration,
     pub marks: JobMarks,
-    pub runs_torchrun: bool,
     torch_port: Option<u16>,
 }
 
@@ -180,7 +179,6 @@ impl Place {
                 torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
                 slurm_job.map(|id| format!("Slurm's job {id}")),
             ]),
-            runs_torchrun: options::Options::read(&torchrun::SYNTAX, command).is_called,
             torch_port,
         };
         let Some(Told { value: machines, source }) = machines else {
@@ -293,14 +291,14 @@ fn check_is_alone(command: &[String], environment: Environment, rank: Option<Tol
             "{source} is {value}, and nothing says how many machines there are; set NNODES, or {OWN_FLAGS}"
         );
     }
-    if let Some((Told { source: option, value: count }, is_meant)) = command::count_inside_script(command) {
+    if let Some((option, count)) = command::count_inside_script(command) {
         let line =
             format!("{option} is {count} inside a shell's script, which `reshuffle run` does not read");
         let known = count.strip_prefix('$').and_then(|name| environment(name.trim_matches(['{', '}'])));
         match known.map_or(count, |it| it.to_string_lossy().into_owned()).parse() {
             Ok(MachineCount::ONE) => {}
-            Ok(_) if is_meant => bail!("{line}; put the launcher right after `--`, or {OWN_FLAGS}"),
-            _ => logging::warning(&format!(
+            Ok(_) => bail!("{line}; put the launcher right after `--`, or {OWN_FLAGS}"),
+            Err(_) => logging::warning(&format!(
                 "{line}, so this machine runs alone; if there are more, {OWN_FLAGS}"
             )),
         }

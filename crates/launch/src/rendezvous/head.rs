@@ -186,7 +186,10 @@ impl Head {
             arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
         let senders = assignment::senders(&arrivals, &roles);
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
-        let stuck = machines.iter().find(|(_, it)| it.stage == Stage::WaitsForTheStore);
+        let stuck = machines.iter().find_map(|(_, it)| match &it.stage {
+            Stage::WaitsForTheStore(request) => Some((it.arrival.host.clone(), request.clone())),
+            _ => None,
+        });
         for ((link, caller), roles) in machines.iter().zip(&roles) {
             let last_may_go_on =
                 caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
@@ -213,7 +216,7 @@ impl Head {
                     has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
                     lists_again: self.lists_again.get(),
-                    waits_for_the_store: stuck.filter(|_| is_a_reader).map(|(_, it)| it.arrival.host.clone()),
+                    waits_for_the_store: stuck.clone().filter(|_| is_a_reader),
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
             ));

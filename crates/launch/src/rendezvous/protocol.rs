@@ -7,6 +7,7 @@ use std::{
 };
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
+use reshuffle_corpus::StoreRequest;
 use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
     access::Role,
@@ -94,7 +95,7 @@ pub struct Preparation {
     pub lists_again: bool,
     /// For a machine that reads the corpus: a host in [`Stage::WaitsForTheStore`].
     #[serde(default)]
-    pub waits_for_the_store: Option<String>,
+    pub waits_for_the_store: Option<(String, StoreRequest)>,
     /// As in [`Start`].
     #[serde(default)]
     pub senders: Vec<SocketAddr>,
@@ -256,7 +257,7 @@ pub enum Stage {
     /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.
     LacksManifest,
     /// Its indexing waits out what looks like an outage.
-    WaitsForTheStore,
+    WaitsForTheStore(StoreRequest),
     /// It is ready, has indexed the corpus, and has a port if it is to run a master.
     Prepared {
         job: Job,

@@ -205,7 +205,7 @@ impl Running {
                 Stage::Waiting
                 | Stage::Ready
                 | Stage::LacksManifest
-                | Stage::WaitsForTheStore
+                | Stage::WaitsForTheStore(_)
                 | Stage::Prepared { .. }
                 | Stage::Stopping
                 | Stage::Stopped => {}

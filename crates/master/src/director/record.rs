@@ -180,10 +180,16 @@ impl Director {
             .is_some_and(|it| it.roster_version == self.state.roster.version)
     }
 
-    /// Whether the members are still in an epoch that this launch has released without the worker.
+    /// Whether this launch has made its last release without the worker.
     pub fn trains_without(&self, name: &str) -> bool {
         self.state.release_since_launch().is_some_and(|release| !release.members.contains(name))
-            && self.members().all(|(_, slot)| self.requested(slot).is_none())
+    }
+
+    /// The members of the last release that are not known to ask for another.
+    pub fn still_in_the_epoch(&self) -> impl Iterator<Item = &String> {
+        self.members()
+            .filter(|(name, slot)| !self.trains_without(name) && self.requested(slot).is_none())
+            .map(|(name, _)| name)
     }
 
     /// Whether the worker is connected, and does not know the present roster.

@@ -1,5 +1,6 @@
 //! A corpus in an object store or on a web server, through `object_store`.
 
+mod awaited;
 mod client;
 mod create_only;
 mod failure;
@@ -15,7 +16,7 @@ mod throttle;
 mod tolerant;
 mod traffic;
 
+pub use awaited::{StoreRequest, awaited_request};
 pub use lone_object::LoneObject;
-pub use retry::waits_for_a_store;
 pub use source::Objects;
 pub use traffic::{store_bytes, store_requests};

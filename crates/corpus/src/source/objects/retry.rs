@@ -4,12 +4,16 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use super::{failure::Failure, login::Login};
+use super::{
+    awaited::{Awaiting, StoreRequest, Wanted},
+    failure::Failure,
+    login::Login,
+};
 use crate::{Location, ObjectUrl, source::Patience};
 
 pub const CUT_SHORT_ATTEMPTS: u32 = 3;
@@ -22,13 +26,6 @@ const LOGIN_RETRIES_WITHIN: Duration = Duration::from_secs(60);
 
 /// The services that have answered this process, through any of its clients.
 static HAVE_ANSWERED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-
-static IS_WAITING: AtomicBool = AtomicBool::new(false);
-
-/// Whether this process has begun to wait out an outage, and no request has succeeded since.
-pub fn waits_for_a_store() -> bool {
-    IS_WAITING.load(Relaxed)
-}
 
 fn service_of(url: &ObjectUrl) -> String {
     if url.store.is_web() { url.base() } else { format!("{:?}", url.store) }
@@ -77,7 +74,19 @@ impl Retrier {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let (mut attempt, mut login) = (1, self.login.as_ref());
+        self.ask_for(|| None, request).await
+    }
+
+    /// Likewise, and in an outage makes known what is `wanted`.
+    pub async fn ask_for<T, F>(
+        &self,
+        wanted: impl Fn() -> Option<Wanted>,
+        request: impl Fn() -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let (mut attempt, mut login, mut awaiting) = (1, self.login.as_ref(), None);
         let (first_began, mut login_retries) = (Instant::now(), 0..LOGIN_RETRIES);
         loop {
             let (began, served) = (Instant::now(), self.served.load(Relaxed));
@@ -86,7 +95,6 @@ impl Retrier {
                     if self.served.fetch_add(1, Relaxed) == 0 {
                         self.note_an_answer();
                     }
-                    IS_WAITING.store(false, Relaxed);
                     return Ok(reply);
                 }
                 Err(error) => Failure::from(error),
@@ -114,6 +122,12 @@ impl Retrier {
                 }
             } else if !self.waits_out(&failure).await {
                 return Err(failure);
+            } else if failure.is_throttling() {
+                awaiting = None;
+            } else if awaiting.is_none()
+                && let Some(wanted) = wanted()
+            {
+                awaiting = Awaiting::if_first(StoreRequest { url: self.name.clone(), wanted });
             }
         }
     }
@@ -126,7 +140,6 @@ impl Retrier {
         if self.patience == Patience::Reports || !passes {
             return false;
         }
-        IS_WAITING.store(!failure.is_throttling(), Relaxed);
         {
             let mut warned_at = self.warned_at.lock().unwrap();
             if warned_at.is_none_or(|at| at.elapsed() >= WARN_EVERY) {

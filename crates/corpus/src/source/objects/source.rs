@@ -13,6 +13,7 @@ use object_store::{
 };
 
 use super::{
+    awaited::Wanted,
     client::{self, Client, RETRIES_WITHIN, block_on},
     failure::{Failure, settings_remedy},
     markers::{self, Listed, ParentFinder},
@@ -52,7 +53,7 @@ pub struct Objects {
     /// `s3://bucket/`
     url: String,
     /// Keys are relative to this. Empty, or ends in a slash.
-    root: String,
+    pub(super) root: String,
     /// The files, sorted, if the corpus is those and not all of `root`.
     only: Option<Arc<[String]>>,
     /// One that the store has been seen to serve.
@@ -86,6 +87,10 @@ impl Objects {
             known_object: Arc::default(),
             is_companion: false,
         })
+    }
+
+    pub(super) fn prefix(&self) -> Option<&str> {
+        Some(&self.root[..]).filter(|root| !root.is_empty())
     }
 
     pub(super) fn object(&self, path: &[u8]) -> Result<Path, CorpusError> {
@@ -138,7 +143,11 @@ impl Objects {
     async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
         let options = GetOptions { head: true, ..Default::default() };
         loop {
-            let reply = self.retrier.ask(|| self.client.objects.get_opts(object, options.clone())).await?;
+            let wanted = || Some(Wanted::object(object, &options));
+            let reply = self
+                .retrier
+                .ask_for(wanted, || self.client.objects.get_opts(object, options.clone()))
+                .await?;
             let is_a_page =
                 reply.attributes.get(&Attribute::ContentType).is_some_and(|it| it.starts_with("text/html"));
             // Every object in a bucket has an ETag.
@@ -199,11 +208,11 @@ impl Objects {
         filter: &Filter,
         found: Found<'_>,
     ) -> Result<(), CorpusError> {
-        let (prefix, mut options) =
-            (Some(&self.root[..]).filter(|root| !root.is_empty()), PaginatedListOptions::default());
+        let (prefix, mut options) = (self.prefix(), PaginatedListOptions::default());
         let mut parents = ParentFinder::default();
         loop {
-            let page = self.retrier.ask(|| pages.list_paginated(prefix, options.clone())).await;
+            let wanted = || Some(Wanted::Page { token: options.page_token.clone() });
+            let page = self.retrier.ask_for(wanted, || pages.list_paginated(prefix, options.clone())).await;
             let page = page.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
             let token = page.page_token.filter(|token| !token.is_empty());
             if token.is_some() && token == options.page_token {
@@ -317,8 +326,9 @@ impl Objects {
     }
 
     async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
+        let wanted = || Some(Wanted::object(object, options));
         self.retrier
-            .ask(|| {
+            .ask_for(wanted, || {
                 self.requests.hedged(|| {
                     traffic::count_request();
                     self.client.objects.get_opts(object, options.clone())
