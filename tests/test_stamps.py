@@ -8,6 +8,7 @@ from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -367,7 +368,7 @@ def test_a_count_holds_though_samples_were_dropped_while_their_reads_waited(
     )
 
 
-def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
+def lose_a_batchs_worth(up, tmp_path):
     write_corpus(tmp_path / "web", SAMPLES, 60_000)
     job = start(up, tmp_path, "--rounds", 6, "--spare", 0.25)
     bad = list(map(json.loads, job.command("slice", "--epoch", 0, "--worker", "w0").splitlines()))[202:206]
@@ -375,6 +376,11 @@ def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_
     for key in bad:
         (tmp_path / key).unlink()
     drop(job, map(number_of, bad))
+    return dataset
+
+
+def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
+    dataset = lose_a_batchs_worth(up, tmp_path)
     assert sum(map(len, islice(DataLoader(dataset, 4), 55))) == 54 * 4
     assert dataset.state_dict(54 * 4)["trained"] == 54 * 4
 
@@ -445,6 +451,20 @@ def test_the_jax_guides_resumes_on_other_machines_and_then_on_the_same(up, tmp_p
     assert [part.job, part.members] == same
     assert_each_once(map(number_of, trained))
     assert "the steps done in it, `part.checkpoint`" in (ROOT / "docs/jax.md").read_text()
+
+
+def test_the_jax_guides_whole_steps_repeat_nothing_in_an_epoch_with_holes(up, tmp_path):
+    write_corpus(tmp_path / "web", SAMPLES + 5, 200)
+    guide, trained, first = {"np": np}, [], 0
+    exec(*code_blocks(ROOT / "docs/jax.md", "py"), guide)
+    for machines, batches in (2, 3), (3, 2), (5, None):
+        parts = up(machines, "--readers", 12, corpus=tmp_path / "web").epoch(0, from_step=first).values()
+        end = 1 + max(part.steps[-1] for part in parts)
+        for part in parts:
+            taken = list(islice(guide["whole_steps"](part, first, end, 2), batches))
+            trained += [part.keys[it] for positions, _ in taken for it in positions]
+        first = taken[-1][1]
+    assert sorted(map(number_of, trained)) == list(range(SAMPLES + 5))
 
 
 def open_apart(socket, global_batch, state=None, tail="uneven"):

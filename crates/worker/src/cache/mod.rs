@@ -294,6 +294,19 @@ impl SampleCache {
         self.contents.note_shortage();
     }
 
+    /// Has a sample fetched that [is left to the repeats](DiskPlan::is_left_to_the_repeats).
+    pub fn pin_a_repeat(&mut self, sample: SampleId) {
+        self.contents.plan.pin(sample);
+        self.contents.note_shortage();
+    }
+
+    /// See [`DiskPlan::stop_awaiting_repeats`].
+    pub fn stop_awaiting_repeats(&mut self) {
+        if self.contents.plan.stop_awaiting_repeats() {
+            self.contents.note_shortage();
+        }
+    }
+
     /// See [`DiskPlan::await_from_peer`].
     pub fn await_from_peer(&mut self, sample: SampleId) {
         self.contents.plan.await_from_peer(sample);
@@ -516,8 +529,9 @@ impl SampleCache {
         self.reservation.disk_capacity_bytes
     }
 
-    pub fn has_checked_room(&self) -> bool {
-        self.reservation.has_checked_room
+    /// Blocks. Room checks begin only with a plan, and an eviction may need the figure before that.
+    pub fn look_at_room(&mut self, disk: &dyn reshuffle_store::Disk) {
+        self.reservation.note_room(self.store().capacity_bytes(), disk.free_bytes(), disk.file_system());
     }
 
     pub fn data_file(&self) -> Option<reshuffle_wire::control::DataFile> {
