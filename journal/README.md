@@ -478,6 +478,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
 - [A test measured a release's write with empty figures](bug-a-test-measured-empty-figures.md)
+- [A test of a slow disk was too quick under load](bug-a-test-of-a-slow-disk-was-too-quick.md)
 - [A trainer that rejoined hung the job](bug-a-trainer-that-rejoined-hung-the-job.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)

@@ -120,7 +120,8 @@ def test_a_machine_that_rejoins_in_the_last_epoch_holds_up_nobodys_end(site, cor
 
 @pytest.mark.usefixtures("corpus")
 def test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer(site):
-    trains = f"{sys.executable} -uc 'import reshuffle; w = reshuffle.connect(); w.epoch(0); print(\"ready\"); input(); w.epoch(1)'"
+    script = 'import reshuffle; w = reshuffle.connect(); w.epoch(0); print("ready"); input(); w.epoch(1)'
+    trains = f"{sys.executable} -uc '{script}'"
     meets = ["sh", "-c", f"{trains}; echo meeting; until [ -e met ]; do sleep 0.1; done"]
     flags = ["--masters", 2, "--evict-after", "5s", "--launch-timeout", "32s"]
     *others, away = machines = site.launch("abc", *flags, command=meets)
