@@ -418,7 +418,7 @@ def test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_ba
     slow = ["strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:delay_enter=600ms"]
     with subprocess.Popen([*slow, *data], stderr=subprocess.PIPE) as strace:
         assert b"attached" in strace.stderr.readline()
-        # Hashes do not age while a slice is read back, so without a pause the worker may keep those made so far.
+        # Hashes do not age while a slice is read back, so only a pause ends the trust in those so far.
         (worker := machine.nodes()["worker"]).send_signal(signal.SIGSTOP)
         time.sleep(1)
         worker.send_signal(signal.SIGCONT)
