@@ -401,6 +401,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Fixes and decisions since 0.3.0
 
 - [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md)
+- [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md)
 - [A trial run of a stage lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
@@ -413,6 +414,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A launch gave up just before the leftover that it waited for](bug-a-launch-gave-up-just-before-a-leftover.md)
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
+- [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -477,6 +479,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A suspension timed out a waiting trainer](bug-a-suspension-timed-out-a-trainer.md)
 - [A table's deleted rows came back under narrow keys](bug-a-table-under-narrow-keys.md)
 - [A test measured a release's write with empty figures](bug-a-test-measured-empty-figures.md)
+- [A test of a slow disk was too quick under load](bug-a-test-of-a-slow-disk-was-too-quick.md)
 - [A trainer that rejoined hung the job](bug-a-trainer-that-rejoined-hung-the-job.md)
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
