@@ -404,6 +404,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md)
 - [A trial run of a stage lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
+- [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)

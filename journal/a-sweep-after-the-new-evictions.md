@@ -93,6 +93,6 @@ With all of those fixes, at dc055e9e, 4 of 100,000 failed at the offset 19200000
 |---|---|
 | 502192000248, 502192000326 | A file outgrew its budget, as in [seed 202001000149](bug-repeats-crossed-the-link-many-times.md). |
 | 200192000279 | [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md). |
-| 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. For a forced ballot it no longer does, if that master gave no promise and has since proposed a record of this run. |
+| 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. An excuse for that was written, and taken out again: the seed now takes another course, so nothing could check it. |
 
 Other changes have since given that last seed another course, so its test does not show the change of the judge. It fails at dc055e9e.

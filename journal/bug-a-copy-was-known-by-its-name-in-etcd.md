@@ -13,7 +13,7 @@ Without etcd, a copy whose original has gone has the very files of a folder that
 
 | how it showed | fix |
 |---|---|
-| An addition in the original changed epochs that the copy had released. | `up` notes a copy's next epoch at each start, and additions from the files begin no earlier. A first fix counted the additions that it had inherited, and a second tester broke that twice: by deleting the mark, and with a copy of 0.3.0. To have it note its epochs beside the manifest would delay the original's additions. |
+| An addition in the original changed epochs that the copy had released. | `up` notes a copy's next epoch at each start, and additions from the files begin no earlier. A first fix counted the additions that it had inherited, and a second tester broke that twice: by deleting the mark, and with a copy of 0.3.0. A third showed that a copy with no mark wrote that later epoch for its original, so one that would is refused. To have it note its epochs beside the manifest would delay the original's additions. |
 | A copy that 0.3.0 had started got no mark. | With etcd it gets one, once, if its original is in its place. |
 | Nor did a copy at the same path in another container. | It does if the original's master outlasts two leases. While that is stopped, the copy has the very files of a backup that was put back. |
 | A renamed folder was marked as a copy of the next job in its place. | The runs' ids are compared. Names would miss an original that was named since. |

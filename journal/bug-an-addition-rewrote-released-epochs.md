@@ -14,7 +14,7 @@ Machines that never saw the later epochs learn of them from `MANIFEST.reached-ID
 
 A tester of additions found that this holds even with `--new-job`, so that an addition came 20 epochs late. Resetting the number there is no fix. These two launches have the same line, blank disks, the same files beside the manifest, and trainers that ask for epoch 0: a new start, and a requeue that goes back to the job's first checkpoint from a script that always has `--new-job`. docs/run.md promises that the second resumes the job, so its later checkpoints must stay valid. Late samples are the smaller harm, `from_epoch` shows them, and another `--job` avoids them.
 
-A tester of launches made an addition with `--on-disks-only`, went on without those machines, and brought one back. Its addition then changed the epochs that had been released meanwhile. One that neither the latest record nor the files have now begins after that record's epochs (`test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch`). Where both launches released an epoch, the later one's stands.
+A tester of launches made an addition with `--on-disks-only`, went on without those machines, and brought one back. Its addition then changed the epochs that had been released meanwhile. To put it off until after those was built and undone: a second tester showed that it took the addition out of epochs that had been trained, once a stale machine had released one that nobody read. Both launches have released the epoch, and no record says whose checkpoint the trainers hold. `test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch` is expected to fail.
 
 Still open: epochs that their machines could not note, because the store refused or was down until they ended, or because they ended within a moment of the release. New machines then read just what they would if those epochs had never been. Only holding each release for the write would close that, but a job may have a manifest that it cannot write beside, and no outage of that store may stop an epoch.
 

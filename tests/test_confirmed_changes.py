@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
@@ -136,6 +137,10 @@ def test_an_addition_in_the_original_changes_no_epoch_of_a_copy(tmp_path, pinned
         job.command("corpus", "add", "later=synthetic:samples=9,size=50")
         assert drop(tmp_path, job.run, GONE).returncode == 0
     assert "start the copy" in refusal("slice", tmp_path / "copy", "--epoch", 3, "--worker", "w0")
+    if case == "unmarked":
+        line = ["--corpus", tmp_path / "corpus", *pinned, "--workers", 1, "--dir", tmp_path / "copy"]
+        assert "put an empty file `is-a-copy` back" in run_reshuffle("up", *line).stderr
+        (tmp_path / "copy/is-a-copy").touch()
     with up_in(tmp_path, "copy", *pinned) as job:
         assert keys_in(job, 3) == released - {GONE}
         assert len(keys_in(job, 4)) == 108 + (5 if case == "with its own" else 9)
@@ -369,6 +374,53 @@ def test_up_finds_the_changes_under_another_transport(
         assert drop(tmp_path, job.run, GONE).returncode == 0
     with up_in(tmp_path, "new", *name, *pinned, "--transport", "peers") as job:
         assert GONE not in keys_in(job, 0)
+
+
+def test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it(tmp_path, pinned):
+    """`/proc/self/cwd` leads each process to another folder, as a path does where a share is not mounted."""
+    shutil.copytree(tmp_path / "kept", tmp_path / "elsewhere/kept")
+    with by_hand(tmp_path, "/proc/self/cwd/kept/job") as nodes:
+        (tmp_path / "keys").write_text(GONE)
+        line = ["reshuffle", "corpus", nodes.address, "drop", "--keys", tmp_path / "keys"]
+        assert subprocess.run(line, cwd=tmp_path / "elsewhere", check=False).returncode == 1
+        assert subprocess.run(line, cwd=tmp_path, check=False).returncode == 0
+
+
+@pytest.mark.parametrize(("name", "code"), [("job", 0), ("mistyped", 1)])
+def test_a_master_with_no_corpus_confirms_a_drop_only_beside_a_manifest(
+    tmp_path, pinned, monkeypatch, name, code
+):
+    with serving(tmp_path / "kept") as server, by_hand(tmp_path, f"{server.url}/job") as nodes:
+        nodes.stop("m0", wiped=True)
+        with monkeypatch.context() as new_machine:
+            new_machine.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+            nodes.start("master", "m0", *master_flags(nodes), "--manifest", f"{server.url}/{name}")
+        keys_in(nodes, 1)
+        assert drop(tmp_path, nodes.address, GONE, "--manifest", f"{server.url}/job").returncode == code
+
+
+def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_path, pinned):
+    with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "peers") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with by_hand(tmp_path, tmp_path / "unmounted/job", of_the_sender=pinned[-1]) as nodes:
+        assert GONE not in keys_in(nodes, 1)
+
+
+def master_flags(nodes):
+    job = ["--job", "ours", "--workers", 1, "--readers", 4, "--transport", "peers"]
+    return ["--dir", "m0", "--listen", nodes.address, *job]
+
+
+@contextmanager
+def by_hand(tmp_path, manifest, of_the_sender=None):
+    with closing(Nodes(tmp_path)) as nodes:
+        corpus = ["--corpus", tmp_path / "corpus", "--manifest"]
+        nodes.start("master", "m0", *master_flags(nodes), *corpus, manifest)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus, of_the_sender or manifest)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        keys_in(nodes, 0)
+        yield nodes
 
 
 def test_a_master_by_hand_finds_the_changes_under_another_transport(

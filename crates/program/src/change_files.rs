@@ -97,6 +97,11 @@ impl ChangeFiles {
     pub fn append(&mut self, entry: &Entry) -> Result<()> {
         let number = self.entries.len() + 1;
         let file = self.file(number);
+        ensure!(
+            number > 1 || self.manifest.read()?.is_some(),
+            "there is no manifest at {}; mount it, or correct the master's --manifest",
+            self.manifest
+        );
         file.create(&mut &entry.encode()[..]).with_context(|| format!("cannot write {file}"))?;
         let written = self.read(number)?;
         ensure!(written.is_some(), "{file} is not there, though it was just written");

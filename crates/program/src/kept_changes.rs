@@ -264,7 +264,13 @@ pub fn as_seen_from(paths: &CorpusPaths, own: &JobSpec, kept: Option<JobSpec>) -
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&note)?)?);
     let (had, next) = read().with_context(|| format!("cannot read {}", note.display()))?;
     let unchanged = iter::repeat_n(None, own.additions_shared_with(all).max(had));
-    Ok(kept.map(|it| it.putting_off_additions(unchanged.chain(iter::repeat(Some(next))))))
+    let seen = all.clone().putting_off_additions(unchanged.chain(iter::repeat(Some(next))));
+    ensure!(
+        copy_mark_of(paths).is_some() || seen.clone().adding_no_earlier_than(own) == *all,
+        "this folder is a copy, and has released epochs without an addition that its original has in them, so it cannot \
+         share that job's change files; give it a copy of the manifest, or put an empty file `{COPY_MARK}` back in it"
+    );
+    Ok(Some(seen))
 }
 
 pub fn is_or_was_a_copy(paths: &CorpusPaths) -> bool {

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
-use reshuffle_folder::{create_anew, open_input};
+use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
@@ -175,6 +175,9 @@ impl ManifestPlace {
         };
         let draft = path.with_added_extension(format!("{:016x}", host::random()));
         let mut write = || {
+            if let Self::Url(_) = self {
+                create_parents(&draft)?;
+            }
             let mut file = create_anew(&draft, if matches!(self, Self::Path(_)) { 0o666 } else { 0o600 })?;
             io::copy(content, &mut file)?;
             if let Self::Url(shared) = self {

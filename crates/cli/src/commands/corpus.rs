@@ -29,7 +29,7 @@ use reshuffle_wire::{
 
 use super::{
     added_source::{AddedFlags, refuse_classes_at_another_depth},
-    corpus_keeping::{need_for_a_place, own_place, rule_out_a_twin},
+    corpus_keeping::{need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_twin},
 };
 use crate::{
     keys,
@@ -269,6 +269,12 @@ impl Args {
     /// Returns once the ballot has passed.
     fn put(&self, change: CorpusChange) -> Result<GridSpec> {
         let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
+        if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.on_disks_only) {
+            bail!(Unconfirmed(format!(
+                "the master has written it beside {place}, but this machine does not see it there; give the masters a \
+                 --manifest that all machines share, or accept that with --on-disks-only"
+            )));
+        }
         status.spec.and_then(|spec| spec.grid).context("the master has lost the job; repeat this")
     }
 }

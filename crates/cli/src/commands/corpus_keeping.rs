@@ -55,3 +55,15 @@ pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
     );
     Ok(())
 }
+
+/// The job's `--manifest`, if this machine has a file at that path, but not the changes that the master has put beside
+/// its own. New machines might then lack them too.
+pub fn place_that_lacks_changes(status: &Status) -> Option<ManifestPlace> {
+    let spec = status.spec.as_ref()?;
+    own_place(status).filter(|place| {
+        matches!(place, ManifestPlace::Path(path) if path.is_file())
+            && KeptChanges::beside(place)
+                .look_up(status.job.as_ref(), spec)
+                .is_ok_and(|kept| spec.changes_beyond(kept.as_ref()).is_some())
+    })
+}

@@ -1,9 +1,9 @@
 //! The changes of the corpus that any copy of the job has. The latest record may lack some, since a launch or a forced
 //! ballot can outrank a record that it never heard of. So the next ballot adds what the others and the change files have.
 
-use std::{collections::BTreeSet, iter};
+use std::collections::BTreeSet;
 
-use reshuffle_plan::{Epoch, JobSpec};
+use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::RunId,
     record::{JobName, JobRecord, RecordLabel},
@@ -22,9 +22,8 @@ pub struct KnownChanges {
     complete: Option<JobSpec>,
     /// Why no job can have all of them, if that is so.
     excess: Option<String>,
-    /// What that was worked out for: the run, name and changes of the latest record, and its next epoch if it lacks any.
-    /// Absent if it is out of date.
-    basis: Option<(RunId, Option<JobName>, u64, Option<Epoch>)>,
+    /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
+    basis: Option<(RunId, Option<JobName>, u64)>,
 }
 
 impl Council {
@@ -92,12 +91,7 @@ impl Council {
     /// Works out what the latest record lacks or, if there is none, the settings with which the job would be founded.
     pub fn review_changes(&mut self, to_found: Option<&JobSpec>) {
         let label = self.records.latest_label();
-        let basis = (
-            self.run(),
-            label.and_then(|it| it.name.clone()),
-            label.map_or(0, |it| it.changes),
-            self.changes.complete.as_ref().and(self.first_unreleased()),
-        );
+        let basis = (self.run(), label.and_then(|it| it.name.clone()), label.map_or(0, |it| it.changes));
         if self.changes.basis.as_ref() != Some(&basis) {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
@@ -128,15 +122,8 @@ impl Council {
         let all = records.fold(own.clone(), |all, (label, more)| {
             unite(all, more, label.is_committed && !ours.is_some_and(|ours| are_of_one_line(ours, label)))
         });
-        let kept = || self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
-        let all = kept().fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more));
-        // The job has released its epochs without an addition that only an earlier launch's disks have.
-        let settled = kept().chain([own]).map(|it| it.additions_shared_with(&all)).max().unwrap_or(0);
-        all.putting_off_additions(iter::repeat_n(None, settled).chain(iter::repeat(self.first_unreleased())))
-    }
-
-    fn first_unreleased(&self) -> Option<Epoch> {
-        self.latest().map(|it| it.payload.first_unreleased())
+        let kept = self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
+        kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more))
     }
 
     /// What the files have of a job whose record has this name. One that has none may be about to get this master's.

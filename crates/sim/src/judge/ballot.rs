@@ -296,9 +296,6 @@ impl BallotWatch {
         let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
         turnout.awaited = awaited.filter(|name| members.contains(name)).cloned().collect();
         turnout.has_etcd = self.has_etcd;
-        // A master that had excused itself for holding another run may have led this one since.
-        let had_every_ledger = turnout.has_every_ledger
-            && !self.votes.absent_masters(proposal.number).any(|it| records.has_one_by(it, proposal.run));
         let lacks_quorum =
             || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);
         let mut needed = Basis::Quorum;
@@ -316,7 +313,7 @@ impl BallotWatch {
             needed == Basis::Quorum || proposal.number.generation > base.number.generation,
             "ballot: {master} goes on at an operator's word, and begins no generation"
         );
-        Ok(if needed == Basis::Quorum { needed } else { Basis::Force { had_every_ledger } })
+        Ok(needed)
     }
 
     fn check_members(&self, base: Option<&JobRecord>, proposal: &JobRecord) -> Verdict {

@@ -5,10 +5,7 @@ use std::{
     iter::successors,
 };
 
-use reshuffle_wire::{
-    control::{BallotNumber, MasterId, RunId},
-    record::JobRecord,
-};
+use reshuffle_wire::{control::BallotNumber, record::JobRecord};
 
 use super::{forgetting::Loss, quorum::Basis};
 
@@ -33,10 +30,6 @@ impl Records {
     pub fn add(&mut self, record: JobRecord, base: Option<BallotNumber>, basis: Basis, losses: Vec<Loss>) {
         self.0
             .insert(record.number, Entry { is_committed: record.is_committed, record, base, basis, losses });
-    }
-
-    pub fn has_one_by(&self, master: MasterId, run: RunId) -> bool {
-        self.0.values().any(|it| (it.record.number.master, it.record.run) == (master, run))
     }
 
     pub fn commit(&mut self, number: BallotNumber, basis: Basis) {

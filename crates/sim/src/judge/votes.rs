@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
-    control::{BallotNumber, MasterId, RunId},
+    control::{BallotNumber, RunId},
     record::{HolderSummary, JobRecord, Seat},
 };
 
@@ -27,8 +27,6 @@ pub struct Votes {
     other_ledgers: usize,
     /// The runs that those have said they hold.
     runs_held: BTreeSet<(Host, RunId)>,
-    /// The process that each last was.
-    ids: BTreeMap<Host, MasterId>,
     /// As each last said.
     have_quorums: BTreeMap<Host, bool>,
     /// By the master's end, as each hello said.
@@ -49,7 +47,6 @@ impl Votes {
 
     pub fn ledger_reported(&mut self, ledger: Host, report: &LedgerReport) {
         self.runs_held.extend(report.holder.record.as_ref().map(|label| (ledger, label.run)));
-        self.ids.insert(ledger, report.master);
         self.have_quorums.insert(ledger, report.has_warm_quorum);
     }
 
@@ -148,12 +145,6 @@ impl Votes {
     pub fn answerers(&self, proposal: &JobRecord) -> impl Iterator<Item = Host> {
         let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run).map(|it| it.0);
         self.ballots[&proposal.number].promised.keys().map(|end| end.peer).chain(foreign)
-    }
-
-    /// The other masters that have promised nothing for this proposal.
-    pub fn absent_masters(&self, proposal: BallotNumber) -> impl Iterator<Item = MasterId> {
-        let promised = &self.ballots[&proposal].promised;
-        self.ids.iter().filter(|(host, _)| promised.keys().all(|end| end.peer != **host)).map(|(_, &id)| id)
     }
 
     /// Of those that have promised, the ones that count.
