@@ -82,4 +82,5 @@ def test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end(site):
             pid.send_signal(signal.SIGSTOP)
     time.sleep(3)  # An agent calls its store ten times a second.
     machine.process.send_signal(signal.SIGTERM)
-    machine.process.wait(50)
+    time.sleep(50)
+    assert machine.process.poll() is not None
