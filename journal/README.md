@@ -600,6 +600,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
+- [Small rounds of a mixture](small-rounds-of-a-mixture.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)

@@ -15,3 +15,5 @@ Two changes were tried. Each figure of the first column is one run. The others a
 | what goes over a connection keeps only to `--rate`, since TCP backs off by itself | 3, 10 and 5 s | 5.1 to 5.7 | 4.6 to 5.4 |
 
 The first failed. The second is promising, but is not in: it has not met slow ports, a job with no `--rate`, or the simulation. It is a change to `LinkQueue::due_at`.
+
+**Expected failure.** `tests/bugs/disk/a_multicast_epoch_is_slow_once_heavy_loss_begins.py`. Loss that is there from the job's start did not show it in two runs: the epochs after the first took under 2 s.

@@ -23,3 +23,20 @@ which was more than any sample, a store with a long tail of sizes still took 2,9
 that room is packed too. A sample may now move in several steps in a row, so recovery hashes any record whose sample had an earlier one elsewhere, and no longer compares it with the oldest alone.
 
 **Test.** `a_repack_with_little_room_takes_few_steps_though_some_samples_are_large` in `crates/store/tests/repack.rs` took thousands of steps. It takes 432, and leaves no cut.
+
+## A pause with 97% of the slice held
+
+A job with no spare, long keys and 40,000 rows of about 205 bytes a worker paused for 19 s, and once for over 110 s, on an overloaded machine. Traced on a quieter one, the pause is a repack that moves on steadily.
+It took about 300 steps and 3 to 5 s, of which up to 1.8 s were syncs. The long pause did not come again; a sync of 0.2 s would explain it.
+
+More free room was tried, on a store of that shape:
+
+| room, in `least_room_to_repack` | share of the slice that is fetched again for it | steps |
+|---|---|---|
+| **4** | 0.5% | 297 |
+| 8 | 1% | 152 |
+| 16 | 2% | 99 |
+| 64 | 8% | 94 |
+
+The floor comes from the 64 KiB that the allowance has for a step's second records. With 16, two of the worker's tests fail, since over a fortieth of a slice is sent twice.
+The room was left as it is: more of it buys time with link bytes, which are promised, while this wait is [a stated cost](../docs/promises-in-detail.md) of having no spare.

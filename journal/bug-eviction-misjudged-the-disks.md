@@ -26,3 +26,18 @@ A tester of the record cut the power under etcd. One worker stayed down, and ano
 A blank worker looks at its disk only after its welcome, and the master took no figure for room enough. A report now says whether the figure is still to come, and an eviction waits for it, unless that worker has a problem.
 
 **Test.** `an_eviction_waits_until_every_worker_has_looked_at_its_disk`. **Cost.** An eviction also waits while another member is disconnected, until that is back or overdue too.
+
+## Subvolumes and overlays
+
+A tester of the record read that each btrfs subvolume and each overlay has a device of its own. On real ones, a worker was then evicted though the other two had room for only one larger slice, and the job waited on "no storage space".
+
+**Fix.** btrfs is known by the half of its id that its subvolumes share. An overlay tells only the size of the disk below, so a machine's overlays of one size count as one disk.
+
+**Tests.** `test_parts_of_one_disk_count_its_room_once`, and `test_disks_of_one_size_each_count_their_own_room` as its control.
+
+**Cost.** Overlays on separate disks of equal size can hold up an eviction that would fit. `members remove` still works.
+
+**Left.** An overlay and a plain folder of the same disk still count it twice. To know all disks by their size would mend that, but would take a machine's equal disks for one. ZFS datasets were not tried.
+
+With the fix, the test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
+A worker could make that sync whenever its file grows, but would then wait for all other programs' writes. That was not tried.

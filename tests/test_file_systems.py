@@ -139,3 +139,66 @@ def test_a_worker_restarts_where_a_full_disk_refuses_even_its_socket(cleanup, up
     cluster.restart("w0")
     for epoch in 2, 3:
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+def folder_on(disk, name, kind, cleanup):
+    folder = disk / name
+    if kind == "subvolume":
+        subprocess.run(["btrfs", "-q", "subvolume", "create", folder], check=True)
+    folder.mkdir(exist_ok=True)
+    if kind == "overlay":
+        layers = {it: disk / f"{name}-{it}" for it in ["lowerdir", "upperdir", "workdir"]}
+        for layer in layers.values():
+            layer.mkdir()
+        options = ",".join(f"{option}={layer}" for option, layer in layers.items())
+        subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", folder], check=True)
+        cleanup.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+    return folder
+
+
+def is_evicted_to(folders, up, tmp_path, corpus_in_disks=1.1, syncs=True):
+    """Whether two workers in these folders take on the slice of a third that has died."""
+    (tmp_path / "even").mkdir()
+    sample_bytes = int(corpus_in_disks * shutil.disk_usage(folders[0]).free / 300)
+    for number in range(300):
+        (tmp_path / "even" / str(number)).write_bytes(number.to_bytes(sample_bytes, "little"))
+    cluster = up(3, "--spare", 0, "--evict-after", "5s", corpus=tmp_path / "even")
+    cluster.kill("m0")  # so that a slow move gets nobody evicted
+    for worker, folder in zip(["w0", "w1"], folders, strict=True):
+        move_to(folder, cluster, worker)
+    cluster.restart("m0")
+    cluster.epoch(0)
+    if syncs:  # btrfs may count taken room as free until its next commit
+        subprocess.run(["sync", "--file-system", *folders], check=True)
+    cluster.kill("w2")
+
+    def is_decided():
+        status = cluster.status()
+        return "w2" not in status["members"] or "cannot evict" in str(status)
+
+    wait_until(is_decided, "w2 is overdue")
+    return "w2" not in cluster.status()["members"]
+
+
+@pytest.mark.parametrize(("mkfs", "kind"), [("mkfs.btrfs --mixed", "subvolume"), ("mkfs.ext4", "overlay")])
+def test_parts_of_one_disk_count_its_room_once(cleanup, up, tmp_path, mkfs, kind):
+    disk = new_disk(cleanup, tmp_path, 64, *mkfs.split(), "-q")
+    assert not is_evicted_to([folder_on(disk, name, kind, cleanup) for name in "ab"], up, tmp_path)
+
+
+def test_an_overlay_and_the_disk_below_it_count_their_room_once(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 64, "mkfs.ext4", "-q")
+    assert not is_evicted_to([disk, folder_on(disk, "a", "overlay", cleanup)], up, tmp_path)
+
+
+def test_disks_of_one_size_each_count_their_own_room(cleanup, up, tmp_path):
+    for name in "ab":
+        (tmp_path / name).mkdir()
+    disks = [new_disk(cleanup, tmp_path / name, 64, "mkfs.btrfs", "--mixed", "-q") for name in "ab"]
+    assert is_evicted_to(disks, up, tmp_path, corpus_in_disks=1.7)
+
+
+def test_room_that_was_just_taken_on_btrfs_does_not_count_as_free(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 64, "mkfs.btrfs", "--mixed", "-q")
+    folders = [folder_on(disk, name, "subvolume", cleanup) for name in "ab"]
+    assert not is_evicted_to(folders, up, tmp_path, syncs=False)

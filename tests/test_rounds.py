@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import time
 from itertools import chain, islice, pairwise
 
@@ -285,3 +286,17 @@ def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):
     cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "20Mbit")
     train(cluster, corpus, range(2), early_start=True)
     assert passes(cluster, corpus, range(1))[0] < 1.05
+
+
+def test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says(up, tmp_path):
+    corpus, sources, draw = {}, [], random.Random(1)
+    for name, samples, weight in [("a", 60, 1), ("b", 30, 0.7), ("c", 12, 7)]:
+        (tmp_path / name).mkdir()
+        for key in (f"{name}/{number}" for number in range(samples)):
+            corpus[key] = draw.randbytes(int(40_000 * draw.lognormvariate(-0.125, 0.5)))
+            (tmp_path / key).write_bytes(corpus[key])
+        sources += ["--source", f"{name}={tmp_path / name}", "--repeat", f"{name}={weight}"]
+    cluster = up(3, "--readers", 6, "--rounds", 16, "--spare", 0, *sources, corpus=tmp_path)
+    train(cluster, corpus, range(2))
+    foretold = re.findall(r"a jump costs up to (?:about )?([\d.]+) passes", cluster.log.read_text())
+    assert passes(cluster, corpus, range(1))[0] <= 1.05 * max(map(float, foretold), default=1)

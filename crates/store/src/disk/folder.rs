@@ -19,6 +19,7 @@ use super::{
     bad_sectors::BadSectors,
     hints, huge_pages,
     interface::{Disk, File, read_present},
+    room,
 };
 use crate::error::OpenError;
 
@@ -207,8 +208,8 @@ impl Disk for FolderDisk {
     fn file_system(&self) -> Option<u64> {
         static BOOT: LazyLock<Option<Vec<u8>>> =
             LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok());
-        let device = self.handle(File::Data).metadata().ok()?.dev();
-        Some(twox_hash::XxHash3_64::oneshot_with_seed(device, BOOT.as_ref()?))
+        let (kind, name) = room::name_of(self.handle(File::Data))?;
+        Some(twox_hash::XxHash3_64::oneshot_with_seed(name, &[BOOT.as_ref()?, kind.as_bytes()].concat()))
     }
 
     fn free_bytes(&self) -> Option<u64> {

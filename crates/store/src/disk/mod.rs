@@ -9,6 +9,7 @@ mod hints;
 mod huge_pages;
 mod interface;
 mod memory;
+mod room;
 
 #[cfg(not(target_os = "linux"))]
 mod aio {
