@@ -27,6 +27,9 @@ A blank worker looks at its disk only after its welcome, and the master took no 
 
 **Test.** `an_eviction_waits_until_every_worker_has_looked_at_its_disk`. **Cost.** An eviction also waits while another member is disconnected, until that is back or overdue too.
 
+That fix bred a hang, which a tester of the core found. A worker looked at its disk only under a plan, so before the first goal nobody was evicted. It now looks as it opens its store.
+The test is `test_a_worker_that_is_lost_before_any_epoch_is_asked_for_is_evicted`.
+
 ## Subvolumes and overlays
 
 A tester of the record read that each btrfs subvolume and each overlay has a device of its own. On real ones, a worker was then evicted though the other two had room for only one larger slice, and the job waited on "no storage space".

@@ -637,6 +637,13 @@ fn trainers_keep_their_slice_though_the_job_turns_to_a_history_with_other_drops(
 }
 
 #[test]
+fn what_a_worker_only_passes_on_to_the_readers_of_a_rest_keeps_to_its_budget() {
+    for seed in [202_001_000_149, 502_192_000_248, 502_192_000_326] {
+        assert_eq!(run(seed).err(), None);
+    }
+}
+
+#[test]
 fn reads_that_run_ahead_do_not_hold_the_next_round_back() {
     assert_eq!(run(302_191_000_380).err(), None);
 }
@@ -649,4 +656,21 @@ fn a_launch_is_repeated_only_with_the_promise_of_every_ledger() {
 #[test]
 fn the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade() {
     assert_eq!(run(13_441_005_515).err(), None);
+}
+
+#[test]
+fn a_forced_split_is_known_as_such_though_a_master_once_had_another_run() {
+    assert_eq!(run(13_442_009_424).err(), None);
+}
+
+#[test]
+fn a_job_that_begins_with_a_repeated_rest_between_peers_keeps_to_its_disk() {
+    assert_eq!(run(502_192_000_248).err(), None);
+    assert_eq!(run(502_192_000_326).err(), None);
+    assert_eq!(run(202_001_000_149).err(), None);
+}
+
+#[test]
+fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
+    assert_eq!(run(200_192_000_279).err(), None);
 }
