@@ -403,6 +403,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md)
 - [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md)
 - [A trial run of a stage lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md)
+- [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
@@ -604,6 +605,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A job's changes are united, and not outranked](changes-are-united.md)
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
+- [Small rounds of a mixture](small-rounds-of-a-mixture.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)
