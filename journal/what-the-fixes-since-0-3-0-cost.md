@@ -19,4 +19,14 @@ After [long keys were packed](bug-long-keys-took-the-spare.md), by the same meth
 
 Why the second got faster was not traced.
 
+After the fixes to rounds and mixtures, with the stores in memory:
+
+| job | 0.3.0 | 0a517e40 | gain, both |
+|---|---|---|---|
+| The data path | 2.04 s (2.02 to 2.82) | 2.15 s (2.07 to 2.16) | 5.944 |
+| The barrier | 3.19 s (3.19 to 3.30) | 3.31 s (3.22 to 3.32) | 5.622 |
+| The scaled job | 12.6 s (11.9 to 15.0) | 12.4 s (12.4 to 12.8) | 6.306 |
+
+The barrier's median is just above the range of 0.3.0, by 0.6 ms an epoch over its median.
+
 Multicast, peers, rounds, indexing and the loaders were not timed.

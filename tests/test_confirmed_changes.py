@@ -406,6 +406,15 @@ def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_pat
         assert GONE not in keys_in(nodes, 1)
 
 
+def test_a_master_with_a_corpus_and_a_mistyped_manifest_confirms_no_drop(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("m0", wiped=True)
+        corpus = ["--corpus", tmp_path / "corpus", "--manifest", tmp_path / "kept/mistyped"]
+        nodes.start("master", "m0", *master_flags(nodes), *corpus)
+        keys_in(nodes, 1)
+        assert drop(tmp_path, nodes.address, GONE).returncode != 0
+
+
 def master_flags(nodes):
     job = ["--job", "ours", "--workers", 1, "--readers", 4, "--transport", "peers"]
     return ["--dir", "m0", "--listen", nodes.address, *job]

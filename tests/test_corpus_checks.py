@@ -239,6 +239,12 @@ def test_a_single_shard_is_held_to_a_checksum_that_came_after_it_was_indexed(fol
     assert_refused(["index", folder / "0.tar"], "does not have the checksum")
 
 
+def test_a_shard_is_not_held_to_another_files_checksum(folder):
+    own = f"{hashlib.md5(TAR).hexdigest()}  0.tar\n{'0' * 32}  0.tar.idx\n".encode()
+    write(folder, {"0.tar": TAR, "0.tar.md5": own, "MD5SUMS": b"0" * 32 + b"  val/0.tar"})
+    assert indexed(folder, "--exclude", "MD5SUMS")[0] == 1
+
+
 def test_checksums_in_utf_16_are_named(folder):
     write(folder, {"0.tar": TAR, "0.tar.md5": ("0" * 32).encode("utf-16")})
     assert_refused(["index", folder], "0.tar.md5 is saved as UTF-8")

@@ -91,11 +91,7 @@ def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
 
 
 def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
-    page = (
-        open_bugs.PAGE.read_text()
-        .partition("\n## Known issues\n")[2]
-        .partition("\n### With no test yet\n")[0]
-    )
+    page = open_bugs.PAGE.read_text().partition("\n## Known issues\n")[2]
     issues = open_bugs.ISSUE.findall(page)
     assert len(issues) == len(re.findall(r"^- ", page, re.MULTILINE)), "a known issue names no test"
     assert len(set(issues)) == len(issues)

@@ -99,23 +99,18 @@ impl Vetting<'_> {
             let (name, digits) = (line.get(1).or(line.get(4))?, line.get(2).or(line.get(3))?);
             (Some(digits.len()) == length).then_some((name.as_bytes(), digits.as_bytes()))
         }));
-        let claims_without = |prefix: &[u8]| {
-            Vec::from_iter(lines.iter().filter_map(|&(name, digits)| {
-                let shard = namesake
-                    .or_else(|| self.file(&[folder_of(&list.path), name.strip_prefix(prefix)?].concat()))?;
-                Some(claim(shard, Some(digits.into())))
-            }))
+        let (own_folder, full_name) = (folder_of(&list.path), self.source.name(&list.path));
+        let named = |name: &[u8]| {
+            // As after `sha256sum data/*.tar > data/SHA256SUMS`.
+            let is_from_above = folder_of(full_name.as_bytes()).ends_with(&[b"/", folder_of(name)].concat());
+            let beside = || self.file(&[own_folder, file_name(name)].concat());
+            self.file(&[own_folder, name].concat()).or_else(|| beside().filter(|_| is_from_above))
         };
-        let mut claims = claims_without(b"");
-        // As after `sha256sum data/*.tar > data/SHA256SUMS`.
-        if let Some(folder) = lines.first().map(|it| folder_of(it.0))
-            && claims.is_empty()
-            && lines.iter().all(|it| folder_of(it.0) == folder)
-        {
-            claims = claims_without(folder);
-        }
-        claims.retain(|it| self.needs_a_checksum(it.shard));
-        Ok(claims)
+        let claims = lines.iter().filter_map(|&(name, digits)| {
+            let shard = namesake.filter(|_| lines.len() == 1).or_else(|| named(name))?;
+            self.needs_a_checksum(shard).then(|| claim(shard, Some(digits.into())))
+        });
+        Ok(claims.collect())
     }
 
     /// These are all of one shard.
