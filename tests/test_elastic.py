@@ -450,6 +450,8 @@ def test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job(
     members, job = first.members, first.job
     for _ in range(40):
         assert cluster.epoch(0)["w0"].members == members
+    assert reshuffle.checkpoint(members, 20) == reshuffle.checkpoint(["w0"], 20, job=job) + "@0"
+    cluster.epoch(1)
     assert reshuffle.checkpoint(members, 20) == reshuffle.checkpoint(["w0"], 20, job=job)
 
 

@@ -72,7 +72,7 @@ def peek_in_a_split_model(rank, socket):
                 peeks.append(peek(train_dataloader))
 
     # Each framework takes itself for alone, and the loader both ranks for one replica.
-    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+    with patch("reshuffle.lightning.data_parallel_rank", return_value=0):
         module, trainer = Module(), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=EPOCHS)
         trainer.fit(module, DataModule(DataLoader(make_dataset(), 8)))
         check(module.model, module.peeks)
@@ -104,7 +104,7 @@ def pack_in_a_split_model(folder, can_be_pickled, batch_size, rank, socket):
 
     extra = None if can_be_pickled else memoryview(b"")
     dataset = Dataset(socket, tail="pad", transform=lambda key, _: {"x": int(Path(key).stem), "y": extra})
-    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+    with patch("reshuffle.lightning.data_parallel_rank", return_value=0):
         module, trainer = Plain(Linear()), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
         trainer.fit(module, DataModule(DataLoader(dataset, batch_size, collate_fn=pack)))
     (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
@@ -146,7 +146,7 @@ def mask_in_a_split_model(folder, wrap, rank, socket):
         return {"x": torch.randint(100, (len(items),), generator=generator)}
 
     generator, dataset = torch.Generator().manual_seed(rank), Dataset(socket, tail="pad")
-    with patch("reshuffle.lightning._data_parallel_rank", return_value=0):
+    with patch("reshuffle.lightning.data_parallel_rank", return_value=0):
         module, trainer = Module(Linear()), lightning.Trainer(accelerator="cpu", barebones=True, max_epochs=1)
         trainer.fit(module, Data(DataLoader(dataset, 40, collate_fn=mask)))
     (folder / f"{rank}.json").write_text(json.dumps(module.model.trained_on))
