@@ -400,10 +400,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [A deleted, dropped shard of a range stopped launches and additions](bug-a-deleted-shard-of-a-range.md)
 - [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md)
 - [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md)
 - [A trial run of a stage lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md)
+- [An addition brought tokens of another width](bug-an-addition-of-wider-tokens.md)
+- [An addition overlooked shards that were rewritten at the same size](bug-an-addition-overlooked-rewritten-shards.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
+- [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{error::FormatError, named_hash::Hash};
+use super::{error::FormatError, input::Input, named_hash::Hash};
 
 #[derive(Deserialize)]
 pub struct MdsIndex {
@@ -41,11 +41,34 @@ pub struct ListedFile {
 }
 
 impl ListedFile {
-    pub fn check(&self, bytes: u64, rows: u32, mut rest: Hashing<impl Read>) -> Result<(), FormatError> {
+    pub fn check(&self, bytes: u64, rows: u32, rest: Hashing<impl Read>) -> Result<(), FormatError> {
+        let remedy = "replace it with a whole copy from the same write, or leave it out with --exclude";
+        self.problem(bytes, rows.into(), rest)?.map_or(Ok(()), |it| Err(FormatError::refused(it, remedy)))
+    }
+
+    /// For a shard that has been divided already. It is read only for a hash, and only if that is `to_be_hashed`.
+    pub fn contradiction(
+        &self,
+        shard: Input,
+        rows: u64,
+        to_be_hashed: bool,
+    ) -> Result<Option<String>, FormatError> {
+        match Hashing::new(shard.reader(), to_be_hashed.then_some(self)) {
+            all @ Hashing { hash: Some(_), .. } => self.problem(shard.size(), rows, all),
+            _ => self.problem(shard.size(), rows, Hashing::new(io::empty(), None)),
+        }
+    }
+
+    fn problem(
+        &self,
+        bytes: u64,
+        rows: u64,
+        mut rest: Hashing<impl Read>,
+    ) -> Result<Option<String>, FormatError> {
         io::copy(&mut rest, &mut io::sink())?;
         let hash = rest.hash.map(|(name, hash)| (name, hash.finish()));
         let problem = match (self.samples, self.bytes, hash) {
-            (Some(listed), ..) if listed != u64::from(rows) => {
+            (Some(listed), ..) if listed != rows => {
                 format!("has {rows} rows, but index.json says {listed}")
             }
             (_, Some(listed), _) if listed != bytes => {
@@ -54,10 +77,9 @@ impl ListedFile {
             (.., Some((name, found))) if !self.hashes[name].eq_ignore_ascii_case(&found) => {
                 format!("does not have the {name} that index.json gives")
             }
-            _ => return Ok(()),
+            _ => return Ok(None),
         };
-        let remedy = "replace it with a whole copy from the same write, or leave it out with --exclude";
-        Err(FormatError::refused(format!("is damaged, or is another dataset's: it {problem}"), remedy))
+        Ok(Some(format!("is damaged, or is another dataset's: it {problem}")))
     }
 }
 

@@ -72,6 +72,7 @@ impl Adding<'_> {
                 ));
             }
             self.refuse_other_types(offer)?;
+            self.refuse_other_tokens(offer)?;
             ruling.refuse_the_unsettled(offer.source)?;
             if let Some(first) = ruling.taken_unasked.keys().next().map(|it| offer.source.name(it)) {
                 let samples: u64 = ruling.taken_unasked.values().sum();
@@ -212,6 +213,23 @@ impl Adding<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A trainer gets bare bytes, so tokens of a new width come only if `--token-bytes` asks for them.
+    fn refuse_other_tokens(&self, offer: Offer) -> Result<(), CorpusError> {
+        let widths =
+            Vec::from_iter(self.sources.iter().filter_map(|source| match source.manifest.origin() {
+                Origin::Files(own) => own.selection.window?.token_bytes.or(own.findings.token_bytes),
+                _ => None,
+            }));
+        match (offer.indexed.findings.token_bytes, widths.first()) {
+            (Some(stated), Some(own)) if !widths.contains(&stated) => Err(CorpusError::unusable(
+                self.location.to_string(),
+                format!("holds tokens of {stated} bytes, but the job's have {own}, so nothing was added"),
+                "save them in the job's type, or give --window and --token-bytes if your trainer reads both",
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn cut_out(&self, whole: &Manifest, all: &Files, new: ByPath) -> Result<Option<Manifest>, CorpusError> {

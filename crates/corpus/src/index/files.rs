@@ -9,7 +9,7 @@ use super::{
     ranking::Ranking,
     schemas::{self, SchemaCheck},
     validation,
-    vetting::{Vetted, Vetting, find_cut},
+    vetting::{MdsIndexes, Vetted, Vetting, find_cut},
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
@@ -103,6 +103,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         meter,
     };
     let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
+    let mds_indexes = if listed.is_empty() { MdsIndexes::read(&vetting)? } else { MdsIndexes::default() };
     findings.notices.extend(notices);
     findings.doubt = doubt;
     // A glob may name a shard that is missing.
@@ -241,11 +242,15 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Some(earlier) => earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled),
         _ => configs.find_repeated(source, &indexed, contents)?,
     };
+    let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
+    let unwaived = indexed.iter().filter(|it| !train_on.matches(&it.file.path));
+    let contradicted = mds_indexes.find_contradicted(source, unwaived, is_unproven, meter)?;
     // The flag that allows missing shards must hide no other doubt.
     findings.doubt = counts
         .find_short(source, &indexed, &exclusions)
         .or_else(|| find_cut(source, &indexed, |path| train_on.matches(path)))
         .or(repeated)
+        .or(contradicted)
         .or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);

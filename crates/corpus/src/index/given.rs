@@ -60,7 +60,7 @@ pub fn check_files(
     if !has_other_flags && !manifest.is_of_an_earlier_version() {
         match listing::is_unchanged(source, indexed, &[], &meter) {
             Ok(true) => return Ok(Vec::new()),
-            Err(error) if error.is_transient() || error.is_denied() => return Err(error),
+            Err(error) if error.is_transient() => return Err(error),
             _ => {}
         }
     }

@@ -201,7 +201,7 @@ impl Survey {
     ) -> Result<Self, CorpusError> {
         let sieve = Sieve::for_indexed(selection, indexed)?;
         // A file that is being added may vanish, or be a broken link. One of the manifest's is then missed.
-        let sieve = Sieve { exclude: sieve.exclude.lenient(), ..sieve };
+        let sieve = Sieve { exclude: sieve.exclude.lenient().beside_spent(spent), ..sieve };
         let mut own = sieve.list_sorted(source, meter)?;
         let mut new = Vec::from_iter(own.iter().filter(|it| !is_own(it) && sieve.is_data(it)).cloned());
         if !new.is_empty() {

@@ -16,9 +16,12 @@ pub use verdicts::{Ruling, Verdicts};
 
 use crate::{
     Change, CorpusError, Location, Manifest,
+    file_kind::FileKind,
     filter::Filter,
+    formats::{Context, Input, Partitioning},
     hashing::{ByPath, IndexedFile},
     manifest::{Files, Origin},
+    progress::ProgressMeter,
     source::Source,
 };
 
@@ -144,12 +147,12 @@ impl<'a> Pair<'a> {
         for (path, offered, target) in targets {
             // Stores of blobs give all files with the same bytes one target, so two links prove nothing.
             if let (Some(own), None) = (links.get(&[root, path].concat()), &target) {
-                self.note(own, offered, overlap);
+                self.note(own, offered, overlap)?;
             }
             for place in iter::once([root, path].concat()).chain(target) {
                 let own_path = place.strip_prefix(own_root);
                 match own_path.and_then(|it| self.files.get(it)) {
-                    Some(own) => self.note(own, offered, overlap),
+                    Some(own) => self.note(own, offered, overlap)?,
                     None if own_path.is_some_and(|it| validation.matches(it)) => {
                         overlap.held_out.push(path.clone())
                     }
@@ -174,24 +177,60 @@ impl<'a> Pair<'a> {
         Ok(())
     }
 
-    fn note(&self, own: &IndexedFile, offered: &IndexedFile, overlap: &mut Overlap) {
+    fn note(
+        &self,
+        own: &IndexedFile,
+        offered: &IndexedFile,
+        overlap: &mut Overlap,
+    ) -> Result<(), CorpusError> {
         overlap.known.insert(offered.file.path.clone());
-        match (self.differ(own, offered), self.is_spent(&own.file.path)) {
+        match (self.differ(own, offered)?, self.is_spent(&own.file.path)) {
             (true, true) => overlap.replaced.push(offered.file.path.clone()),
             (true, false) => overlap.changed.push((offered.file.path.clone(), Change::Modified)),
             (false, _) => {}
         }
+        Ok(())
     }
 
     /// Other samples show nothing if the two were divided in different ways.
-    fn differ(&self, own: &IndexedFile, offered: &IndexedFile) -> bool {
+    fn differ(&self, own: &IndexedFile, offered: &IndexedFile) -> Result<bool, CorpusError> {
         let reading = |files: &Files, it: &IndexedFile| {
             let compressor = it.copy.map(|_| files.compressor.clone());
-            (files.selection.within_a_file(), files.encoding, compressor, it.note.context, it.note.conversion)
+            (files.selection.within_a_file(), files.encoding, compressor, it.note.conversion)
         };
-        own.samples != offered.samples
-            && (own.file.stamp.bytes != offered.file.stamp.bytes
-                || reading(self.indexed, own) == reading(self.offer.indexed, offered))
+        Ok(match FileKind::of(&own.file.path, self.indexed.selection.format) {
+            _ if own.samples == offered.samples => false,
+            _ if own.file.stamp.bytes != offered.file.stamp.bytes => true,
+            _ if reading(self.indexed, own) != reading(self.offer.indexed, offered) => false,
+            _ if own.note.context == offered.note.context => true,
+            // Their indexes only describe them.
+            FileKind::Mds | FileKind::Tokens => true,
+            kind if kind.is_shard() => self.divide_as(own, offered)?.samples != own.samples,
+            _ => false,
+        })
+    }
+
+    /// Reads a tar shard with what Energon's list excluded when the job took it in.
+    fn divide_as(&self, own: &IndexedFile, offered: &IndexedFile) -> Result<IndexedFile, CorpusError> {
+        let Files { selection, encoding, findings, .. } = self.indexed;
+        let excluded = findings.exclusions.get(&own.file.path);
+        let context = Context {
+            selection,
+            partitioning: &Partitioning::of(iter::empty(), selection, *encoding),
+            listed: None,
+            conversions: &Default::default(),
+            exclusions: &excluded.map(|it| (offered.file.path.clone(), it.clone())).into_iter().collect(),
+            token_bytes: None,
+            encoding: *encoding,
+            is_indexed: true,
+        };
+        let meter = ProgressMeter::new(&|_| ());
+        IndexedFile::read(
+            Input::new(self.offer.source, &offered.file, &meter),
+            context,
+            None,
+            &mut |_| Ok(()),
+        )
     }
 }
 

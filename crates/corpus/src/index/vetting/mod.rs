@@ -8,6 +8,7 @@ mod counts;
 mod dataset_card;
 mod file_list;
 mod listed_files;
+mod mds_indexes;
 mod numbering;
 mod other_configs;
 mod outer_lists;
@@ -20,6 +21,7 @@ use std::num::NonZeroU32;
 pub use checksums::unlisted_checksums;
 use counts::Counts;
 pub use counts::find_cut;
+pub use mds_indexes::MdsIndexes;
 use other_configs::Configs;
 pub use outer_lists::OuterLists;
 

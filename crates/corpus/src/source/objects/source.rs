@@ -277,8 +277,13 @@ impl Objects {
                 let remedy = "check the URL, and end it with a slash if it is a folder";
                 CorpusError::unusable(self.name(name.as_bytes()), "does not exist", remedy)
             };
-            let outcome = self.head(name.as_bytes()).await?.map(found);
-            outcome.or(filter.is_lenient().then_some(())).ok_or_else(missing)
+            let is_excused = filter.excuses(name.as_bytes());
+            match self.head(name.as_bytes()).await {
+                Ok(None) if is_excused || filter.is_lenient() => Ok(()),
+                // That is how S3 tells keys that may not list of a missing object.
+                Err(error) if is_excused && error.is_denied() => Ok(()),
+                file => file?.map(found).ok_or_else(missing),
+            }
         };
         let wanted = names.iter().filter(|name| !filter.matches(name.as_bytes()));
         stream::iter(wanted).map(head).buffered(LISTING_HEADS).try_collect().await

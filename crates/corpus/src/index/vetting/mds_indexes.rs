@@ -1,0 +1,97 @@
+//! Holds MDS shards to an `index.json` that no listing shows: one beside shards that are named one by one, or above
+//! the corpus. It selects no samples, and the corpus may be any part of what it lists.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Verdict, Vetting, if_readable};
+use crate::{
+    CorpusError,
+    doubt::{Doubt, DoubtKind},
+    file_kind::{FileKind, folder_of},
+    formats::{Input, MdsIndex},
+    hashing::IndexedFile,
+    index::records::Listed,
+    parallel::on_threads,
+    progress::ProgressMeter,
+    source::Source,
+};
+
+#[derive(Default)]
+pub struct MdsIndexes {
+    /// What is listed of each of the corpus's folders, if anything is.
+    by_folder: BTreeMap<Vec<u8>, Listed>,
+}
+
+impl MdsIndexes {
+    /// A folder is held to the topmost index in the corpus that speaks of it, or else to the nearest above.
+    pub fn read(corpus: &Vetting) -> Result<Self, CorpusError> {
+        let shards = corpus.files.iter().filter(|it| corpus.kind(&it.path) == FileKind::Mds);
+        let folders = BTreeSet::from_iter(shards.map(|it| folder_of(&it.path)));
+        let holders = folders.iter().flat_map(|it| (0..=it.len()).map(|end| folder_of(&it[..end])));
+        let mut indexes = Self::default();
+        for folder in BTreeSet::from_iter(holders) {
+            indexes.add(corpus, corpus.source, folder, b"")?;
+        }
+        let mut above = corpus.source.enclosing_folders();
+        above.sort_by_key(|(_, way_down)| way_down.len());
+        for (source, way_down) in above.iter().filter(|it| !it.1.is_empty()) {
+            if folders.iter().any(|&it| !indexes.by_folder.contains_key(it)) {
+                indexes.add(corpus, &**source, b"", way_down)?;
+            }
+        }
+        Ok(indexes)
+    }
+
+    fn add(
+        &mut self,
+        corpus: &Vetting,
+        source: &dyn Source,
+        folder: &[u8],
+        way_down: &[u8],
+    ) -> Result<(), CorpusError> {
+        let found = source.companion(&[folder, b"index.json"].concat())?;
+        let Some((source, file)) = found.filter(|it| !corpus.exclude.hides(&it.1.path)) else {
+            return Ok(());
+        };
+        let json = if_readable(Input::new(&*source, &file, corpus.meter).read(0..file.stamp.bytes))?;
+        // Other programs use that name too, and a site may have a page for every path.
+        let index = json.and_then(|it| serde_json::from_slice::<MdsIndex>(&it).ok());
+        let mut by_folder = BTreeMap::<Vec<u8>, Listed>::new();
+        for listed in index.into_iter().flat_map(|it| it.shards).flat_map(|it| it.files()) {
+            if let Some(path) = [folder, listed.basename.as_bytes()].concat().strip_prefix(way_down) {
+                by_folder.entry(folder_of(path).into()).or_default().insert(path.into(), listed);
+            }
+        }
+        for (folder, listed) in by_folder {
+            self.by_folder.entry(folder).or_insert(listed);
+        }
+        Ok(())
+    }
+
+    /// With `hashes`, it reads each shard that has one again.
+    pub fn find_contradicted<'a>(
+        &self,
+        source: &dyn Source,
+        shards: impl Iterator<Item = &'a IndexedFile>,
+        hashes: bool,
+        meter: &ProgressMeter,
+    ) -> Verdict {
+        let shards = shards.filter_map(|it| Some((it, self.by_folder.get(folder_of(&it.file.path))?)));
+        let shards = Vec::from_iter(shards);
+        if shards.is_empty() {
+            return Ok(None);
+        }
+        let doubts = on_threads(source.useful_concurrency(), shards, |(shard, listed)| {
+            let name = source.name(&shard.file.path);
+            let Some(listed) = listed.get(&shard.file.path) else {
+                let problem = "is not in the dataset's index.json, so Streaming would not read it";
+                return Ok(Some(Doubt::new(DoubtKind::NotData, name, problem)));
+            };
+            let problem =
+                listed.contradiction(Input::new(source, &shard.file, meter), shard.samples.count, hashes);
+            let problem = problem.map_err(|it| it.about(name.clone(), FileKind::Mds))?;
+            Ok::<_, CorpusError>(problem.map(|it| Doubt::new(DoubtKind::ShortShard, name, it)))
+        })?;
+        Ok(doubts.into_iter().flatten().min_by(|a, b| a.name.cmp(&b.name)))
+    }
+}

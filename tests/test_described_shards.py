@@ -1,0 +1,105 @@
+"""Shards that other files describe, or that a range names, in `index` and `corpus add`."""
+
+import io
+import json
+import shutil
+import tarfile
+
+import numpy as np
+import pytest
+
+from recipes import command, refusal
+from test_additions import drop, ids, rows, samples
+from test_bad_files import write_numbers_as_mds
+from test_corpus_changes import change
+from test_corpus_lists import write
+from web_store import serving
+
+pytestmark = pytest.mark.usefixtures("folder")
+
+
+def test_an_addition_notices_mds_shards_that_were_rewritten_at_the_same_size(up, folder):
+    def export(numbers):
+        shutil.rmtree(folder)
+        write_numbers_as_mds(folder / "a", numbers, hashes=["sha1"])
+
+    export(range(8))
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    job.epoch(0)
+    export(range(100, 108))
+    write_numbers_as_mds(folder / "b", range(8, 16))
+    assert "a/shard.00000.mds " in refusal("corpus", job.run, "add", f"web={folder}")
+    export(range(8))
+    write_numbers_as_mds(folder / "b", range(8, 16))
+    assert ids(job, change(job, "add", f"web={folder}")) == [*range(16)]
+
+
+def shard(text):
+    with tarfile.open(fileobj=(file := io.BytesIO()), mode="w") as tar:
+        for number in range(8):
+            entry, body = tarfile.TarInfo(f"{number}.txt"), f"{text}{number}".encode()
+            entry.size = len(body)
+            tar.addfile(entry, io.BytesIO(body))
+    return file.getvalue()
+
+
+def test_an_addition_tells_a_rewritten_tar_from_one_with_other_exclusions(up, folder):
+    def split(shards, exclude):
+        text = json.dumps({"split_parts": {"train": shards}, "exclude": exclude})
+        return {".nv-meta/split.yaml": text.encode()}
+
+    write(folder, {"a.tar": shard("a"), **split(["a.tar"], ["a.tar/1", "a.tar/2"])})
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    assert len(samples(job, 0)) == 6
+    write(folder, {"a.tar": shard("z"), "b.tar": shard("b"), **split(["a.tar", "b.tar"], [])})
+    assert "a.tar " in refusal("corpus", job.run, "add", f"web={folder}")
+    write(folder, {"a.tar": shard("a")})
+    assert len(samples(job, change(job, "add", f"web={folder}"))) == 14
+
+
+def test_tokens_of_another_width_are_added_only_on_request(up, tmp_path, folder):
+    np.save(folder / "a.npy", np.arange(64, dtype="uint16"))
+    np.save(tmp_path / "b.npy", np.arange(64, 128, dtype="uint16"))
+    np.save(tmp_path / "c.npy", np.arange(64, dtype="int32"))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--format", "tokens", "--window", 8)
+    assert "tokens of 4 bytes" in refusal("corpus", job.run, "add", f"wide={tmp_path}/c.npy")
+    change(job, "add", f"same={tmp_path}/b.npy")
+    first = change(job, "add", f"wide={tmp_path}/c.npy", "--window", 8, "--token-bytes", 4)
+    assert sorted(map(len, samples(job, first))) == [16] * 16 + [32] * 8
+
+
+@pytest.mark.parametrize("named", ["singly", "by a range", "below the index"])
+@pytest.mark.parametrize("fault", ["does not have the sha1", "is not in"])
+def test_mds_shards_are_held_to_an_index_that_no_listing_shows(folder, named, fault):
+    write_numbers_as_mds(folder / "a", range(200), hashes=["sha1"], size_limit=1000)
+    path = folder / "a/index.json"
+    if named == "below the index":
+        path = path.rename(folder / "index.json")
+        path.write_text(path.read_text().replace('"shard.0', '"a/shard.0'))
+    second = folder / "a/shard.00001.mds"
+    with serving(folder) as server:
+        corpus = {"singly": second, "by a range": server.url + "/a/shard.{00000..00001}.mds"}.get(
+            named, folder / "a"
+        )
+        assert command("index", corpus).returncode == 0
+        second.write_bytes(second.read_bytes()[:-1] + b"\1")
+        if fault == "is not in":
+            path.write_text(json.dumps({"shards": json.loads(path.read_text())["shards"][:1]}))
+        for _ in range(2):
+            said = refusal("index", corpus)
+            assert second.name in said and fault in said and "index.json" in said
+        assert command("index", corpus, "--exclude", "index.json").returncode == 0
+
+
+@pytest.mark.parametrize("status", [403, 404])
+def test_a_dropped_shard_of_a_range_may_be_deleted(up, folder, status):
+    write(folder, {f"s-{it}.jsonl": rows(8 * it) for it in range(4)})
+    with serving(folder) as server:
+        job = up(1, "--readers", 2, "--source", f"web={server.url}/s-{{0..2}}.jsonl")
+        job.epoch(0)
+        drop(job, *[f"web/s-1.jsonl#{it}" for it in range(8)])
+        longer = f"more={server.url}/s-{{0..3}}.jsonl"
+        server.interfere = lambda request: "s-2" in request.path and (status, b"")
+        assert "s-2.jsonl" in refusal("corpus", job.run, "add", longer)
+        server.interfere = lambda request: "s-1" in request.path and (status, b"")
+        assert ids(job, change(job, "add", longer)) == [*range(8), *range(16, 32)]
