@@ -8,6 +8,6 @@
 
 **Fix.** That listing excuses a 404 or a refusal for a wholly dropped file. The check of a given manifest tells it which those are.
 
-**Test.** `test_a_dropped_shard_of_a_range_may_be_deleted`, in `tests/test_described_shards.py`.
+**Test.** `test_a_dropped_shard_of_a_range_may_be_deleted` and `test_new_machines_do_without_a_dropped_shard_that_is_refused`, in `tests/test_described_shards.py`.
 
 **Cost.** Keys that may read nothing are tried once more before the error.

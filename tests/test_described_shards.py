@@ -6,6 +6,8 @@ import shutil
 import tarfile
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from recipes import command, refusal
@@ -13,6 +15,7 @@ from test_additions import drop, ids, rows, samples
 from test_bad_files import write_numbers_as_mds
 from test_corpus_changes import change
 from test_corpus_lists import write
+from test_kept_changes import launch
 from web_store import serving
 
 pytestmark = pytest.mark.usefixtures("folder")
@@ -103,3 +106,39 @@ def test_a_dropped_shard_of_a_range_may_be_deleted(up, folder, status):
         assert "s-2.jsonl" in refusal("corpus", job.run, "add", longer)
         server.interfere = lambda request: "s-1" in request.path and (status, b"")
         assert ids(job, change(job, "add", longer)) == [*range(8), *range(16, 32)]
+
+
+def test_new_machines_do_without_a_dropped_shard_that_is_refused(tmp_path, folder):
+    write(folder, {f"s-{it}.tar": shard(f"{it}-") for it in range(3)})
+    (tmp_path / "keys").write_text("\n".join(f"s-1.tar/{it}" for it in range(8)))
+    with serving(folder) as server:
+        corpus = [server.url + "/s-{0..2}.tar", "--manifest", tmp_path / "manifest"]
+        assert command("index", *corpus).returncode == 0
+        flags = ["--corpus", *corpus, "--readers", 2, "--job", "ours"]
+        dropping = f"corpus {tmp_path}/old/m0 drop --keys {tmp_path}/keys"
+        first = launch(tmp_path / "old", [0, dropping, 1, 2], *flags, machines=2)[0]
+        server.interfere = lambda request: "s-1" in request.path and (403, b"")
+        assert launch(tmp_path / "new", [2], *flags, machines=2)[0] == [it[2:] for it in first]
+
+
+def test_a_cached_manifest_does_not_vouch_for_a_later_mds_index(folder):
+    write_numbers_as_mds(folder, range(200), size_limit=1000)
+    path, second = folder / "index.json", folder / "shard.00001.mds"
+    assert command("index", second).returncode == 0
+    index = json.loads(path.read_text())
+    index["shards"][1]["raw_data"]["hashes"] = {"sha1": "0" * 40}
+    path.write_text(json.dumps(index))
+    assert "sha1" in refusal("index", second)
+
+
+def test_an_addition_notices_a_rewritten_file_though_its_partition_columns_changed(up, folder):
+    def table(first):
+        numbers = pa.table({"id": range(first, first + 8)})
+        pq.write_table(numbers, file := io.BytesIO(), compression="none")
+        return file.getvalue()
+
+    write(folder, {"a.parquet": table(0)})
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    job.epoch(0)
+    write(folder, {"a.parquet": table(100), "day=2/b.parquet": table(8)})
+    assert "a.parquet changed" in refusal("corpus", job.run, "add", f"web={folder}")
