@@ -90,7 +90,7 @@ def test_mds_shards_are_held_to_an_index_that_no_listing_shows(folder, named, fa
             path.write_text(json.dumps({"shards": json.loads(path.read_text())["shards"][:1]}))
         for _ in range(2):
             said = refusal("index", corpus)
-            assert second.name in said and fault in said and "index.json" in said
+            assert all(it in said for it in (second.name, fault, "index.json")), said
         assert command("index", corpus, "--exclude", "index.json").returncode == 0
 
 
