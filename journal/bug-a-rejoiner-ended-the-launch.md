@@ -13,3 +13,5 @@ With no wait, no program that resumes a saved epoch could rejoin. With no early 
 **Cost.** In a long epoch the command runs twice, and prints its error the first time. After a failure for good, the others wait `--evict-after`.
 
 **Tests.** Those that call `rejoin_in_epoch_1` in tests/test_launch_comebacks.py, and `test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer`.
+
+A second tester showed that one failed try left `run` waiting for good, if the others waited for that command. It is now tried after each `--launch-timeout` (`test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer`).

@@ -74,3 +74,17 @@ A developer who had written none of these read them.
 | `test_added_copies.py` | Replaced thirteen tests. | Was looser. Three cases had gone: an inherited `--train-on` with dropped bytes, the samples after `--train-on '*'`, and a copy with a corrected shard and a grown one of an earlier addition. So had a refusal's exit status. All are back, and pass. |
 
 `slice` now reads the change files, so the check of promises hides those before it asks for slices from before any change.
+
+## Since d9f2ff1b
+
+Testers who had written none of the changes read them, but for the last two rows. Those that are not named here were as strict or stricter.
+
+| test | how it changed | verdict |
+|---|---|---|
+| `test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back` | It pauses its worker for 1 s, so that the whole slice is read back. | As strict. |
+| the fixture `long_job` | It waits until the first epoch's figures are saved. | As strict. |
+| `test_a_shard_is_held_to_the_checksum_beside_it` | `--exclude` no longer waives the check. | Was looser, since every passing case had that flag. The case without it is back. |
+| a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
+| seed 13442009424 | It takes another course. | It no longer shows anything. |
+| `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | Not read. It keeps its assertion, and has one more. |
+| `test_split_models.py` | It patches a function by its new name. | Not read. |

@@ -119,7 +119,14 @@ def test_a_machine_that_rejoins_in_the_last_epoch_holds_up_nobodys_end(site, cor
 
 
 @pytest.mark.usefixtures("corpus")
-def test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer(site):
+@pytest.mark.parametrize(
+    "command",
+    [["touch", "met"], ["sh", "-c", "! mkdir tried && touch met"]],
+    ids=["at once", "at the second try"],
+)
+def test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_with_no_trainer(
+    site, command
+):
     script = 'import reshuffle; w = reshuffle.connect(); w.epoch(0); print("ready"); input(); w.epoch(1)'
     trains = f"{sys.executable} -uc '{script}'"
     meets = ["sh", "-c", f"{trains}; echo meeting; until [ -e met ]; do sleep 0.1; done"]
@@ -131,7 +138,7 @@ def test_the_command_of_a_machine_that_rejoins_starts_if_the_others_wait_for_it_
     for machine in others:
         machine.tell("")
     others[0].await_line("meeting")
-    again = site.start("c", *flags, command=["touch", "met"], NNODES=3, NODE_RANK=2)
+    again = site.start("c", *flags, command=command, NNODES=3, NODE_RANK=2)
     assert [it.exit_code() for it in [*others, again]] == [0, 0, 0]
 
 

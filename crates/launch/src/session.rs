@@ -132,9 +132,9 @@ impl<'a> Session<'a> {
         let mut wait = Wait::new(self.launch.args.launch_timeout);
         let handover = self.start.takes_over_from.map_or(Duration::ZERO, fence::handover_time);
         let (mut handover_wait, mut took_effect_at) = (Wait::new(Duration::MAX), None);
-        // The others may never end their epoch, if they wait for this command. Only starting it once tells.
+        // The others may never end their epoch, if they wait for this command. Only starting it tells.
         let mut epoch_wait =
-            Wait::new(if self.has_begun() { Duration::MAX } else { self.launch.args.launch_timeout / 4 });
+            Wait::new(self.launch.args.launch_timeout / if self.has_begun() { 1 } else { 4 });
         loop {
             if let Some(awaited) = &self.awaited {
                 wait.go_on(awaited)?;
