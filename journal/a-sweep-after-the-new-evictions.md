@@ -96,3 +96,29 @@ With all of those fixes, at dc055e9e, 4 of 100,000 failed at the offset 19200000
 | 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. An excuse for that was written, and taken out again: the seed now takes another course, so nothing could check it. |
 
 Other changes have since given that last seed another course, so its test does not show the change of the judge. It fails at dc055e9e.
+
+### Two more sweeps
+
+| commit | `OFFSET` | of 100,000, these failed |
+|---|---|---|
+| b306659e | 193000000 | none, with the ballot judge's wider excuse, which has since been taken out |
+| 661afc66 | 195000000 | 413195002658, 513445001076, 13445008141 |
+
+No judge was changed for these. Each has an ignored test in `crates/sim/tests/seeds.rs`. None was tried on real processes.
+
+**413195002658: a slice lacks a drop.** A partition leaves m1 with w0 and w2, and m0 with w1. The operator removes w0 and w2 at m0 with `--force`, though they run. m0 then commits a drop that had been waiting there.
+w0's trainer asks for epoch 0 again. m1 calls the roll, has two of its three voters, and confirms its own record, which lacks the drop. Nothing of the forced side has reached those three.
+This is [the split that `--force` can make](what-no-quorum-can-survive.md). The drop is still in the forced side's record, and the run stops before the sides meet. The judge of histories excuses such a fork, but the judge of changes excuses only forgetting.
+
+**513445001076: a worker serves an earlier release.** After w1's trainer was given serial 2, both ledgers are wiped, w2 is wiped, and w1's disk is put back to serial 1. That is past the fault model's first limit.
+m0 goes on from w1's old record, and the trainer asks for its epoch 0. Then w0, which had been removed, brings a later record, and m1 commits serial 2 again. w1 answers the waiting request with the slice of serial 1, which it holds over.
+The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. Why the judge's allowance for a fork does not apply here was not traced.
+
+**13445008141: a term is claimed without a quorum.** A partition holds up m1's founding proposal, and the operator forces the job down to w2 there. When it ends, m0 has no record. Within 3 ms:
+
+1. m1 reports the forced record, and m0 sends a `Fetch`.
+2. The old founding proposal arrives on another link. m0 adopts it as its first record, so `start_from_latest` forgets every other ledger, and the fetch with it.
+3. The forced record arrives, and `take_record` has no fetch that it could answer.
+4. m0 hears three of the founding's four voters, and asks for term 2, in the generation that m1 had reported. That ballot would outrank the forced side's.
+
+The messages are from the replay; what m0 makes of them is from reading the code. This one is the product's, and can be avoided: `start_from_latest` could keep a ledger that has shown a record of the adopted run.

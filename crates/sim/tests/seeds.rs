@@ -674,3 +674,21 @@ fn a_job_that_begins_with_a_repeated_rest_between_peers_keeps_to_its_disk() {
 fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
     assert_eq!(run(200_192_000_279).err(), None);
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn the_other_side_of_a_forced_split_hands_over_no_dropped_sample() {
+    assert_eq!(run(413_195_002_658).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slice() {
+    assert_eq!(run(513_445_001_076).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_master_that_learns_of_a_forced_removal_claims_no_term_without_a_quorum() {
+    assert_eq!(run(13_445_008_141).err(), None);
+}
