@@ -122,3 +122,4 @@ The judge remembers the handover of serial 2 from before the disk went back. w1 
 4. m0 hears three of the founding's four voters, and asks for term 2, in the generation that m1 had reported. That ballot would outrank the forced side's.
 
 The messages are from the replay; what m0 makes of them is from reading the code. This one is the product's, and can be avoided: `start_from_latest` could keep a ledger that has shown a record of the adopted run.
+That was tried, by `|| remote.has_record_of(run)` in its `retain`: this seed then passes, and so do the 112 other tests of `seeds.rs` that are not ignored. It is not applied, since it changes elections and has had no sweep.
