@@ -400,6 +400,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Fixes and decisions since 0.3.0
 
+- [A check of MDS shards refused sound ones](bug-a-check-of-mds-shards-refused-sound-ones.md)
 - [A deleted, dropped shard of a range stopped launches and additions](bug-a-deleted-shard-of-a-range.md)
 - [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md)
 - [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md)

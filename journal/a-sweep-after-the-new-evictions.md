@@ -95,7 +95,7 @@ With all of those fixes, at dc055e9e, 4 of 100,000 failed at the offset 19200000
 | 200192000279 | [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md). |
 | 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. An excuse for that was written, and taken out again: the seed now takes another course, so nothing could check it. |
 
-Other changes have since given that last seed another course, so its test does not show the change of the judge. It fails at dc055e9e.
+Other changes have since given that last seed another course, so its test shows nothing. It fails at dc055e9e.
 
 ### Two more sweeps
 

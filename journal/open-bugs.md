@@ -20,7 +20,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
-| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. No fix has been tried. |
+| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
 | `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |

@@ -412,6 +412,7 @@ def test_a_master_with_a_corpus_and_a_mistyped_manifest_confirms_no_drop(tmp_pat
         corpus = ["--corpus", tmp_path / "corpus", "--manifest", tmp_path / "kept/mistyped"]
         nodes.start("master", "m0", *master_flags(nodes), *corpus)
         keys_in(nodes, 1)
+        wait_until(corpus[-1].exists, "the master has made a manifest")
         assert drop(tmp_path, nodes.address, GONE).returncode != 0
 
 

@@ -1,5 +1,6 @@
 """Shards that other files describe, or that a range names, in `index` and `corpus add`."""
 
+import gzip
 import io
 import json
 import shutil
@@ -10,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from cluster import run_reshuffle
 from recipes import command, refusal
 from test_additions import drop, ids, rows, samples
 from test_bad_files import write_numbers_as_mds
@@ -142,3 +144,31 @@ def test_an_addition_notices_a_rewritten_file_though_its_partition_columns_chang
     job.epoch(0)
     write(folder, {"a.parquet": table(100), "day=2/b.parquet": table(8)})
     assert "a.parquet changed" in refusal("corpus", job.run, "add", f"web={folder}")
+
+
+def test_an_mds_shard_that_was_compressed_afterwards_counts_as_listed(folder):
+    write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
+    write(folder, {"a/shard.00000.mds.gz": gzip.compress((folder / "a/shard.00000.mds").read_bytes())})
+    assert command("index", folder / "a/shard.00000.mds.gz").stdout.startswith("8 ")
+
+
+def test_a_dropped_mds_shard_that_has_gone_bad_stops_no_addition(up, folder):
+    write_numbers_as_mds(folder / "a", range(200), hashes=["sha1"], size_limit=1000)
+    counts = [it["samples"] for it in json.loads((folder / "a/index.json").read_text())["shards"]]
+    with serving(folder / "a") as server:
+        job = up(1, "--readers", 2, "--source", f"web={server.url}/shard.{{00000..00001}}.mds")
+        job.epoch(0)
+        drop(job, *[f"web/shard.00001.mds#{it}" for it in range(counts[1])])
+        second = folder / "a/shard.00001.mds"
+        second.write_bytes(second.read_bytes()[:-1] + b"\1")
+        first = change(job, "add", f"more={server.url}/shard.{{00000..00002}}.mds")
+        assert len(ids(job, first)) == counts[0] + counts[2]
+
+
+def test_a_brief_failure_of_a_web_server_does_not_hide_an_index(folder):
+    write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
+    path, failures = folder / "a/shard.00000.mds", [(503, b"")] * 4
+    path.write_bytes(path.read_bytes()[:-1] + b"\1")
+    with serving(folder) as server:
+        server.interfere = lambda it: it.path == "/a/index.json" and failures and failures.pop()
+        assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr

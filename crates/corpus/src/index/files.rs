@@ -244,7 +244,12 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     };
     let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
     let unwaived = indexed.iter().filter(|it| !train_on.matches(&it.file.path));
-    let contradicted = mds_indexes.find_contradicted(source, unwaived, is_unproven, meter)?;
+    let contradicted = mds_indexes.find_contradicted(
+        source,
+        unwaived.filter(|it| !options.spent.contains(&it.file.path)),
+        is_unproven,
+        meter,
+    )?;
     // The flag that allows missing shards must hide no other doubt.
     findings.doubt = counts
         .find_short(source, &indexed, &exclusions)

@@ -7,7 +7,7 @@ use super::{Verdict, Vetting, if_readable};
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, folder_of},
+    file_kind::{FileKind, folder_of, split_compression},
     formats::{Input, MdsIndex},
     hashing::IndexedFile,
     index::records::Listed,
@@ -84,6 +84,10 @@ impl MdsIndexes {
         let doubts = on_threads(source.useful_concurrency(), shards, |(shard, listed)| {
             let name = source.name(&shard.file.path);
             let Some(listed) = listed.get(&shard.file.path) else {
+                // One that was compressed afterwards has a checksum of its own.
+                if listed.contains_key(split_compression(&shard.file.path).0) {
+                    return Ok(None);
+                }
                 let problem = "is not in the dataset's index.json, so Streaming would not read it";
                 return Ok(Some(Doubt::new(DoubtKind::NotData, name, problem)));
             };
