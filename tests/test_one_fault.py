@@ -138,15 +138,20 @@ def test_a_disk_with_room_for_little_more_than_the_slice_never_deadlocks(up, cor
         assert_whole(cluster.epoch(epoch), corpus)
 
 
-def test_a_disk_that_fails_writes_still_gives_back_what_is_over_its_budget(up, tmp_path):
-    corpus, budget = write_corpus(tmp_path / "large", 240, 50_000), 3_000_000
-    cluster = up(6, corpus=tmp_path / "large")
+def lower_the_budget_of_a_failing_disk(cluster, budget):
     cluster.epoch(0)
     cluster.epoch(1)
     cluster.kill("w0")
     node = cluster.nodes["w0"]
     node["argv"] = ["prlimit", "--fsize=0:", *node["argv"], "--disk", budget]
     cluster.restart("w0")
+    return node
+
+
+def test_a_disk_that_fails_writes_still_gives_back_what_is_over_its_budget(up, tmp_path):
+    corpus, budget = write_corpus(tmp_path / "large", 240, 50_000), 3_000_000
+    cluster = up(6, corpus=tmp_path / "large")
+    node = lower_the_budget_of_a_failing_disk(cluster, budget)
     data = Path(node["dir"], "reshuffle.data")
     files, allowed = [data, data.with_suffix(".index")], budget + 128 * len(corpus) + (256 << 10)
     wait_until(lambda: sum(it.stat().st_blocks * 512 for it in files) <= allowed, "the room is given back")

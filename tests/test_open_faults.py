@@ -23,6 +23,7 @@ from reshuffle.torch._stream import laggards, share
 from streams import open_stream, write_documents
 from test_job_names import nodes  # noqa: F401
 from test_logins import OBJECTS, cloud, export  # noqa: F401
+from test_one_fault import lower_the_budget_of_a_failing_disk
 from test_other_users import socket_of_another_user
 from test_stream_ranks import on_ranks
 from test_two_masters import slices_within
@@ -98,12 +99,7 @@ def test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_it
 def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):
     write_corpus(folder, 240, 50_000)
     cluster, budget = up(6, corpus=folder), 3_000_000
-    cluster.epoch(0)
-    cluster.epoch(1)
-    cluster.kill("w0")
-    node = cluster.nodes["w0"]
-    node["argv"] = ["prlimit", "--fsize=0:", *node["argv"], "--disk", budget]
-    cluster.restart("w0")
+    node = lower_the_budget_of_a_failing_disk(cluster, budget)
     cluster.connect("w0").epoch(1, PATIENCE_S)
     time.sleep(10)
     assert Path(node["dir"], "reshuffle.data").stat().st_size <= budget

@@ -69,6 +69,9 @@ class Job:
         if self.up.poll() is not None:
             raise Refused(self.said().strip())
         self.nodes = {it["name"]: it for it in json.loads((self.run / "cluster.json").read_text())["nodes"]}
+        for it in list(self.nodes.values()):
+            if it["argv"][1] in ("master", "sender"):
+                self.nodes.setdefault(it["argv"][1], it)
 
     def said(self):
         return self.output.read_text()
