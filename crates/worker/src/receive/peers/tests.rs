@@ -193,6 +193,18 @@ fn an_owner_that_hangs_up_on_an_idle_caller_again_and_again_is_not_given_up() {
     copy_despite(Hindrance::IdleUntil(Time::from_secs(500)), 10, 1000, Some(400_000), None);
 }
 
+fn plan_of_two(source: Source) -> ExchangePlan {
+    ExchangePlan {
+        id: EXCHANGE,
+        workers: 2,
+        owners: 2,
+        sources: vec![source],
+        second_holders: None,
+        unkept: Vec::new(),
+        owners_may_lack: false,
+    }
+}
+
 #[test]
 fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
     for (samples, connections) in [(31, 1), (32, 2), (1000, OWNERS_AT_ONCE)] {
@@ -205,15 +217,7 @@ fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
             doubles: Vec::new(),
             samples: all.clone(),
         };
-        let plan = ExchangePlan {
-            id: EXCHANGE,
-            workers: 2,
-            owners: 2,
-            sources: vec![source],
-            second_holders: None,
-            unkept: Vec::new(),
-            owners_may_lack: false,
-        };
+        let plan = plan_of_two(source);
         let owners = Exchange::new(Time::ZERO, JobId([0; 16]), Arc::new(plan), &mut rig.cache).waiting;
         let mut asked = Vec::from_iter(owners.iter().flat_map(|owner| &owner.parts).map(|part| part.sample));
         asked.sort();
@@ -232,15 +236,7 @@ fn a_silent_owner_is_waited_for_in_one_round_and_not_in_each() {
         let cache = &mut Rig::wanting(share, 1, 100).cache;
         let source =
             Source { name: "w1".into(), is_member: true, samples: vec![SampleId(0)], ..Source::default() };
-        let plan = Arc::new(ExchangePlan {
-            id: EXCHANGE,
-            workers: 2,
-            owners: 2,
-            sources: vec![source],
-            second_holders: None,
-            unkept: Vec::new(),
-            owners_may_lack: true,
-        });
+        let plan = Arc::new(ExchangePlan { owners_may_lack: true, ..plan_of_two(source) });
         now += Time::from_secs(pause);
         let began_at = now;
         taker.peers.follow(now, || JobId([0; 16]), Some(&plan), cache, out);
