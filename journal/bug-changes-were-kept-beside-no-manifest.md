@@ -8,7 +8,14 @@
 
 **Fix.** The first change file is written only beside a manifest that is there. A master with `--corpus` makes one at a bare path, so the command also checks: if its own machine has the manifest but not the change, nothing is confirmed.
 
-**Still open.** A master that founds the job on new machines, without the mount, sees just what it does at a first start, where it must make the manifest. Only a sender that has the mount could tell it. That takes a new message, and has not been tried. Nor does the command notice if it lacks the mount too.
-And a master with `--corpus` makes the manifest at a mistyped place. Its line is that of an operator who moves the manifest, and will give new machines the new place.
+**A master with `--corpus` makes the manifest at a mistyped place,** and its line is that of an operator who moves the manifest. So the record now has the job's place, and reached epochs are noted only there, also by a master with no `--manifest`.
+Another place counts as the job's if it has such a note, as it does after a move with the files, or under another mount of the same share. The record then follows. Otherwise no change is confirmed.
+Whether the manifest was there first is no test, since it is after one restart with the same typo. Nor is a change file, which the unconfirmed drop leaves there. Asking the senders fails if one machine has both nodes, and one typo.
+Under `run` and `up` the line is believed, since it is the one that new machines get. A record of 0.3.0 takes the place of its first upgraded master. The place lies behind the old fields, as the frontier does, so old records and seals stay valid.
 
-**Tests.** `test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it` and the next. The two after those are expected to fail.
+**A master that founds the job on new machines, without the mount,** sees just what it does at a first start. To make no missing folders would not do, since a mount point exists. But new disks are empty, so no epoch begins without a sender.
+One that was started by hand now reads the change files once, and reads no sample while its master lacks one of their changes. `status` says why. It does not pass the changes on, since that master would keep the next one on its own disk. A master looks at the files whenever a sender comes, so a twin's change holds nothing up.
+
+**What no node can tell.** If every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start.
+
+**Tests.** `test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it` and those after it.

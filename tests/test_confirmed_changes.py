@@ -1,5 +1,6 @@
 """A change of the corpus is confirmed only if new machines would find it, and is never overruled."""
 
+import itertools
 import shutil
 import subprocess
 from contextlib import closing, contextmanager
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+import reshuffle
 from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
@@ -402,8 +404,70 @@ def test_a_master_with_no_corpus_confirms_a_drop_only_beside_a_manifest(
 def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_path, pinned):
     with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "peers") as job:
         assert drop(tmp_path, job.run, GONE).returncode == 0
-    with by_hand(tmp_path, tmp_path / "unmounted/job", of_the_sender=pinned[-1]) as nodes:
-        assert GONE not in keys_in(nodes, 1)
+    share = tmp_path / "share"
+    with founded_by_hand(tmp_path, share / "job", pinned[-1]) as nodes:
+        with pytest.raises(TimeoutError), reshuffle.connect(nodes.socket("w0")) as worker:
+            worker.epoch(0, timeout=2)
+        wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
+        nodes.stop("m0")
+        shutil.rmtree(share)
+        share.symlink_to("kept")
+        corpus = ["--corpus", tmp_path / "corpus", "--manifest", share / "job"]
+        nodes.start("master", "m0", *master_flags(nodes), *corpus)
+        keys = keys_in(nodes, 0)
+        assert (len(keys), GONE in keys) == (100, False)
+
+
+def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        with up_in(tmp_path, "twin", "--job", "ours", *pinned, "--transport", "peers") as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        nodes.stop("s0")
+        nodes.start("sender", "s0", "--master", nodes.address, "--corpus", tmp_path / "corpus", *pinned[2:])
+        wait_until(lambda: nodes.status()["spec"]["grid"].get("removals"), "the master has looked")
+        output_of("corpus", nodes.address, "add", NEWS)
+        assert len(keys_in(nodes, 1)) == 108
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_a_master_keeps_changes_at_another_place_only_if_the_manifest_has_moved(tmp_path, pinned, is_served):
+    def restart(name):
+        nodes.stop("m0", wiped=True)
+        nodes.stop("w0")
+        corpus = ["--corpus", tmp_path / "corpus", "--manifest", f"{root}/{name}"]
+        nodes.start("master", "m0", *master_flags(nodes), *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        keys_in(nodes, next(epochs))
+
+    epochs = itertools.count(1)
+    with serving(tmp_path / "kept") as server:
+        root = server.url if is_served else tmp_path / "kept"
+        with by_hand(tmp_path, f"{root}/job") as nodes:
+            for _ in range(2):
+                restart("mistyped")
+                assert f"beside {root}/job;" in refusal("corpus", nodes.address, "add", NEWS)
+                assert drop(tmp_path, nodes.address, GONE).returncode == 1
+            restart("job")
+            assert drop(tmp_path, nodes.address, GONE).returncode == 0
+            wait_until(lambda: noted_epochs(tmp_path) == ["4\n"], "the note")
+            for file in [*tmp_path.glob("kept/job*")]:
+                shutil.copy(file, file.with_name(file.name.replace("job", "moved")))
+            restart("moved")
+            assert drop(tmp_path, nodes.address, GONE_TOO).returncode == 0
+            restart("mistyped")
+            assert f"beside {root}/moved;" in refusal("corpus", nodes.address, "add", NEWS)
+
+
+def test_a_master_with_no_manifest_notes_epochs_where_the_record_says(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("m0", wiped=True)
+        nodes.start("master", "m0", *master_flags(nodes))
+        keys_in(nodes, 5)
+        wait_until(lambda: noted_epochs(tmp_path) == ["6\n"], "the note")
+
+
+def noted_epochs(tmp_path):
+    return [it.read_text() for it in tmp_path.glob("kept/job.reached-" + 16 * "?")]
 
 
 def test_a_master_with_a_corpus_and_a_mistyped_manifest_confirms_no_drop(tmp_path, pinned):
@@ -422,14 +486,20 @@ def master_flags(nodes):
 
 
 @contextmanager
-def by_hand(tmp_path, manifest, of_the_sender=None):
+def by_hand(tmp_path, manifest):
+    with founded_by_hand(tmp_path, manifest, manifest) as nodes:
+        keys_in(nodes, 0)
+        yield nodes
+
+
+@contextmanager
+def founded_by_hand(tmp_path, manifest, of_the_sender):
     with closing(Nodes(tmp_path)) as nodes:
         corpus = ["--corpus", tmp_path / "corpus", "--manifest"]
         nodes.start("master", "m0", *master_flags(nodes), *corpus, manifest)
-        nodes.start("sender", "s0", "--master", nodes.address, *corpus, of_the_sender or manifest)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus, of_the_sender)
         nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
         wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
-        keys_in(nodes, 0)
         yield nodes
 
 

@@ -5,7 +5,10 @@ use std::{mem, time::Duration};
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::record::{Decisions, JobName};
+use reshuffle_wire::{
+    home::Home,
+    record::{Decisions, JobName},
+};
 
 use crate::Master;
 
@@ -20,6 +23,8 @@ pub struct Errand {
     pub spec: JobSpec,
     /// The files must first be given the changes that they lack.
     pub writes: bool,
+    /// No record is known to have this master's `--manifest`.
+    pub may_be_astray: bool,
     /// The job takes in what they have beyond that.
     looks: bool,
 }
@@ -33,6 +38,8 @@ pub struct ChangeKeeping {
     is_awaited: bool,
     last_look: Option<(Time, Errand)>,
     failure: Option<(Time, String)>,
+    /// This master's `--manifest`, or its lack of one, overrules the record's.
+    moves_the_home: bool,
 }
 
 impl ChangeKeeping {
@@ -55,6 +62,19 @@ impl Master {
         self.council.current().filter(|it| it.is_committed).map(|it| &it.payload)
     }
 
+    /// Says that this master's `--manifest` is meant, even if the record has another.
+    pub fn move_the_home(&mut self) {
+        self.keeping.moves_the_home = true;
+    }
+
+    pub(crate) fn with_home(&self, decided: Decisions) -> Decisions {
+        if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
+            return decided;
+        }
+        let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
+        Decisions { home: Home(own.cloned()), ..decided }
+    }
+
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
     pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
         let spec = self.spec().filter(|_| self.has_change_files())?;
@@ -67,7 +87,9 @@ impl Master {
             return None;
         }
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
-        Some(Errand { name, spec, writes, looks: mem::take(&mut self.keeping.wants_a_look) })
+        let home = self.council.latest().and_then(|record| record.payload.home.0.as_ref());
+        let may_be_astray = home != Some(&self.config.corpus.pinned);
+        Some(Errand { name, spec, writes, may_be_astray, looks: mem::take(&mut self.keeping.wants_a_look) })
     }
 
     /// Takes the job as the files have it, or why they cannot be used.

@@ -231,6 +231,7 @@ impl Master {
                 }
                 Movement::WorkerLeft(link) => self.council.closed(link),
                 Movement::NodeCame { link, term_seen } => {
+                    self.keeping.look_again();
                     if !self.council.approach_term(term_seen) {
                         self.director.hang_up(now, link, out);
                     }

@@ -29,6 +29,7 @@ impl Saved {
             job: decided.name,
             run: Some(record.run),
             spec: Some(decided.spec),
+            home: decided.home.0,
             ..logbook.status(&JobState::new(decided.roster, decided.release), self.holder.promised().term)
         };
         Some(status.in_trainers_epochs())
@@ -133,6 +134,7 @@ impl Logbook {
             events: self.events.clone(),
             link: self.link.clone(),
             corpus: self.corpus.clone(),
+            home: None,
         }
     }
 }

@@ -75,7 +75,11 @@ impl ManifestPlace {
 /// What is kept beside a job's manifest is in a place of the same kind.
 impl ManifestPlace {
     pub fn pinned_in(paths: &CorpusPaths) -> Option<Self> {
-        Self::from_os_str(paths.pinned.as_ref()).ok().filter(|_| !paths.pinned.is_empty())
+        Self::recorded_as(&paths.pinned)
+    }
+
+    pub fn recorded_as(text: &str) -> Option<Self> {
+        Self::from_os_str(text.as_ref()).ok().filter(|_| !text.is_empty())
     }
 
     pub fn location(&self) -> Location {

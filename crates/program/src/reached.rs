@@ -26,6 +26,16 @@ impl Reached {
         Self { manifest: manifest.clone(), extension: format!("reached-{:.16}", id.to_hex()) }
     }
 
+    pub fn file(&self) -> ManifestPlace {
+        self.manifest.beside(&self.extension)
+    }
+
+    /// Whether the job has noted any epoch there, or beside a manifest that was moved there with its files.
+    pub fn exists(&self) -> Result<bool> {
+        let mut places = self.manifest.through_links().into_iter();
+        places.try_fold(false, |found, it| Ok(found || it.read_beside(&self.extension)?.is_some()))
+    }
+
     /// The epoch after the highest that is known to have been released.
     pub fn read(&self) -> Result<Epoch> {
         self.manifest.through_links().iter().try_fold(0, |most, it| Ok(self.read_at(it)?.max(most)))

@@ -96,6 +96,8 @@ pub struct SenderConfig {
 
 /// Is told the settings before any read by them, and with each new goal, which names the serial of its release.
 pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
+/// Is told the job's name and settings whenever a master gives them, before any read by them.
+pub type OnWelcome = Box<dyn Fn(Option<&JobName>, &JobSpec)>;
 
 pub struct Sender {
     voucher_secret: [u8; 32],
@@ -109,6 +111,7 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     on_goal: OnGoal,
+    on_welcome: OnWelcome,
     eraser: Eraser,
     /// Of the release that the last goal leads up to.
     goal_serial: u64,
@@ -152,6 +155,7 @@ impl Sender {
             spec: None,
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
+            on_welcome: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
             goal_serial: 0,
             has_a_share: false,
@@ -185,6 +189,10 @@ impl Sender {
     /// For a corpus that must follow the job's changes.
     pub fn call_on_goal(&mut self, on_goal: OnGoal) {
         self.on_goal = on_goal;
+    }
+
+    pub fn call_on_welcome(&mut self, on_welcome: OnWelcome) {
+        self.on_welcome = on_welcome;
     }
 
     /// After an exit for a manifest that is damaged or not the job's: the digest of the one that would do.
@@ -223,7 +231,7 @@ impl Sender {
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { spec, link, .. } => {
+            Order::Welcome { job, spec, link } => {
                 let is_our_corpus =
                     spec.corpus == self.corpus && (spec.sizes == self.sizes || spec.grid.is_some());
                 if !is_our_corpus || self.spec.as_ref().is_some_and(|known| !known.is_same_job(&spec)) {
@@ -239,6 +247,7 @@ impl Sender {
                 self.labels.set_key(key);
                 self.last_report.address = None;
                 self.sizes.clone_from(&spec.sizes);
+                (self.on_welcome)(job.as_ref(), &spec);
                 (self.on_goal)(&spec, None);
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);

@@ -7,21 +7,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// last release, as it is until the job goes back or changes its order.
 ///
 /// It takes no bytes in a binary format, so that the records and seals of 0.3.0 stay valid. Whoever writes a record in
-/// one appends [`Self::trailer`].
+/// one appends [`Decisions::trailer`](crate::record::Decisions::trailer).
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Frontier(pub Option<Epoch>);
 
 impl Frontier {
     pub fn is_implied(&self) -> bool {
         self.0.is_none()
-    }
-
-    pub fn trailer(self) -> Vec<u8> {
-        self.0.into_iter().flat_map(Epoch::to_le_bytes).collect()
-    }
-
-    pub fn from_trailer(bytes: &[u8]) -> Self {
-        Self(bytes.try_into().ok().map(Epoch::from_le_bytes))
     }
 }
 

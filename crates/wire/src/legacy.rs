@@ -176,6 +176,7 @@ impl OldState {
             release,
             is_early: is_filling,
             frontier: Default::default(),
+            home: Default::default(),
         };
         let record =
             JobRecord { number, voters: Arc::new(voters), ..JobRecord::origin(RunId(run.into()), decisions) };

@@ -20,6 +20,7 @@ pub mod frame;
 mod frame_runs;
 pub mod framed_block;
 pub mod frontier;
+pub mod home;
 mod job_state;
 pub mod key;
 pub mod legacy;

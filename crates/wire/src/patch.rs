@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frontier::Frontier,
+    home::Home,
     job_state::{EffectiveLaunch, JoiningId, Release, Roster},
     record::{Decisions, JobName, JobRecord},
 };
@@ -29,6 +30,9 @@ pub struct Patch {
     seal: Option<Seal>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     job: Option<Box<(RunId, Option<JobName>, JobSpec)>>,
+    /// It counts as a part of `job`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    home: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     roster: Option<Box<RosterChange>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -88,7 +92,8 @@ impl Patch {
                     ReleaseChange::Set(release.serial, release.portion(), members, new.is_early)
                 })
             });
-        let is_same_job = old.is_some_and(|old| (&old.name, &old.spec) == (&new.name, &new.spec));
+        let is_same_job =
+            old.is_some_and(|old| (&old.name, &old.spec, &old.home) == (&new.name, &new.spec, &new.home));
         Self {
             base: base.map(|base| base.number),
             number: record.number,
@@ -97,6 +102,7 @@ impl Patch {
             job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
             roster,
             release,
+            home: new.home.0.as_ref().filter(|_| !is_same_job).cloned(),
             frontier: new.frontier.0,
             voters: entries(base.map(|base| &*base.voters), &record.voters),
             earlier_voters: record
@@ -123,6 +129,7 @@ impl Patch {
             Some(job) => Some((**job).clone()).filter(|(.., spec)| spec.is_valid())?,
             None => (base?.run, old?.name.clone(), old?.spec.clone()),
         };
+        let home = if self.job.is_some() { Home(self.home.clone()) } else { old?.home.clone() };
         let roster = match self.roster.as_deref().cloned() {
             Some(RosterChange { version, members, removed, evicted, launch, joinings }) => {
                 let members = with_names(old.map(|old| &old.roster.members), &members)?;
@@ -153,8 +160,10 @@ impl Patch {
         };
         let earlier_voters =
             self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
-        let (payload, Self { number, is_committed, seal, .. }) =
-            (Decisions { name, spec, roster, release, is_early, frontier: Frontier(self.frontier) }, self);
+        let (payload, Self { number, is_committed, seal, .. }) = (
+            Decisions { name, spec, roster, release, is_early, frontier: Frontier(self.frontier), home },
+            self,
+        );
         Some(JobRecord {
             run,
             number: *number,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     frame::Incarnation,
     frontier::Frontier,
+    home::Home,
     job_state::{Release, Roster},
 };
 
@@ -64,6 +65,8 @@ pub struct Decisions {
     pub is_early: bool,
     #[serde(default, skip_serializing_if = "Frontier::is_implied")]
     pub frontier: Frontier,
+    #[serde(default, skip_serializing_if = "Home::is_absent")]
+    pub home: Home,
 }
 
 impl Decisions {
@@ -76,7 +79,27 @@ impl Decisions {
             release: None,
             is_early: false,
             frontier: Frontier::default(),
+            home: Home::default(),
         }
+    }
+
+    /// The fields that a binary format leaves out: the frontier alone, or else whether there is one, its epoch, and the home.
+    pub fn trailer(&self) -> Vec<u8> {
+        let epoch = self.frontier.0.map(Epoch::to_le_bytes);
+        match &self.home.0 {
+            None => epoch.into_iter().flatten().collect(),
+            Some(home) => {
+                [&[epoch.is_some().into()][..], &epoch.unwrap_or_default(), home.as_bytes()].concat()
+            }
+        }
+    }
+
+    pub fn take_trailer(&mut self, bytes: &[u8]) {
+        let (epoch, home) = match bytes.get(1..).and_then(<[u8]>::split_first_chunk) {
+            Some((epoch, home)) => ((bytes[0] == 1).then_some(*epoch), String::from_utf8(home.into()).ok()),
+            None => (bytes.try_into().ok(), None),
+        };
+        (self.frontier, self.home) = (Frontier(epoch.map(Epoch::from_le_bytes)), Home(home));
     }
 
     /// Whether nothing has been released or changed since the job was founded.

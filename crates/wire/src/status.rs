@@ -62,6 +62,9 @@ pub struct Status {
     pub spec: Option<JobSpec>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
+    /// With readers: the `--manifest` that the record has. The master may have been given another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
 }
 
 impl Status {

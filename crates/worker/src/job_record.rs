@@ -7,7 +7,6 @@ use reshuffle_store::{Disk, Header, OpenError, Store};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{BallotNumber, Course, Term},
-    frontier::Frontier,
     legacy::{self, OldWorkerRecord},
     patch::Patch,
     record::{JobHolder, JobRecord, unfinished_founding},
@@ -61,13 +60,13 @@ impl WorkerRecord {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let trailer = self.holder.record().map(|it| it.payload.frontier.trailer()).unwrap_or_default();
+        let trailer = self.holder.record().map(|it| it.payload.trailer()).unwrap_or_default();
         [postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail"), trailer].concat()
     }
 
     fn with_trailer(mut self, trailer: &[u8]) -> Self {
         if let Some(mut record) = self.holder.record().filter(|_| !trailer.is_empty()).cloned() {
-            record.payload.frontier = Frontier::from_trailer(trailer);
+            record.payload.take_trailer(trailer);
             self.holder = JobHolder::new(self.holder.promised(), record);
         }
         self

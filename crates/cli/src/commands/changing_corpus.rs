@@ -17,8 +17,10 @@ use reshuffle_corpus::{Joined, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
 use reshuffle_program::{eraser, job_corpus::JobManifests};
 use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
-use reshuffle_sender::OnGoal;
+use reshuffle_sender::{OnGoal, OnWelcome};
 use reshuffle_wire::erasure::Eraser;
+
+use super::missed_changes::MissedChanges;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,8 @@ struct State {
     samples: u64,
     /// Why they are not, if an attempt has failed.
     problem: Option<String>,
+    /// Why no sample at all may be read.
+    objection: Option<String>,
     /// Sorted. To read one would look like damage, and stage it again.
     erased: Vec<SampleId>,
 }
@@ -57,10 +61,11 @@ impl ChangingCorpus {
         first: Arc<dyn Corpus>,
         manifests: JobManifests,
         staging_root: Option<PathBuf>,
-    ) -> (Arc<dyn Corpus>, OnGoal, Eraser) {
+    ) -> (Arc<Self>, OnGoal, Eraser) {
         let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
         let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
-        let state = State { corpus: Arc::new(corpus), samples, problem: None, erased: Vec::new() };
+        let state =
+            State { corpus: Arc::new(corpus), samples, problem: None, objection: None, erased: Vec::new() };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let of_the_eraser = JobManifests::new(manifests.first().clone(), None, manifests.pinned().cloned());
@@ -86,11 +91,23 @@ impl ChangingCorpus {
         (shared, Box::new(on_goal), eraser)
     }
 
+    /// Returns what to call so that no sample is read while the job lacks such changes.
+    pub fn guard_against(self: Arc<Self>, missed: MissedChanges) -> OnWelcome {
+        Box::new(move |job, spec| {
+            let objection = missed.objection_to(job, spec);
+            self.has_changed.fetch_or(objection.is_some(), Ordering::AcqRel);
+            self.update(|state| state.objection = objection);
+        })
+    }
+
     /// Fails unless the sample can be read now.
     fn check(&self, sample: SampleId) -> Result<(), ReadError> {
         let Some(state) = self.has_changed.load(Ordering::Acquire).then(|| self.state()) else {
             return Ok(());
         };
+        if let Some(line) = &state.objection {
+            return Err(ReadError::new(Recovery::Operator, line.as_str()));
+        }
         let (recovery, line) = match &state.problem {
             _ if state.erased.binary_search(&sample).is_ok() => {
                 (Recovery::Retry, "a trainer reads a sample that was dropped; ask for the next epoch")

@@ -29,7 +29,9 @@ use reshuffle_wire::{
 
 use super::{
     added_source::{AddedFlags, refuse_classes_at_another_depth},
-    corpus_keeping::{need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_twin},
+    corpus_keeping::{
+        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_stray_master, rule_out_a_twin,
+    },
 };
 use crate::{
     keys,
@@ -255,6 +257,10 @@ impl Args {
 
     /// Fails if only the job's own disks would have these settings, unless the operator accepts that.
     fn accept_the_keeping(&self, job: &Job, spec: &JobSpec) -> Result<(), String> {
+        match rule_out_a_stray_master(&job.status, spec).map_err(|error| format!("{error:#}")) {
+            Err(line) if self.on_disks_only => logging::warning(&line),
+            outcome => outcome?,
+        }
         let Some(need) = need_for_a_place(&job.status, spec) else { return Ok(()) };
         let risk = "only the job's own disks keep its changes, so machines that are all new would train without this one";
         if !self.on_disks_only {

@@ -5,6 +5,7 @@ use reshuffle_plan::{JobSpec, grid::Addition};
 use reshuffle_program::{
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
+    reached::Reached,
 };
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::status::Status;
@@ -42,6 +43,20 @@ pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str>
     } else {
         None
     }
+}
+
+/// Fails if the master has another `--manifest` than the record, and nothing there shows that the job's has moved.
+pub fn rule_out_a_stray_master(status: &Status, spec: &JobSpec) -> Result<()> {
+    let home = status.home.as_ref().filter(|&it| *it != status.corpus.pinned);
+    let Some((home, place)) = home.zip(own_place(status)) else { return Ok(()) };
+    let note = Reached::of(&place, status.job.as_ref(), spec);
+    ensure!(
+        note.exists()?,
+        "the master has --manifest {place}, while new machines would look for the job's changes beside {home}; restart \
+         it with that, and repeat this. If the manifest has moved, bring the files beside it along, or write 0 into {}",
+        note.file()
+    );
+    Ok(())
 }
 
 /// Fails if another job has made an addition under this one's name, since the files could not take a second.

@@ -12,6 +12,7 @@ pub mod index;
 pub mod init;
 pub mod master;
 pub mod members;
+mod missed_changes;
 pub mod node;
 pub mod plan;
 pub mod relay;

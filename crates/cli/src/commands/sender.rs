@@ -3,11 +3,14 @@ use std::num::NonZeroU16;
 use anyhow::{Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
 use reshuffle_program::{flags, host, job_corpus::JobManifests};
+use reshuffle_samples::Corpus;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::{access::Role, status::StoreTraffic};
 
-use super::{changing_corpus::ChangingCorpus, node, sender_corpus::ManifestSearch};
+use super::{
+    changing_corpus::ChangingCorpus, missed_changes::MissedChanges, node, sender_corpus::ManifestSearch,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,12 +96,15 @@ pub fn run(args: Args) -> Result<()> {
         memory: host::memory(),
         identity,
     };
-    let encoder = Encoder::new(reader, config.identity.incarnation).sending_through(network.outlet());
+    let encoder = Encoder::new(reader.clone(), config.identity.incarnation).sending_through(network.outlet());
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
         .erasing(eraser)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);
+    if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {
+        sender.call_on_welcome(reader.guard_against(MissedChanges::beside(manifest)));
+    }
     node::serve(network, &mut sender).map_err(|error| match sender.wanted_manifest() {
         Some(digest) => start_again_with(digest, &search, &error),
         None => error,

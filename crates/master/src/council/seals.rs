@@ -40,7 +40,7 @@ impl Sealer {
             postcard::to_stdvec(&("record", run, number, voters, earlier_voters, is_committed, payload));
         let hash = blake3::keyed_hash(
             key,
-            &[bytes.expect("writing to a Vec cannot fail"), payload.frontier.trailer()].concat(),
+            &[bytes.expect("writing to a Vec cannot fail"), payload.trailer()].concat(),
         );
         let (words, _) = hash.as_bytes().as_chunks();
         Some(Seal([words[0], words[1]].map(u64::from_le_bytes)))

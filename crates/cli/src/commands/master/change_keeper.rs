@@ -11,6 +11,7 @@ use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
+    reached::Reached,
 };
 use reshuffle_wire::status::CorpusPaths;
 
@@ -19,19 +20,26 @@ use super::epoch_keeper::EpochKeeper;
 pub struct ChangeKeeper {
     epochs: EpochKeeper,
     errands: Sender<Errand>,
-    outcomes: Receiver<(Errand, Result<Option<JobSpec>, String>)>,
+    outcomes: Receiver<Outcome>,
     is_busy: bool,
 }
 
+struct Outcome {
+    errand: Errand,
+    kept: Result<Option<JobSpec>, String>,
+    /// The job has noted epochs beside this master's manifest, so that is no mistake.
+    is_at_home: bool,
+}
+
 impl ChangeKeeper {
-    /// Absent unless the job is pinned.
-    pub fn start(paths: CorpusPaths) -> Option<Self> {
+    pub fn start(paths: CorpusPaths) -> Self {
         let ((errands, to_do), (done, outcomes)) = (mpsc::channel::<Errand>(), mpsc::channel());
-        let (mut kept, span) =
-            (KeptChanges::beside(&ManifestPlace::pinned_in(&paths)?), tracing::Span::current());
-        let epochs = EpochKeeper::start(paths.clone());
+        let (epochs, span) = (EpochKeeper::start(paths.clone()), tracing::Span::current());
         thread::spawn(move || {
-            let (_span, mut logged) = (span.enter(), None);
+            // A master with no `--manifest` has no errands.
+            let Some(place) = ManifestPlace::pinned_in(&paths) else { return };
+            let (_span, mut kept) = (span.enter(), KeptChanges::beside(&place));
+            let (mut logged, mut is_at_home) = (None, false);
             for errand in to_do {
                 let name = errand.name.as_ref();
                 let outcome = match errand.writes && kept_changes::copy_mark_of(&paths).is_none() {
@@ -45,10 +53,14 @@ impl ChangeKeeper {
                     tracing::warn!("cannot keep the corpus's changes beside --manifest: {line}");
                 }
                 logged = outcome.as_ref().err().cloned();
-                _ = done.send((errand, outcome));
+                is_at_home = is_at_home
+                    || errand.may_be_astray
+                        && outcome.is_ok()
+                        && Reached::of(&place, name, &errand.spec).exists().unwrap_or(false);
+                _ = done.send(Outcome { errand, kept: outcome, is_at_home });
             }
         });
-        Some(Self { epochs, errands, outcomes, is_busy: false })
+        Self { epochs, errands, outcomes, is_busy: false }
     }
 
     /// Tells the master how the last errand has ended, and begins the next if one is due. It never blocks.
@@ -58,10 +70,13 @@ impl ChangeKeeper {
             self.epochs.follow(job);
         }
         let was_busy = self.is_busy;
-        if let Ok((errand, outcome)) = self.outcomes.try_recv() {
+        if let Ok(Outcome { errand, kept, is_at_home }) = self.outcomes.try_recv() {
+            if is_at_home {
+                master.move_the_home();
+            }
             self.is_busy = false;
             self.epochs.was_unnamed |= errand.name.is_none();
-            master.finish_errand(now, errand, outcome, out);
+            master.finish_errand(now, errand, kept, out);
         }
         if !self.is_busy {
             self.is_busy = master.next_errand(now).is_some_and(|errand| self.errands.send(errand).is_ok());

@@ -47,7 +47,7 @@ impl EpochKeeper {
             && job.serial() > 0
             && job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
-            && let Some(place) = ManifestPlace::pinned_in(&self.paths)
+            && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
         {
             let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
             _ = self.notes.send(Note { own: Reached::of(&place, name, &job.spec), former, epoch });

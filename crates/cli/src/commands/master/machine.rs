@@ -23,7 +23,7 @@ pub struct Running<'a> {
     master: Master,
     indexer: &'a mut Indexer,
     advice: &'a mut Advice,
-    keeper: Option<ChangeKeeper>,
+    keeper: ChangeKeeper,
     lease: Option<&'a LeaderLease>,
     /// From then on a corpus that cannot be indexed is an error, unless a record has been found.
     needs_corpus_at: Option<Instant>,
@@ -35,7 +35,7 @@ impl<'a> Running<'a> {
         master: Master,
         indexer: &'a mut Indexer,
         advice: &'a mut Advice,
-        keeper: Option<ChangeKeeper>,
+        keeper: ChangeKeeper,
         lease: Option<&'a LeaderLease>,
         needs_corpus_at: Option<Instant>,
     ) -> Self {
@@ -95,7 +95,7 @@ impl Machine for Running<'_> {
             poll_at = now + LOOK_AT_THREADS_EVERY;
         }
         poll_at = poll_at.min(self.master.poll(now, out));
-        if self.keeper.as_mut().is_some_and(|keeper| keeper.follow(now, &mut self.master, out)) {
+        if self.keeper.follow(now, &mut self.master, out) {
             poll_at = poll_at.min(now + LOOK_AT_THREADS_EVERY);
         }
         if let Some(lease) = self.lease {

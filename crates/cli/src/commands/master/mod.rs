@@ -251,6 +251,10 @@ impl MasterNode {
             Ok(master) => master,
             Err(exit) => return exit,
         };
+        // A line of `run` or `up` is the one that new machines are given.
+        if self.is_supervised {
+            master.move_the_home();
+        }
         if let Some(record) = recalled {
             master.recall(network.now(), record);
         }
