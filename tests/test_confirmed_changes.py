@@ -406,7 +406,7 @@ def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_pat
         assert drop(tmp_path, job.run, GONE).returncode == 0
     share = tmp_path / "share"
     with founded_by_hand(tmp_path, share / "job", pinned[-1]) as nodes:
-        with pytest.raises(TimeoutError), reshuffle.connect(nodes.socket("w0")) as worker:
+        with pytest.raises(TimeoutError), reshuffle.connect(tmp_path / "w0/worker.sock") as worker:
             worker.epoch(0, timeout=2)
         wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
         nodes.stop("m0")
