@@ -104,7 +104,7 @@ Other changes have since given that last seed another course, so its test shows 
 | b306659e | 193000000 | none, with the ballot judge's wider excuse, which has since been taken out |
 | 661afc66 | 195000000 | 413195002658, 513445001076, 13445008141 |
 
-No judge was changed for these. Each has an ignored test in `crates/sim/tests/seeds.rs`. None was tried on real processes.
+No judge was changed for these. Each has a test in `crates/sim/tests/seeds.rs`. None was tried on real processes.
 
 **413195002658: a slice lacks a drop.** A partition leaves m1 with w0 and w2, and m0 with w1. The operator removes w0 and w2 at m0 with `--force`, though they run. m0 then commits a drop that had been waiting there.
 w0's trainer asks for epoch 0 again. m1 calls the roll, has two of its three voters, and confirms its own record, which lacks the drop. Nothing of the forced side has reached those three.
@@ -114,12 +114,4 @@ This is [the split that `--force` can make](what-no-quorum-can-survive.md). The 
 m0 goes on from w1's old record, and the trainer asks for its epoch 0. Then w0, which had been removed, brings a later record, and m1 commits serial 2 again. w1 answers the waiting request with the slice of serial 1, which it holds over.
 The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. Why the judge's allowance for a fork does not apply here was not traced.
 
-**13445008141: a term is claimed without a quorum.** A partition holds up m1's founding proposal, and the operator forces the job down to w2 there. When it ends, m0 has no record. Within 3 ms:
-
-1. m1 reports the forced record, and m0 sends a `Fetch`.
-2. The old founding proposal arrives on another link. m0 adopts it as its first record, so `start_from_latest` forgets every other ledger, and the fetch with it.
-3. The forced record arrives, and `take_record` has no fetch that it could answer.
-4. m0 hears three of the founding's four voters, and asks for term 2, in the generation that m1 had reported. That ballot would outrank the forced side's.
-
-The messages are from the replay; what m0 makes of them is from reading the code. This one is the product's, and can be avoided: `start_from_latest` could keep a ledger that has shown a record of the adopted run.
-That was tried, by `|| remote.has_record_of(run)` in its `retain`: this seed then passes, and so do the 112 other tests of `seeds.rs` that are not ignored. It is not applied, since it changes elections and has had no sweep.
+**13445008141: a term is claimed without a quorum.** [That was the product's, and is fixed](bug-a-late-founding-hid-a-forced-record.md).

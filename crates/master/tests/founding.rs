@@ -4,7 +4,9 @@ mod common;
 
 use common::{Job, change, config, named};
 use reshuffle_wire::{
-    control::{RunId, ToMaster},
+    ballot::ToHolder,
+    control::{BallotNumber, RunId, ToMaster},
+    patch::Patch,
     record::{Decisions, JobHolder, JobRecord},
 };
 
@@ -486,4 +488,32 @@ fn a_worker_gives_up_a_founding_that_was_cut_short_for_a_run_that_has_got_furthe
         assert!(job.releases(1), "{}", job.advice(0));
         assert_eq!((job.status(0).run, job.workers[1].holder.record().map(|it| it.run)), (run, run));
     }
+}
+
+#[test]
+fn a_founding_that_comes_late_does_not_hide_a_forced_record_that_is_being_fetched() {
+    let (mut job, cut_off) = (Job::running(4, 2), [0, 1, 3]);
+    let record = job.workers[0].holder.record().cloned().unwrap();
+    let payload = Decisions { release: None, ..record.payload };
+    let founding = JobRecord { is_committed: false, payload, ..record };
+    job.stop_master(1);
+    job.route(&cut_off, None);
+    job.run_for(11);
+    assert!(job.confirms(0, change(&[], &["w0", "w1", "w3"], true)));
+
+    job.route(&[2], None);
+    job.wipe_master(1);
+    cut_off.iter().for_each(|&worker| job.workers[worker].holder = JobHolder::default());
+    job.route(&cut_off, Some(1));
+    job.paused_master = Some(0);
+    job.run_for(1);
+    job.paused_master = None;
+    // The first master reports its ledger, and the second asks for that record.
+    (0..2).for_each(|_| job.tick());
+    job.request(1, ToMaster::Ballot(ToHolder::Ask(founding.run, founding.number)));
+    job.request(1, ToMaster::Ballot(ToHolder::Propose(Patch::between(None, &founding).into())));
+    job.run_for(2);
+    let promises = cut_off.map(|worker| job.workers[worker].holder.promised());
+    assert_eq!(promises, [BallotNumber::default(); 3]);
+    assert_eq!(job.members(1), ["w2"]);
 }

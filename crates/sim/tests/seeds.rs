@@ -688,7 +688,6 @@ fn a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slic
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_master_that_learns_of_a_forced_removal_claims_no_term_without_a_quorum() {
     assert_eq!(run(13_445_008_141).err(), None);
 }

@@ -453,8 +453,10 @@ impl Council {
             self.remotes
                 .values_mut()
                 .for_each(|it| (it.is_examined, it.is_present, it.is_in_reach) = Default::default());
-            // Their next reports show whether they are of this run.
-            self.remotes.retain(|_, remote| !remote.is_ledger());
+            // A ledger that has shown this run may be ahead, and must be examined before any ballot. The next reports of
+            // the other ledgers show whether they are of this run.
+            let run = self.run();
+            self.remotes.retain(|_, remote| !remote.is_ledger() || remote.has_record_of(run));
             self.peers.forget_who_is_foreign();
         }
         self.round = None;

@@ -259,7 +259,7 @@ impl Job {
         false
     }
 
-    fn tick(&mut self) {
+    pub fn tick(&mut self) {
         self.now += TICK;
         (0..self.workers.len()).for_each(|worker| self.run_worker(worker));
         for ((master, link), body) in
