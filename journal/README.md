@@ -409,6 +409,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked shards that were rewritten at the same size](bug-an-addition-overlooked-rewritten-shards.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
 - [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
+- [A stale compressed MDS shard passed](bug-a-stale-compressed-mds-shard-passed.md)
+- [A web server's failure hid a file beside the shards](bug-a-failure-hid-a-file-beside-the-shards.md)
+- [A cached manifest vouched for MDS shards against a later index](bug-a-cached-manifest-outlived-an-mds-index.md)
+- [An addition overlooked a rewritten Parquet file](bug-an-addition-overlooked-a-rewritten-table.md)
+- [A range skipped the state of a saved dataset](bug-a-range-skipped-the-state-of-a-saved-dataset.md)
+- [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)

@@ -6,6 +6,6 @@
 
 **Fix.** The name without its compression counts as listed, and shards that the job no longer needs are not checked.
 
-**Still open.** Some web servers answer a missing path with a 5xx, so a file counts as absent after four such answers while a shard is served. A brief failure of just that file looks the same. Pauses between the tries would narrow that, and slow each launch on such servers. They have not been tried.
+That [let stale shards in](bug-a-stale-compressed-mds-shard-passed.md).
 
-**Tests.** The last three in `tests/test_described_shards.py`, of which the third is expected to fail.
+**Tests.** `test_an_mds_shard_that_was_compressed_afterwards_counts_as_listed` and the one after it, in `tests/test_described_shards.py`.

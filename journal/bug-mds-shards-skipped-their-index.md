@@ -6,7 +6,7 @@
 
 **Cause.** Only a listing found `index.json`.
 
-**Fix.** `vetting/mds_indexes.rs` asks for it beside and above the shards. What it finds is a doubt, so no slices change and a job that has begun goes on. The index is no part of the fingerprint: if it alone changes, a cached manifest still passes.
+**Fix.** `vetting/mds_indexes.rs` asks for it beside and above the shards. What it finds is a doubt, so no slices change and a job that has begun goes on. At first [a cached manifest still passed](bug-a-cached-manifest-outlived-an-mds-index.md) if the index alone changed.
 
 **Test.** `test_mds_shards_are_held_to_an_index_that_no_listing_shows`, in `tests/test_described_shards.py`.
 

@@ -16,7 +16,7 @@ from recipes import command, refusal
 from test_additions import drop, ids, rows, samples
 from test_bad_files import write_numbers_as_mds
 from test_corpus_changes import change
-from test_corpus_lists import write
+from test_corpus_lists import plan_of, write
 from test_kept_changes import launch
 from web_store import serving
 
@@ -172,3 +172,99 @@ def test_a_brief_failure_of_a_web_server_does_not_hide_an_index(folder):
     with serving(folder) as server:
         server.interfere = lambda it: it.path == "/a/index.json" and failures and failures.pop()
         assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
+
+
+def test_an_index_that_a_web_server_keeps_failing_for_can_be_excluded(folder):
+    write_numbers_as_mds(folder / "a", range(8))
+    with serving(folder) as server:
+        server.interfere = lambda it: it.path in ("/a/index.json", "/README.md") and (500, b"")
+        flags = ["--exclude", "index.json", "--exclude", "README.md"]
+        assert command("index", f"{server.url}/a/shard.00000.mds", *flags).stdout.startswith("8 ")
+
+
+def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):
+    write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
+    path, failures = folder / "a/shard.00000.mds", [(503, b"")] * 4
+
+    def fail(request):
+        if request.path == "/a/index.json":
+            return failures and failures.pop()
+        return not request.path.endswith(".mds") and (503, b"")
+
+    path.write_bytes(path.read_bytes()[:-1] + b"\1")
+    with serving(folder) as server:
+        server.interfere = fail
+        assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
+
+
+@pytest.mark.parametrize(
+    ("stale", "written", "has_twin", "fault"),
+    [
+        (range(5), {}, False, "has 5 rows"),
+        (range(1, 9), {"hashes": ["sha1"]}, False, "sha1"),
+        (range(1, 9), {}, True, "other contents"),
+        (range(1, 9), {"compression": "zstd"}, True, "other contents"),
+    ],
+)
+def test_a_stale_compressed_mds_shard_is_refused(tmp_path, folder, stale, written, has_twin, fault):
+    def pack(numbers, name):
+        write_numbers_as_mds(tmp_path / name, numbers, hashes=written.get("hashes"))
+        write(folder, {"a/shard.00000.mds.gz": gzip.compress((tmp_path / name / shard).read_bytes())})
+
+    shard = "shard.00000.mds"
+    write_numbers_as_mds(folder / "a", range(8), **written)
+    index = (folder / "a/index.json").rename(folder / "index.json")
+    listed = json.loads(index.read_text().replace('"shard.0', '"a/shard.0'))
+    if "compression" in written:
+        # A shard's header names its compression, so the size would give this one away.
+        del listed["shards"][0]["raw_data"]["bytes"]
+    index.write_text(json.dumps(listed))
+    if not has_twin:
+        (folder / "a" / shard).unlink()
+    if "compression" not in written:
+        pack(range(8), "sound")
+        assert command("index", folder / "a").stdout.startswith("8 ")
+    pack(stale, "stale")
+    for _ in range(2):
+        said = refusal("index", folder / "a")
+        assert all(it in said for it in (f"{shard}.gz", fault, "index.json")), said
+
+
+@pytest.mark.parametrize("new", ["day=2/b.parquet", "b.parquet"])
+def test_an_addition_tells_a_rewritten_table_from_one_that_is_read_in_another_way(up, folder, new):
+    def table(first, kind):
+        column = pa.array([*range(first, first + 7), None], kind)
+        numbers = pa.table({"id": column, "text": [f"{first:03} " * 99] * 8})
+        pq.write_table(numbers, file := io.BytesIO(), compression="none")
+        return file.getvalue()
+
+    # Integers beside them make integers of the floats, in a place that is not the source's own.
+    kind = pa.float64() if "=" in new else pa.int64()
+    write(folder, {"old/a.parquet": table(0, pa.float64())})
+    job = up(1, "--readers", 2, "--source", f"web={folder}/old")
+    job.epoch(0)
+    write(folder, {"old/a.parquet": table(100, pa.float64()), new: table(8, kind)})
+    assert "a.parquet changed" in refusal("corpus", job.run, "add", f"more={folder}")
+    write(folder, {"old/a.parquet": table(0, pa.float64())})
+    assert len(samples(job, change(job, "add", f"more={folder}"))) == 16
+
+
+def test_arrow_shards_of_a_range_are_held_to_the_state_beside_them(folder):
+    def save(shards):
+        names = [f"data-{it:05}-of-{shards:05}.arrow" for it in range(shards)]
+        for name in [*names, "own.arrow"]:
+            with pa.ipc.new_stream(folder / name, (table := pa.table({"id": [name]})).schema) as writer:
+                writer.write_table(table)
+        (folder / "state.json").write_text(json.dumps({"_data_files": [{"filename": it} for it in names]}))
+
+    save(2)
+    with serving(folder) as server:
+        earlier = server.url + "/data-{00000..00001}-of-00002.arrow"
+        assert command("index", earlier).stdout.startswith("2 ")
+        save(3)
+        said = refusal(*plan_of(earlier))
+        assert all(it in said for it in ("data-00000-of-00002.arrow", "state.json")), said
+        for flags in (["--exclude", "state.json"], ["--train-on", "*.arrow"]):
+            assert command("index", earlier, *flags).stdout.startswith("2 ")
+        assert command("index", server.url + "/data-{00000..00002}-of-00003.arrow").stdout.startswith("3 ")
+    assert command("index", folder / "own.arrow").stdout.startswith("1 ")

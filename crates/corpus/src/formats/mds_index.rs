@@ -33,7 +33,7 @@ impl ListedShard {
 pub struct ListedFile {
     /// Relative to the index's folder.
     pub basename: String,
-    bytes: Option<u64>,
+    pub bytes: Option<u64>,
     /// In hexadecimal, by algorithm.
     #[serde(default)]
     hashes: BTreeMap<String, String>,
@@ -41,6 +41,10 @@ pub struct ListedFile {
 }
 
 impl ListedFile {
+    pub fn has_a_hash(&self) -> bool {
+        self.hashes.keys().any(|name| Hash::new(name).is_some())
+    }
+
     pub fn check(&self, bytes: u64, rows: u32, rest: Hashing<impl Read>) -> Result<(), FormatError> {
         let remedy = "replace it with a whole copy from the same write, or leave it out with --exclude";
         self.problem(bytes, rows.into(), rest)?.map_or(Ok(()), |it| Err(FormatError::refused(it, remedy)))
@@ -57,6 +61,20 @@ impl ListedFile {
             all @ Hashing { hash: Some(_), .. } => self.problem(shard.size(), rows, all),
             _ => self.problem(shard.size(), rows, Hashing::new(io::empty(), None)),
         }
+    }
+
+    /// Likewise for one that was compressed after it was listed. Only its rows count unless it is `to_be_unpacked`.
+    pub fn contradiction_inside(
+        &self,
+        shard: Input,
+        rows: u64,
+        to_be_unpacked: bool,
+    ) -> Result<Option<String>, FormatError> {
+        if !to_be_unpacked {
+            return self.problem(self.bytes.unwrap_or_default(), rows, Hashing::new(io::empty(), None));
+        }
+        let mut contents = Hashing::new(shard.decompressed()?, Some(self));
+        self.problem(io::copy(&mut contents, &mut io::sink())?, rows, contents)
     }
 
     fn problem(

@@ -133,10 +133,9 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         _ => None,
     };
     // Also for a job that has begun, since a new one would take its manifest for checked.
-    if checked.is_none() {
-        findings.doubt = vetting.find_wrong_checksum()?.or(findings.doubt);
-        options.raise(findings.doubt.as_ref())?;
-    }
+    let wrong_checksum = if checked.is_none() { vetting.find_wrong_checksum()? } else { None };
+    findings.doubt = wrong_checksum.or_else(|| vetting.find_checksum_among_samples()).or(findings.doubt);
+    options.raise(findings.doubt.as_ref())?;
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let encoding = Encoding::default();

@@ -15,7 +15,7 @@ use super::{
     options::IndexOptions,
     records::{self, Listed},
     tar_indexes,
-    vetting::{OuterLists, unlisted_checksums},
+    vetting::{Clue, OuterLists, unlisted_checksums, unlisted_indexes},
 };
 use crate::{
     CorpusError, Format, IndexStage, Location, Manifest, Selection,
@@ -32,7 +32,7 @@ use crate::{
 
 /// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
 /// before it begins on a cached manifest. No file need be hashed again for that.
-const CHECKS: u32 = 0x7665_7403;
+const CHECKS: u32 = 0x7665_7404;
 const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
 
 fn with_checks(fingerprint: u128) -> u128 {
@@ -229,7 +229,11 @@ pub fn is_unchanged(
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
     let (is_in_question, first_shard) = (AtomicBool::new(false), Mutex::new(None::<Vec<u8>>));
+    let clues = Mutex::new(BTreeSet::new());
     sieve.list(source, meter, &|file| {
+        if let Some(clue) = Clue::of(&file.path, indexed.selection.format) {
+            clues.lock().unwrap().insert(clue);
+        }
         if FileKind::by_name(&file.path) == FileKind::Tar {
             let mut first = first_shard.lock().unwrap();
             *first = first.take().into_iter().chain([file.path.clone()]).min();
@@ -244,6 +248,7 @@ pub fn is_unchanged(
     let outer_lists = OuterLists::find(source, &indexed.selection, typed_paths)?;
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
     let sum = sum.wrapping_add(unlisted_checksums(source, first_shard.into_inner().unwrap().as_deref())?);
+    let sum = sum.wrapping_add(unlisted_indexes(source, &clues.into_inner().unwrap(), &sieve.exclude)?);
     Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
 }
 
@@ -309,6 +314,8 @@ impl Listing {
         let first_shard =
             files.iter().map(|it| &it.path[..]).find(|it| FileKind::by_name(it) == FileKind::Tar);
         let fingerprint = fingerprint.wrapping_add(unlisted_checksums(source, first_shard)?);
+        let clues = files.par_iter().filter_map(|it| Clue::of(&it.path, selection.format)).collect();
+        let fingerprint = fingerprint.wrapping_add(unlisted_indexes(source, &clues, &sieve.exclude)?);
         let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
         let describes_others =
             |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();

@@ -25,15 +25,15 @@ pub struct Records<'a> {
 
 /// `state.json` and `dataset_dict.json`, as `save_to_disk` writes them. Other programs use those names too.
 #[derive(Deserialize)]
-struct Saved {
+pub struct Saved {
     #[serde(rename = "_data_files")]
-    data_files: Option<Vec<SavedFile>>,
+    pub data_files: Option<Vec<SavedFile>>,
     splits: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
-struct SavedFile {
-    filename: String,
+pub struct SavedFile {
+    pub filename: String,
 }
 
 // In all of these, `files` is sorted by path.

@@ -22,7 +22,7 @@ use crate::{
     hashing::{ByPath, IndexedFile},
     manifest::{Files, Origin},
     progress::ProgressMeter,
-    source::Source,
+    source::{File, Renamed, Source},
 };
 
 /// One of the sources that a job has.
@@ -69,6 +69,7 @@ pub struct Pair<'a> {
     offer: Offer<'a>,
     own: &'a JobSource<'a>,
     indexed: &'a Files,
+    partitioning: Partitioning,
     files: ByPath,
     /// How many samples of each.
     dropped: FxHashMap<Vec<u8>, u64>,
@@ -81,7 +82,8 @@ impl<'a> Pair<'a> {
         let mut files = IndexedFile::all_in(own.manifest, indexed)?;
         // One that had no samples may only just have been opened.
         files.retain(|_, it| !it.samples.is_empty());
-        Ok(Some(Self { offer, own, indexed, files, dropped: own.manifest.count_by_file(&own.dropped)? }))
+        let dropped = own.manifest.count_by_file(&own.dropped)?;
+        Ok(Some(Self { offer, own, indexed, partitioning: indexed.partitioning(), files, dropped }))
     }
 
     /// An addition may be a single label, so a copy of it counts only with the `earlier` sources that hold its place.
@@ -194,20 +196,42 @@ impl<'a> Pair<'a> {
 
     /// Other samples show nothing if the two were divided in different ways.
     fn differ(&self, own: &IndexedFile, offered: &IndexedFile) -> Result<bool, CorpusError> {
+        let (ours, theirs) = (self.indexed, self.offer.indexed);
         let reading = |files: &Files, it: &IndexedFile| {
-            let compressor = it.copy.map(|_| files.compressor.clone());
-            (files.selection.within_a_file(), files.encoding, compressor, it.note.conversion)
+            (files.selection.within_a_file(), files.encoding, it.note.conversion)
         };
-        Ok(match FileKind::of(&own.file.path, self.indexed.selection.format) {
+        let is_read_alike =
+            reading(ours, own) == reading(theirs, offered) && own.copy.is_some() == offered.copy.is_some();
+        Ok(match FileKind::of(&own.file.path, ours.selection.format) {
             _ if own.samples == offered.samples => false,
             _ if own.file.stamp.bytes != offered.file.stamp.bytes => true,
-            _ if reading(self.indexed, own) != reading(self.offer.indexed, offered) => false,
-            _ if own.note.context == offered.note.context => true,
-            // Their indexes only describe them.
-            FileKind::Mds | FileKind::Tokens => true,
-            kind if kind.is_shard() => self.divide_as(own, offered)?.samples != own.samples,
-            _ => false,
+            _ if own.copy.is_some() && ours.compressor != theirs.compressor => false,
+            _ if is_read_alike
+                && (own.note.context, &own.file.path) == (offered.note.context, &offered.file.path) =>
+            {
+                true
+            }
+            kind if kind.is_staged() => !self.has_the_samples_of(own, offered)?,
+            _ if !is_read_alike => false,
+            kind if kind.is_shard() && own.note.context != offered.note.context => {
+                self.divide_as(own, offered)?.samples != own.samples
+            }
+            _ => true,
         })
+    }
+
+    /// Reads the offered file with the path, columns and types with which the job took its own in.
+    fn has_the_samples_of(&self, own: &IndexedFile, offered: &IndexedFile) -> Result<bool, CorpusError> {
+        if own.file.stamp == offered.file.stamp && !own.file.stamp.version.is_empty() {
+            return Ok(true);
+        }
+        let source = Renamed { source: self.offer.source, file: &offered.file };
+        let file = File { path: own.file.path.clone(), ..offered.file.clone() };
+        let context = self.indexed.context(&self.partitioning);
+        match IndexedFile::tally(Input::new(&source, &file, &ProgressMeter::new(&|_| ())), context) {
+            Err(error) if error.is_transient() || error.is_denied() => Err(error),
+            read => Ok(read.is_ok_and(|it| it.samples == own.samples)),
+        }
     }
 
     /// Reads a tar shard with what Energon's list excluded when the job took it in.

@@ -3,18 +3,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Verdict, Vetting, if_readable};
+use super::{Verdict, Vetting, heeded, if_readable, unlisted_indexes::holders};
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, folder_of, split_compression},
-    formats::{Input, MdsIndex},
+    formats::{FormatError, Input, ListedFile, MdsIndex},
     hashing::IndexedFile,
-    index::records::Listed,
     parallel::on_threads,
     progress::ProgressMeter,
     source::Source,
 };
+
+/// By path.
+type Listed = BTreeMap<Vec<u8>, ListedFile>;
 
 #[derive(Default)]
 pub struct MdsIndexes {
@@ -27,9 +29,8 @@ impl MdsIndexes {
     pub fn read(corpus: &Vetting) -> Result<Self, CorpusError> {
         let shards = corpus.files.iter().filter(|it| corpus.kind(&it.path) == FileKind::Mds);
         let folders = BTreeSet::from_iter(shards.map(|it| folder_of(&it.path)));
-        let holders = folders.iter().flat_map(|it| (0..=it.len()).map(|end| folder_of(&it[..end])));
         let mut indexes = Self::default();
-        for folder in BTreeSet::from_iter(holders) {
+        for folder in holders(folders.iter().copied()) {
             indexes.add(corpus, corpus.source, folder, b"")?;
         }
         let mut above = corpus.source.enclosing_folders();
@@ -49,8 +50,7 @@ impl MdsIndexes {
         folder: &[u8],
         way_down: &[u8],
     ) -> Result<(), CorpusError> {
-        let found = source.companion(&[folder, b"index.json"].concat())?;
-        let Some((source, file)) = found.filter(|it| !corpus.exclude.hides(&it.1.path)) else {
+        let Some((source, file)) = heeded(source, &[folder, b"index.json"].concat(), corpus.exclude)? else {
             return Ok(());
         };
         let json = if_readable(Input::new(&*source, &file, corpus.meter).read(0..file.stamp.bytes))?;
@@ -68,7 +68,7 @@ impl MdsIndexes {
         Ok(())
     }
 
-    /// With `hashes`, it reads each shard that has one again.
+    /// With `hashes`, it reads each shard again that has one, or was compressed afterwards.
     pub fn find_contradicted<'a>(
         &self,
         source: &dyn Source,
@@ -83,19 +83,48 @@ impl MdsIndexes {
         }
         let doubts = on_threads(source.useful_concurrency(), shards, |(shard, listed)| {
             let name = source.name(&shard.file.path);
-            let Some(listed) = listed.get(&shard.file.path) else {
-                // One that was compressed afterwards has a checksum of its own.
-                if listed.contains_key(split_compression(&shard.file.path).0) {
-                    return Ok(None);
+            let (input, rows) = (Input::new(source, &shard.file, meter), shard.samples.count);
+            let unpacked = split_compression(&shard.file.path).0;
+            let problem = match (listed.get(&shard.file.path), listed.get(unpacked)) {
+                (Some(own), _) => own.contradiction(input, rows, hashes),
+                (None, Some(unpacked)) => match unpacked.contradiction_inside(input, rows, hashes) {
+                    Ok(None) if hashes => difference_from_a_twin(input, listed),
+                    problem => problem,
+                },
+                (None, None) => {
+                    let problem = "is not in the dataset's index.json, so Streaming would not read it";
+                    return Ok(Some(Doubt::new(DoubtKind::NotData, name, problem)));
                 }
-                let problem = "is not in the dataset's index.json, so Streaming would not read it";
-                return Ok(Some(Doubt::new(DoubtKind::NotData, name, problem)));
             };
-            let problem =
-                listed.contradiction(Input::new(source, &shard.file, meter), shard.samples.count, hashes);
             let problem = problem.map_err(|it| it.about(name.clone(), FileKind::Mds))?;
             Ok::<_, CorpusError>(problem.map(|it| Doubt::new(DoubtKind::ShortShard, name, it)))
         })?;
         Ok(doubts.into_iter().flatten().min_by(|a, b| a.name.cmp(&b.name)))
     }
+}
+
+/// Compares a compressed shard that is not listed with the forms of it that are, and lie beside it. Most indexes have
+/// no hashes, and two writes of tokens give shards of one size.
+fn difference_from_a_twin(shard: Input, listed: &Listed) -> Result<Option<String>, FormatError> {
+    let contents =
+        |it: Input| Ok::<_, FormatError>(blake3::Hasher::new().update_reader(it.decompressed()?)?.finalize());
+    let unpacked = split_compression(&shard.file.path).0;
+    if listed[unpacked].has_a_hash() {
+        return Ok(None);
+    }
+    let forms = listed.range(unpacked.to_vec()..).take_while(|it| it.0.starts_with(unpacked));
+    for (path, form) in forms.filter(|it| split_compression(it.0).0 == unpacked) {
+        // One of another size is itself stale, or is a site's page for any path.
+        let twin = shard.source.companion(path)?.filter(|it| form.bytes == Some(it.1.stamp.bytes));
+        if let Some((source, twin)) = twin
+            && let Some(theirs) = if_readable(contents(Input::new(&*source, &twin, shard.meter)))?
+            && theirs != contents(shard)?
+        {
+            return Ok(Some(format!(
+                "has other contents than {}, which index.json lists",
+                source.name(path)
+            )));
+        }
+    }
+    Ok(None)
 }

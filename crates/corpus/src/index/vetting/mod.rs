@@ -12,8 +12,10 @@ mod mds_indexes;
 mod numbering;
 mod other_configs;
 mod outer_lists;
+mod saved_states;
 mod strays;
 mod token_indexes;
+mod unlisted_indexes;
 mod yaml;
 
 use std::num::NonZeroU32;
@@ -24,15 +26,16 @@ pub use counts::find_cut;
 pub use mds_indexes::MdsIndexes;
 use other_configs::Configs;
 pub use outer_lists::OuterLists;
+pub use unlisted_indexes::{Clue, unlisted_indexes};
 
 use crate::{
-    CorpusError, Selection,
+    CorpusError, Location, Selection,
     doubt::Doubt,
-    file_kind::FileKind,
+    file_kind::{FileKind, file_name},
     filter::Filter,
     formats::{Exclusions, FormatError, Input},
     progress::ProgressMeter,
-    source::{File, Source},
+    source::{Companion, File, Source},
 };
 
 type Verdict = Result<Option<Doubt>, CorpusError>;
@@ -72,13 +75,14 @@ impl Vetting<'_> {
         let (numbered, configs) = (numbering::read(self), listed_files::configs(&mut lists));
         let token_type = token_indexes::stated_type(self, &indexes)?;
         let token_bytes = token_type.and_then(|it| it.width());
-        let checks: [&dyn Fn() -> Verdict; 9] = [
+        let checks: [&dyn Fn() -> Verdict; 10] = [
             &|| Ok(super::validation::find_linked(self.source, self.files, self.validation, self.train_on)),
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
             &|| strays::find(self, listed_files::card_names_tables(&lists)),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
+            &|| saved_states::find_stale(self),
             &|| Ok(listed_files::find_missing(self, &lists)),
             &|| Ok(token_indexes::find_missing(self, &indexes)),
             &|| numbering::find_gap(self, &numbered),
@@ -124,4 +128,16 @@ fn if_readable<T>(read: Result<T, FormatError>) -> Result<Option<T>, CorpusError
         Err(FormatError::Other(error)) if error.is_transient() => Err(error),
         read => Ok(read.ok()),
     }
+}
+
+/// A file that no listing shows, unless `--exclude` names it. A web server is then not asked, since it may never answer.
+fn heeded(source: &dyn Source, path: &[u8], exclude: &Filter) -> Result<Option<Companion>, CorpusError> {
+    if is_web(source) && exclude.has_glob(file_name(path)) && exclude.hides(path) {
+        return Ok(None);
+    }
+    Ok(source.companion(path)?.filter(|_| !exclude.hides(path)))
+}
+
+fn is_web(source: &dyn Source) -> bool {
+    matches!(source.location(), Location::Objects(url) if url.store.is_web())
 }

@@ -169,21 +169,36 @@ impl Objects {
     }
 
     /// For a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not be
-    /// waited out. So a file counts as absent if it fails again and again while a known one is served.
+    /// waited out. So a file counts as absent if it fails again and again, as does a made-up name beside it, while a
+    /// known one is served.
     async fn look_for(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
         let (Some(client), Some(known)) = (&self.client.without_retries, self.known_object.get()) else {
             return self.head(path).await;
         };
         let (object, mut failures) = (self.object(path)?, 0);
+        // It keeps the folder and the ending, by which a server may choose its answer.
+        let name = object.filename().unwrap_or_default();
+        let folder = object.as_ref().strip_suffix(name).unwrap_or_default();
+        let made_up = Path::parse(format!("{folder}no-such-{name}")).expect("it is as plain as the file's");
+        let mut hasty_tries = 0..FAILURES_OF_AN_ABSENT_FILE;
         while failures < FAILURES_OF_AN_ABSENT_FILE {
-            match client.head(&object).await.map_err(Failure::from) {
+            let mut failure = match client.head(&object).await.map_err(Failure::from) {
                 Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
                 Err(Failure { status: Some(429), .. }) => return self.head(path).await,
-                Err(failure) if failure.is_outage() => failures += 1,
+                Err(failure) if failure.is_outage() => failure,
                 Err(_) => return Ok(None),
-            }
+            };
             let served = self.retrier.ask(|| self.client.objects.head(known)).await;
             served.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
+            if client.head(&made_up).await.is_err_and(|it| Failure::from(it).is_outage()) {
+                failures += 1;
+            } else if hasty_tries.next().is_none() {
+                failure.cause = format!("{} for {}", failure.cause, self.name(path));
+                if !self.retrier.waits_out(&failure).await {
+                    return Err(failure.about(self.location.to_string(), self.store));
+                }
+                failures = 0;
+            }
         }
         Ok(None)
     }
