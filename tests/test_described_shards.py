@@ -182,18 +182,22 @@ def test_an_index_that_a_web_server_keeps_failing_for_can_be_excluded(folder):
         assert command("index", f"{server.url}/a/shard.00000.mds", *flags).stdout.startswith("8 ")
 
 
-def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):
+def test_a_longer_failure_for_an_index_is_waited_out_by_its_name(folder):
     write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
-    path, failures = folder / "a/shard.00000.mds", [(503, b"")] * 4
-
-    def fail(request):
-        if request.path == "/a/index.json":
-            return failures and failures.pop()
-        return not request.path.endswith(".mds") and (503, b"")
-
+    path, failures = folder / "a/shard.00000.mds", [(500, b"")] * 8
     path.write_bytes(path.read_bytes()[:-1] + b"\1")
     with serving(folder) as server:
-        server.interfere = fail
+        server.interfere = lambda it: it.path == "/a/index.json" and failures and failures.pop()
+        said = run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
+    assert all(it in said for it in ("waiting", f"{server.url}/a/index.json", "sha1")), said
+
+
+def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):
+    write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
+    path, failures = folder / "a/shard.00000.mds", [(503, b"")] * 1000
+    path.write_bytes(path.read_bytes()[:-1] + b"\1")
+    with serving(folder) as server:
+        server.interfere = lambda it: not it.path.endswith(".mds") and failures and failures.pop()
         assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
 
 
