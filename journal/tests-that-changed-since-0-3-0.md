@@ -87,5 +87,5 @@ Testers who had written none of the changes read them, but for the last two rows
 | the same test's case of `0.tar.sha1` | It gives `--train-on` to count that file as a sample, which [is now refused otherwise](bug-checksum-files-were-samples.md). | Not read. A new test asserts the refusal. |
 | a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
 | seed 13442009424 | It takes another course. | It no longer shows anything. |
-| `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | Not read. It keeps its assertion, and has one more. |
-| `test_split_models.py` | It patches a function by its new name. | Not read. |
+| `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | As strict. It keeps its assertion, and has one more. |
+| `test_split_models.py` | It patches a function by its new name. | As strict. |
