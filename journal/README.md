@@ -408,6 +408,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition brought tokens of another width](bug-an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](bug-an-addition-overlooked-rewritten-shards.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
+- [A wrapper's count resumed at the wrong samples](bug-a-wrappers-count-on-other-ranks.md)
 - [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)

@@ -5,7 +5,7 @@ A tester of the known limits reproduced the first two. For each, a right program
 | the wrong program | the right one | what we looked at |
 |---|---|---|
 | Under Accelerate, a generator cuts each batch into rows and carries the rest over. A resume loses that rest. | The same generator throws the rest away. | Both take one batch for each `backward` and step. The rest is a variable of the program's. |
-| torchdata's own `load_state_dict`, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. No code of ours runs as it is saved, and the dataset is asked for the same indices. |
+| torchdata's own `load_state_dict` of a state of 0.3.0, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. [Later ones have a note](bug-a-wrappers-count-on-other-ranks.md). |
 | A `commit` while a buffer holds earlier samples | The same commit with the buffer empty | The buffer is the program's. |
 | A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
 | A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. |

@@ -492,6 +492,7 @@ class Dataset(WorkerDataset[T]):
         self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
+        self._checks.count_note = view.count_note
         if self._discards:
             self._discards.begin(part, view.positions.never_read_from(start))
 

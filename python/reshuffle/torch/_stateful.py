@@ -1,10 +1,10 @@
 """Resuming from the state of torchdata's StatefulDataLoader.
 
 That loader tells its dataset of a state only at the next `iter()`, and never how far it had come. The dataset
-needs both before it asks for an epoch. This module is the only one that knows torchdata's private keys.
+needs both before it asks for an epoch. Only this module and `_loader_state` know torchdata's private keys.
 """
 
-from collections.abc import Iterator, Mapping, Sized
+from collections.abc import Mapping, Sized
 from copy import deepcopy
 from functools import partial
 from typing import Any, cast
@@ -16,6 +16,7 @@ from reshuffle.torch import _state
 from reshuffle.torch._checks.stack import parts_of
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._layout import Meaning
+from reshuffle.torch._loader_state import parts, states_in
 from reshuffle.torch._view import GlobalBatchSampler
 
 
@@ -39,7 +40,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
     if state and _is_count_of_an_earlier_pass(state) and isinstance(loader.sampler, Sized):
         load({})
         own = deepcopy(state["dataset_state"])
-        for it in _states_in(own):
+        for it in states_in(own):
             it["tail"] = it["tail"] and str(Meaning.parse(it["tail"])._replace(is_count_stale=False))
         cast(Any, dataset).load_state_dict(own)
         return
@@ -64,7 +65,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
 def _iterator_after_a_pass(loader: Any, state: Mapping[str, Any]) -> Any:
     """The loader winds its sampler through that pass before it drops it, and this epoch may be shorter."""
     del loader._get_iterator, loader.state_dict
-    main, indices = _parts(state)[1], loader._index_sampler
+    main, indices = parts(state)[1], loader._index_sampler
     batches = main["_sampler_iter_yielded"] + state.get("_steps_since_snapshot", 0)
     runs_out = (main["_sampler_iter_state"] or {}).get("samples_yielded", 0) > len(loader.sampler)
     if loader.next_iter_state is state and (
@@ -76,7 +77,7 @@ def _iterator_after_a_pass(loader: Any, state: Mapping[str, Any]) -> Any:
 
 def _without_counts(finished: Mapping[str, Any]) -> dict[str, Any]:
     state = deepcopy(dict(finished))
-    main = _parts(state)[1]
+    main = parts(state)[1]
     of_batches = main["_sampler_iter_state"] or {}
     for counts in state, main, of_batches, of_batches.get("sampler_iter_state") or {}:
         names = counts.keys() & {
@@ -91,7 +92,7 @@ def _without_counts(finished: Mapping[str, Any]) -> dict[str, Any]:
 
 def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
     """Gives each dataset what cannot wait for the loader: its job's changes, and its epoch's layout."""
-    states = list(filter(None, map(_state.loaded, _states_in(_parts(state)[0]))))
+    states = list(filter(None, map(_state.loaded, states_in(parts(state)[0]))))
     is_in_a_pass = not state["_iterator_finished"] and isinstance(loader.sampler, Sized)
     for dataset in (it for it in parts_of(loader.dataset) if isinstance(it, Dataset)):
         job = dataset._await_job()
@@ -106,8 +107,8 @@ def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
 def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
     """Drops the loader's count if the program has gone on to another epoch, as after a last batch."""
     del loader._get_iterator, loader.state_dict
-    own = _parts(state)[0]
-    saved = {it["epoch"] for it in _states_in(own)} - {None}
+    own = parts(state)[0]
+    saved = {it["epoch"] for it in states_in(own)} - {None}
     datasets = (it for it in parts_of(loader.dataset) if isinstance(it, Dataset))
     present = {it.part.epoch for it in datasets if it._cursor.get().has_epoch}
     if loader.next_iter_state is state and saved and present and saved.isdisjoint(present):
@@ -121,11 +122,6 @@ def _state_until_then(loader: Any, state: Mapping[str, Any]) -> Any:
     return deepcopy(state) if loader.next_iter_state is state else type(loader).state_dict(loader)
 
 
-def _states_in(own: object) -> Iterator[dict[str, Any]]:
-    """Those of our datasets, within a wrapper's."""
-    return (it for it in parts_of(own) if isinstance(it, dict) and {"epoch", "start", "tail"} <= it.keys())
-
-
 def _reads_in_order(loader: DataLoader[Any]) -> bool:
     has_own_batches = loader.batch_size is None and not isinstance(
         loader.batch_sampler, GlobalBatchSampler | None
@@ -134,16 +130,9 @@ def _reads_in_order(loader: DataLoader[Any]) -> bool:
     return is_sequential and getattr(loader, "in_order", True)
 
 
-def _parts(state: Mapping[str, Any]) -> tuple[Any, Any]:
-    """The dataset's state within the loader's, and the counts of the loader's own process."""
-    if snapshot := state.get("_snapshot"):
-        return snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
-    return state["dataset_state"], state
-
-
 def _is_bare_count(state: Mapping[str, Any]) -> bool:
     """Whether it is from the middle of a pass, and does not say of which samples."""
-    own, main = _parts(state)
+    own, main = parts(state)
     has_begun = main["_sampler_iter_yielded"] or state.get("_steps_since_snapshot")
     return own is None and bool(has_begun) and not state["_iterator_finished"]
 
@@ -152,12 +141,12 @@ def _is_count_of_an_earlier_pass(state: Mapping[str, Any]) -> bool:
     """Whether it is from just after `set_epoch`. The dataset then says itself that nothing has been read."""
     if state.get("_iterator_finished") or not state.get("_sampler_iter_yielded"):
         return False
-    return any(it.get("trained") == it["start"] for it in _states_in(state["dataset_state"]))
+    return any(it.get("trained") == it["start"] for it in states_in(state["dataset_state"]))
 
 
 def _counted(state: Mapping[str, Any], loader: DataLoader[Any]) -> Mapping[str, Any]:
     """The dataset's state within the loader's, moved on by the samples that the loader had handed out."""
-    own, main = _parts(state)
+    own, main = parts(state)
     if not own or own.get("epoch") is None or own.get("trained") is not None:
         return own or {}
     steps, since = main["_sampler_iter_yielded"], state.get("_steps_since_snapshot", 0)

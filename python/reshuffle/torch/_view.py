@@ -22,6 +22,7 @@ from reshuffle.torch._by_steps import (
     UnevenShare,
 )
 from reshuffle.torch._layout import Layout, Meaning, by_digests, saved_layout
+from reshuffle.torch._loader_state import CountNote
 from reshuffle.torch._positions import RankPositions, Tail, as_run, samples_per_rank
 from reshuffle.torch._ranks import Ranks
 
@@ -89,6 +90,17 @@ class View:
                 kind, table.steps.stop, order_of(part), batch_steps, passes_holes, by_digests(layout, part)
             )
         return _state.Division(part.job, part.epoch, part.checkpoint, list(part.members), ranks, str(meaning))
+
+    @property
+    def count_note(self) -> CountNote:
+        """With readers, a count holds for any machines with as many ranks, and one of steps for any."""
+        part, ranks = self.part, self.ranks
+        if not part._table:
+            by_worker = ranks.by_worker or dict.fromkeys(part.members, ranks.local_ranks)
+            return CountNote(part.job, part.epoch, dict(by_worker), 0)
+        moves = self._kind == "uneven" or self.layout.filled_steps
+        drops = by_digests(self.layout, part).drops if moves else 0
+        return CountNote(part.job, part.epoch, 0 if self.batches else ranks.total(len(part.members)), drops)
 
     @cached_property
     def origin(self) -> int:

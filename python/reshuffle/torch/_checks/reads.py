@@ -18,6 +18,7 @@ from reshuffle.torch._checks import stack
 from reshuffle.torch._checks.advice import EPOCH_LOADER, OPT_OUT, Framework, epoch_repeated
 from reshuffle.torch._checks.passes import DirectPass, LoaderPass, Summary, wrapped_round
 from reshuffle.torch._checks.shares import PEEK_SAMPLES, Peers, Suspicion, only_a_share
+from reshuffle.torch._loader_state import CountNote
 from reshuffle.torch._shared import Cursor, Shared
 
 _all_checks: "weakref.WeakSet[ReadChecks]" = weakref.WeakSet()
@@ -56,6 +57,7 @@ class ReadChecks:
         self.is_on, self._cursor = is_on, cursor
         self._finder = stack.FetchFinder()
         self.peers: Peers | None = None
+        self.count_note: CountNote | None = None
         # Where the first process of the loader that started last puts the summary of its pass.
         self._outbox = outbox
         self._last_turn = Turn(0)
@@ -269,6 +271,10 @@ class ReadChecks:
         if not seen.samples or seen.generation != turn.generation:
             return
         if is_first := seen.number != reader.number:
+            if self.count_note and not has_ended:
+                if reader.loader is None:  # any later note is of this run
+                    self.count_note.check(stack.current_iterator(top))
+                self.count_note.note_in(stack.current_iterator(top))
             reader.loader, reader.number, reader.taken = stack.current_loader(top), seen.number, 0
         loader, reader.taken, turn.latest = reader.loader, reader.taken + (not has_ended), reader
         # An EpochLoader has no sampler or wrapper, and judges repeats itself.

@@ -1,0 +1,21 @@
+# A wrapper's count resumed at the wrong samples
+
+**Found by** a tester of the known limits. Two ranks saved a `StatefulDataLoader` over a wrapper, and three resumed by the loader's own `load_state_dict`. 50 of 240 samples were never trained on, with no error.
+A drop that moves the epoch's samples has the same cause: any under `"uneven"`, and under `"drop"` once the epoch is released again.
+
+**Cause.** The wrapper hides the dataset's state, so the loader saves a bare count. We had taken that for beyond repair, since no code of ours seemed to run in the save. But the read checks know the loader's iterator from its first batch.
+
+**Fix.** They note the epoch, the ranks and those drops on the iterator, in a field that torchdata saves and restores but uses only for iterable datasets. A resume's first batch raises if the note differs within the same epoch.
+It cannot be exact, since the epoch has been divided by then, and the wrapper may map its indices in any way.
+
+| other design | why not |
+|---|---|
+| A new key in the state | `torch.distributed.checkpoint` loads only known keys, and the loader drops the state before a wrapper with a fixed length first calls the dataset. |
+| Patch torchdata's class | It would touch loaders of other data. |
+| Compare the epoch too | A sampler with a state of its own may rightly go on to the next. |
+
+**Cost.** It also refuses a drop that lay wholly ahead of the count, and a sampler that draws with replacement. `check_reads=False` lets those go on.
+
+**Left.** A state of 0.3.0 has no note. Two ranks and three save the same counts after five batches, so no fix is possible.
+
+**Tests.** `test_hidden_datasets.py`.

@@ -1,0 +1,84 @@
+"""The parts of a StatefulDataLoader's state, and a note in it of what its count is of.
+
+A wrapper may hide the dataset's own state from that loader. The note goes in a field that the loader saves,
+restores and clears at each pass, but uses only for iterable datasets.
+See journal/bug-a-wrappers-count-on-other-ranks.md.
+"""
+
+import json
+import weakref
+from collections.abc import Iterator, Mapping
+from functools import partial
+from typing import Any, NamedTuple
+
+from torch.utils.data import IterableDataset
+
+from reshuffle.errors import StateMismatch
+from reshuffle.torch._checks.advice import OPT_OUT
+from reshuffle.torch._checks.stack import dataset_of, parts_of
+
+NOTE = "_IterableDataset_len_called"
+
+
+class CountNote(NamedTuple):
+    """What fixes the samples that a count stands for."""
+
+    job: str
+    epoch: int
+    ranks: dict[str, int] | int
+    drops: int
+    """The digest of those that have moved other samples."""
+
+    def check(self, iterator: Any) -> None:
+        """Raises if the iterator was resumed from a count of other samples of this epoch."""
+        epoch, ranks, drops = _notes_of(iterator).get(self.job, self[1:])
+        if epoch != self.epoch or (ranks, drops) == (self.ranks, self.drops):
+            return
+        change, other_way = "with other samples dropped", ""
+        if ranks != self.ranks:
+            change, other_way = f"with ranks {ranks}, not {self.ranks}", ", or finish it on those ranks"
+        raise StateMismatch(
+            f"the loader's state was saved {change}, and the {type(dataset_of(iterator)).__name__} hides the "
+            "dataset from it, so its count may skip the wrong samples. Leave out the loader's "
+            f"load_state_dict() to begin the epoch from its start{other_way}. {OPT_OUT}"
+        )
+
+    def note_in(self, iterator: Any) -> None:
+        if _can_have_notes(iterator):
+            notes = _notes_of(iterator) | {self.job: list(self[1:])}
+            setattr(iterator, NOTE, json.dumps(notes, sort_keys=True))
+            # Weakly, or a cycle would keep the loader's processes alive.
+            iterator.state_dict = partial(_state_with_note, weakref.ref(iterator))
+
+
+def parts(state: Mapping[str, Any]) -> tuple[Any, Any]:
+    """The dataset's state within the loader's, and the counts of the loader's own process."""
+    if snapshot := state.get("_snapshot"):
+        return snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
+    return state["dataset_state"], state
+
+
+def states_in(own: object) -> Iterator[dict[str, Any]]:
+    """Those of our datasets, within a wrapper's."""
+    return (it for it in parts_of(own) if isinstance(it, dict) and {"epoch", "start", "tail"} <= it.keys())
+
+
+def _can_have_notes(iterator: Any) -> bool:
+    is_stateful = type(iterator).__module__.startswith("torchdata.stateful_dataloader")
+    return is_stateful and not isinstance(dataset_of(iterator), IterableDataset)
+
+
+def _notes_of(iterator: Any) -> dict[str, list[Any]]:
+    note = getattr(iterator, NOTE, None)
+    return json.loads(note) if isinstance(note, str) else {}
+
+
+def _state_with_note(reference: "weakref.ref[Any]") -> dict[str, Any]:
+    """A loader with processes may have taken its snapshot before the note was made."""
+    iterator: Any = reference()
+    state: dict[str, Any] = type(iterator).state_dict(iterator)
+    is_needed = not (state["_iterator_finished"] or any(states_in(parts(state)[0])))
+    note = {NOTE: getattr(iterator, NOTE) if is_needed else None}
+    if snapshot := state.get("_snapshot"):
+        return state | {"_snapshot": snapshot | {"_main_snapshot": snapshot["_main_snapshot"] | note}}
+    return state | note

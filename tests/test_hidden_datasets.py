@@ -1,0 +1,88 @@
+"""A StatefulDataLoader's own `load_state_dict`, over a wrapper that hides the dataset's state."""
+
+import copy
+from contextlib import suppress
+from itertools import chain, islice
+
+import pytest
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import reshuffle
+from test_stamps import assert_each_once, drop, open_dataset, start
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+FORK = {"num_workers": 2, "multiprocessing_context": "fork"}
+LOADERS = {
+    "inline": {},
+    "shuffle": {"shuffle": True},
+    "fork": FORK,
+    "rare snapshots": FORK | {"snapshot_every_n_steps": 7, "persistent_workers": True},
+}
+of_any_loader = pytest.mark.parametrize("options", LOADERS.values(), ids=LOADERS)
+
+
+class Hiding:
+    def __init__(self, dataset):
+        self.dataset, self.length = dataset, len(dataset)
+
+    def __len__(self):
+        return self.length
+
+    def __getitem__(self, index):
+        return self.dataset[index]
+
+
+def read(job, state=None, stop=None, *, ranks=1, epoch=0, tail="pad", global_batch=None, **options):
+    """The first rank's samples of `stop` batches, and the state after them."""
+    (dataset := open_dataset(job, tail, local=(0, ranks), timeout=30)).set_epoch(epoch)
+    options |= {"batch_sampler": dataset.batch_sampler(global_batch)} if global_batch else {"batch_size": 8}
+    loader = StatefulDataLoader(Hiding(dataset), collate_fn=list, **options)
+    loader.load_state_dict(copy.deepcopy(state or {}))
+    return list(chain(*islice(loader, stop))), copy.deepcopy(loader.state_dict())
+
+
+@of_any_loader
+@pytest.mark.parametrize("has_readers", [False, True])
+def test_a_wrappers_count_resumes_only_on_the_same_ranks(up, tmp_path, options, has_readers):
+    job = start(up, tmp_path) if has_readers else up(1)
+    first, state = read(job, stop=2, **options)
+    for saved in state, read(job, state, stop=0, **options)[1]:
+        assert sorted(first + read(job, saved, **options)[0]) == sorted(read(job)[0])
+        with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
+            read(job, saved, ranks=2, **options)
+
+
+@of_any_loader
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_a_wrappers_state_from_after_a_pass_serves_other_ranks(up, tmp_path, options, epoch):
+    (job := start(up, tmp_path)).epoch(0)  # which one rank of two cannot have released
+    state = read(job, ranks=2, **options)[1]
+    assert_each_once(read(start(up, tmp_path), state, epoch=epoch, **options)[0])
+
+
+def test_a_wrappers_count_of_global_batches_serves_other_ranks(up, tmp_path):
+    (job := start(up, tmp_path)).epoch(0)
+    state = read(job, stop=3, ranks=2, global_batch=16)[1]
+    assert read(job, state, global_batch=16)[0] == read(job, global_batch=16)[0][48:]
+
+
+@pytest.mark.parametrize("tail", ["pad", "drop", "uneven"])
+@pytest.mark.parametrize("has_new_machines", [False, True])
+def test_a_wrappers_count_is_refused_only_after_a_drop_that_moves_samples(
+    up, tmp_path, tail, has_new_machines
+):
+    first, state = read(job := start(up, tmp_path), stop=5, tail=tail)
+    drop(job := start(up, tmp_path) if has_new_machines else job, dropped := first[:16])
+    if tail == "uneven" or (tail == "drop" and has_new_machines):
+        with pytest.raises(reshuffle.StateMismatch, match="other samples dropped"):
+            read(job, state, tail=tail)
+    else:
+        assert_each_once(first + read(job, state, tail=tail)[0], without=dropped)
+
+
+def test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks(up, tmp_path):
+    first, state = read(job := start(up, tmp_path), stop=5)
+    with suppress(reshuffle.StateMismatch):
+        rest = read(job, state | {"_IterableDataset_len_called": None}, ranks=2)[0]
+        assert set(read(job, ranks=2)[0]) <= {*first, *rest}
