@@ -3,6 +3,7 @@
 import itertools
 import shutil
 import subprocess
+import time
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -464,6 +465,51 @@ def test_a_master_with_no_manifest_notes_epochs_where_the_record_says(tmp_path, 
         nodes.start("master", "m0", *master_flags(nodes))
         keys_in(nodes, 5)
         wait_until(lambda: noted_epochs(tmp_path) == ["6\n"], "the note")
+
+
+def test_a_replacement_master_that_lacks_the_share_confirms_no_change_on_its_own_machine(tmp_path, pinned):
+    corpus = ["--corpus", tmp_path / "corpus", *pinned[2:]]
+    shutil.rmtree(tmp_path / "kept")
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        assert drop(tmp_path, nodes.address, GONE_TOO).returncode == 0
+        nodes.stop("m0", wiped=True)
+        nodes.stop("s0")
+        (tmp_path / "kept").rename(tmp_path / "unmounted")
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("master", "m0", *master_flags(nodes), *corpus)
+        keys_in(nodes, 1)
+        wait_until(pinned[-1].exists, "a node has made a manifest")
+        assert drop(tmp_path, nodes.address, GONE).returncode == 1
+        advice = refusal("corpus", nodes.address, "add", NEWS)
+        Path(advice.split()[-1]).write_text("0")
+        assert drop(tmp_path, nodes.address, GONE).returncode == 0
+
+
+def test_a_change_that_this_machine_sees_late_is_confirmed(tmp_path, pinned):
+    late = Path(shutil.copytree(tmp_path / "kept", tmp_path / "elsewhere/kept"))
+    with by_hand(tmp_path, "/proc/self/cwd/kept/job") as nodes:
+        (tmp_path / "keys").write_text(GONE)
+        line = ["reshuffle", "corpus", nodes.address, "drop", "--keys", tmp_path / "keys"]
+        with subprocess.Popen(line, cwd=late.parent) as command:
+            wait_until((tmp_path / "kept/job.made-1").exists, "the master has written it")
+            time.sleep(1)
+            (late / "job.change-1").hardlink_to(tmp_path / "kept/job.change-1")
+        assert command.returncode == 0
+
+
+def test_a_job_that_was_started_over_with_no_note_resumes_on_new_machines(tmp_path, pinned):
+    """0.3.0 wrote no change file for a job that took a name over."""
+    flags = ["--job", "ours", *pinned]
+    with up_in(tmp_path, "second", *flags, "--seed", 1) as job:
+        keys_in(job, 0)
+    with up_in(tmp_path, "abandoned", *flags) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with up_in(tmp_path, "second", *flags, "--seed", 1) as job:
+        keys = list(job.epoch(1)["w0"].keys)
+    with up_in(tmp_path, "new", *flags, "--seed", 1) as job:
+        assert list(job.epoch(1)["w0"].keys) == keys
+    with up_in(tmp_path, "other", *flags) as job:
+        assert GONE not in keys_in(job, 0)
 
 
 def noted_epochs(tmp_path):

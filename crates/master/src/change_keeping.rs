@@ -25,6 +25,8 @@ pub struct Errand {
     pub writes: bool,
     /// No record is known to have this master's `--manifest`.
     pub may_be_astray: bool,
+    /// The settings are a record's, and not only those with which a job would be founded.
+    pub is_recorded: bool,
     /// The job takes in what they have beyond that.
     looks: bool,
 }
@@ -40,6 +42,8 @@ pub struct ChangeKeeping {
     failure: Option<(Time, String)>,
     /// This master's `--manifest`, or its lack of one, overrules the record's.
     moves_the_home: bool,
+    /// It has found a record that had no home or no release.
+    has_found_no_past: bool,
 }
 
 impl ChangeKeeping {
@@ -67,7 +71,14 @@ impl Master {
         self.keeping.moves_the_home = true;
     }
 
-    pub(crate) fn with_home(&self, decided: Decisions) -> Decisions {
+    /// Whether no earlier master need have noted an epoch at the job's home.
+    pub fn may_be_first_at_home(&self) -> bool {
+        self.keeping.moves_the_home || self.keeping.has_found_no_past
+    }
+
+    pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {
+        self.keeping.has_found_no_past |=
+            self.council.latest().is_some() && (decided.home.is_absent() || decided.release.is_none());
         if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
             return decided;
         }
@@ -89,7 +100,15 @@ impl Master {
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
         let home = self.council.latest().and_then(|record| record.payload.home.0.as_ref());
         let may_be_astray = home != Some(&self.config.corpus.pinned);
-        Some(Errand { name, spec, writes, may_be_astray, looks: mem::take(&mut self.keeping.wants_a_look) })
+        let is_recorded = self.council.current().is_some();
+        Some(Errand {
+            name,
+            spec,
+            writes,
+            may_be_astray,
+            is_recorded,
+            looks: mem::take(&mut self.keeping.wants_a_look),
+        })
     }
 
     /// Takes the job as the files have it, or why they cannot be used.

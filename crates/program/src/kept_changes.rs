@@ -130,6 +130,18 @@ impl KeptChanges {
         Ok(())
     }
 
+    /// Notes a job that goes on from its record, if the files that have been read know its name only under other settings.
+    /// 0.3.0 left no such note. Another scheme does not count, since new machines take the scheme from the last note.
+    pub fn enter(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
+        let name = filed_as(job);
+        let is_alike = |it: &JobSpec| JobSpec { scheme: spec.scheme, ..it.clone() }.is_same_job(spec);
+        let is_taken = name.is_some() && self.entries_named(name).next().is_some();
+        while is_taken && !spec.has_changed_corpus() && !self.entries_named(name).any(|it| is_alike(it.1)) {
+            self.append(name, spec.clone())?;
+        }
+        Ok(())
+    }
+
     /// That job with the changes that the files have now, if they have any.
     pub fn look_up(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
         self.catch_up()?;

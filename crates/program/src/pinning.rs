@@ -206,7 +206,7 @@ fn read_start(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// What follows this path in each name of its folder that begins with it.
-fn endings_of(start: &Path) -> io::Result<Vec<String>> {
+pub(crate) fn endings_of(start: &Path) -> io::Result<Vec<String>> {
     let start = path::absolute(start)?;
     let (Some(folder), Some(name)) = (start.parent(), start.file_name()) else { return Ok(Vec::new()) };
     let ending = |entry: fs::DirEntry| {

@@ -7,7 +7,11 @@ use anyhow::{Context, Result};
 use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_wire::record::JobName;
 
-use crate::{kept_changes::filed_as, pinning::ManifestPlace};
+use crate::{
+    indexing::is_chosen,
+    kept_changes::filed_as,
+    pinning::{ManifestPlace, endings_of},
+};
 
 /// A read may meet a write.
 const READS: usize = 4;
@@ -24,6 +28,14 @@ impl Reached {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&spec.order_id().0).update(name.as_bytes()).finalize();
         Self { manifest: manifest.clone(), extension: format!("reached-{:.16}", id.to_hex()) }
+    }
+
+    /// Whether a path has no manifest but one that a node has made, and no job's note. So it is where a share is not mounted.
+    pub fn is_bare(manifest: &ManifestPlace) -> bool {
+        manifest.through_links().iter().all(|place| {
+            matches!(place, ManifestPlace::Path(path)
+                if endings_of(&path.with_added_extension("reached-")).unwrap_or_default().is_empty() && !is_chosen(path))
+        })
     }
 
     pub fn file(&self) -> ManifestPlace {

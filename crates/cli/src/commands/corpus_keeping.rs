@@ -1,5 +1,10 @@
 //! Whether machines that are all new would find a change of the corpus. It is confirmed only if they would.
 
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
 use anyhow::{Result, ensure};
 use reshuffle_plan::{JobSpec, grid::Addition};
 use reshuffle_program::{
@@ -9,6 +14,10 @@ use reshuffle_program::{
 };
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::status::Status;
+
+/// A mount may remember for a few seconds that a file was missing.
+const AWAIT_A_FILE_FOR: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The `--manifest` beside which this job writes its changes.
 pub fn own_place(status: &Status) -> Option<ManifestPlace> {
@@ -59,6 +68,36 @@ pub fn rule_out_a_stray_master(status: &Status, spec: &JobSpec) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the job has run, but has left no trace beside a manifest that a node has made.
+pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
+    let Some(place) = own_place(status).filter(|it| status.epoch.is_some() && is_a_file_here(it)) else {
+        return Ok(());
+    };
+    let note = Reached::of(&place, status.job.as_ref(), spec);
+    ensure!(
+        !lasts(|| Reached::is_bare(&place) && !note.exists().unwrap_or(false)),
+        "the job's earlier epochs are not noted beside {place}; mount that share here and on the master's machine, and \
+         repeat this. If it is the right place, write 0 into {}",
+        note.file()
+    );
+    Ok(())
+}
+
+fn is_a_file_here(place: &ManifestPlace) -> bool {
+    matches!(place, ManifestPlace::Path(path) if path.is_file())
+}
+
+fn lasts(lack: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while lack() {
+        if began.elapsed() > AWAIT_A_FILE_FOR {
+            return true;
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+    false
+}
+
 /// Fails if another job has made an addition under this one's name, since the files could not take a second.
 pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
     let Some(place) = own_place(status) else { return Ok(()) };
@@ -76,9 +115,11 @@ pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
 pub fn place_that_lacks_changes(status: &Status) -> Option<ManifestPlace> {
     let spec = status.spec.as_ref()?;
     own_place(status).filter(|place| {
-        matches!(place, ManifestPlace::Path(path) if path.is_file())
-            && KeptChanges::beside(place)
-                .look_up(status.job.as_ref(), spec)
-                .is_ok_and(|kept| spec.changes_beyond(kept.as_ref()).is_some())
+        is_a_file_here(place)
+            && lasts(|| {
+                KeptChanges::beside(place)
+                    .look_up(status.job.as_ref(), spec)
+                    .is_ok_and(|kept| spec.changes_beyond(kept.as_ref()).is_some())
+            })
     })
 }

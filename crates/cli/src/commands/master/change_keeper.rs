@@ -42,10 +42,18 @@ impl ChangeKeeper {
             let (mut logged, mut is_at_home) = (None, false);
             for errand in to_do {
                 let name = errand.name.as_ref();
-                let outcome = match errand.writes && kept_changes::copy_mark_of(&paths).is_none() {
+                let may_write = kept_changes::copy_mark_of(&paths).is_none();
+                let outcome = match errand.writes && may_write {
                     true => kept.keep(name, &errand.spec),
                     false => kept.look_up(name, &errand.spec).map_err(Into::into),
                 };
+                if may_write
+                    && errand.is_recorded
+                    && matches!(outcome, Ok(None))
+                    && let Err(error) = kept.enter(name, &errand.spec)
+                {
+                    tracing::warn!("machines that are all new will need --new-job: {error:#}");
+                }
                 let outcome = outcome
                     .and_then(|it| kept_changes::as_seen_from(&paths, &errand.spec, it))
                     .map_err(|error| format!("{error:#}"));
@@ -67,7 +75,7 @@ impl ChangeKeeper {
     /// Returns whether one has been under way.
     pub fn follow(&mut self, now: Time, master: &mut Master, out: &mut Outbox) -> bool {
         if let Some(job) = master.committed() {
-            self.epochs.follow(job);
+            self.epochs.follow(job, master.may_be_first_at_home());
         }
         let was_busy = self.is_busy;
         if let Ok(Outcome { errand, kept, is_at_home }) = self.outcomes.try_recv() {

@@ -26,10 +26,16 @@ struct Note {
     own: Reached,
     former: Option<Reached>,
     epoch: Epoch,
+    /// The place, if an earlier master must have left a note there.
+    used_place: Option<ManifestPlace>,
 }
 
 impl Note {
     fn write(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.used_place.as_ref().is_some_and(Reached::is_bare) || self.own.exists()?,
+            "its share may not be mounted"
+        );
         self.own.raise_to(self.former.as_ref().map_or(Ok(0), Reached::read)?.max(self.epoch))
     }
 }
@@ -41,7 +47,7 @@ impl EpochKeeper {
         Self { paths, notes, seen: (0, false), was_unnamed: false }
     }
 
-    pub fn follow(&mut self, job: &Decisions) {
+    pub fn follow(&mut self, job: &Decisions, may_be_first: bool) {
         let (name, epoch) = (job.name.as_ref(), job.first_unreleased());
         if std::mem::replace(&mut self.seen, (job.serial(), name.is_some())) != self.seen
             && job.serial() > 0
@@ -50,7 +56,8 @@ impl EpochKeeper {
             && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
         {
             let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
-            _ = self.notes.send(Note { own: Reached::of(&place, name, &job.spec), former, epoch });
+            let own = Reached::of(&place, name, &job.spec);
+            _ = self.notes.send(Note { own, former, epoch, used_place: (!may_be_first).then_some(place) });
         }
     }
 }
