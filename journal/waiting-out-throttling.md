@@ -44,5 +44,7 @@ There we wait 10 s, send one empty request through our own client to read `Retry
 
 **Left:** impersonation has retries of its own for a minute, and that one empty request may come early. And in the last four minutes of a token that is still good, the library hides its failures, and asks every 10 s.
 
+An attempt failed. Built with `NeverRetry`, an impersonated account still made four requests in a pause of 12 s, in both of two runs: in google-cloud-auth 1.19.0, a private client inside has a fixed policy. Making that exchange through our own client has not been tried.
+
 **A failed attempt at that.** We built the impersonated account with the library's `NeverRetry` policy. It still asked four times within a pause of 12 s: in version 1.19 that policy wraps an inner loop whose own is private.
 The library gives out neither a token's end nor a failure to renew it, so the last four minutes cannot be seen from outside either. Both take a login of our own for each kind of account. The cost is early requests, and no failed job.

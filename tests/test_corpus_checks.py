@@ -5,10 +5,12 @@ import hashlib
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from cluster import flag, wait_until
 from memory_bucket import bucket
 from stored_manifests import STORED
 from test_bad_files import tar_of
@@ -267,6 +269,19 @@ def test_a_cached_manifest_does_not_hide_checksums_that_came_later(folder, tmp_p
     assert_refused(["plan", "--corpus", folder, "--workers", 1], "0.tar does not have the checksum")
     assert_refused(["run", "--corpus", folder, "--dir", tmp_path / "run", "--", "true"], "the checksum")
     assert_refused(["index", folder], "0.tar does not have the checksum")
+
+
+def test_indexing_again_does_not_forget_a_wrong_checksum_that_a_sender_passed_over(up, folder, tmp_path):
+    write(folder, {"0.tar": TAR})
+    job, manifest = up(1, corpus=folder), tmp_path / "manifest"
+    write(folder, {"0.tar.md5": b"0" * 32})
+    flags = ["--master", flag(job, "s0", "--master"), "--corpus", folder, "--manifest", manifest]
+    with subprocess.Popen(["reshuffle", "sender", "--name", "s9", *flags]) as sender:
+        try:
+            wait_until(manifest.exists, "the sender has indexed")
+        finally:
+            sender.kill()
+    assert_refused(["index", folder, "--manifest", manifest], "0.tar does not have the checksum")
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):

@@ -272,3 +272,20 @@ def test_arrow_shards_of_a_range_are_held_to_the_state_beside_them(folder):
             assert command("index", earlier, *flags).stdout.startswith("2 ")
         assert command("index", server.url + "/data-{00000..00002}-of-00003.arrow").stdout.startswith("3 ")
     assert command("index", folder / "own.arrow").stdout.startswith("1 ")
+
+
+@pytest.mark.parametrize("codec", ["br", "bz2", "snappy"])
+def test_mds_shards_in_an_unread_codec_are_refused_by_its_name(folder, codec):
+    write_numbers_as_mds(folder, range(8))
+    index = json.loads((folder / "index.json").read_text())
+    index["shards"][0] |= {"compression": codec, "zip_data": {"basename": f"shard.00000.mds.{codec}"}}
+    write(folder, {"index.json": json.dumps(index).encode(), f"shard.00000.mds.{codec}": b"packed"})
+    said = refusal("index", folder)
+    assert all(it in said for it in (f"compressed as .{codec}", "zstd or gzip")), said
+    assert command("index", folder, "--exclude", f"*.{codec}").stdout.startswith("8 ")
+
+
+def test_mds_shards_in_bz2_need_no_conversion(folder):
+    write_numbers_as_mds(folder, range(8), compression="bz2")
+    done = run_reshuffle("index", folder)
+    assert done.stdout.startswith("8 "), done.stderr

@@ -132,8 +132,9 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Some(Origin::Files(it)) if it.fingerprint == fingerprint && it.selection == *selection => Some(it),
         _ => None,
     };
+    let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
     // Also for a job that has begun, since a new one would take its manifest for checked.
-    let wrong_checksum = if checked.is_none() { vetting.find_wrong_checksum()? } else { None };
+    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum()? } else { None };
     findings.doubt = wrong_checksum.or_else(|| vetting.find_checksum_among_samples()).or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
@@ -241,7 +242,6 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Some(earlier) => earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled),
         _ => configs.find_repeated(source, &indexed, contents)?,
     };
-    let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
     let unwaived = indexed.iter().filter(|it| !train_on.matches(&it.file.path));
     let contradicted = mds_indexes.find_contradicted(
         source,
