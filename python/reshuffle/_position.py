@@ -21,7 +21,7 @@ class Position:
     turn: int = 0
     """How many batches a replica on several machines has trained on beyond the dataset's state."""
     layout: str = ""
-    """The batch size and the machines, which fix what those batches are."""
+    """The batch size and every replica's readers, which fix what those batches are."""
 
     @classmethod
     def edge(cls, job: str, epoch: int, *, is_over: bool = False) -> "Position":
@@ -69,6 +69,8 @@ class Span:
     """How many machines take turns to give the replica a batch."""
     layout: str
     epoch: int
+    first_layout: str = ""
+    """That of the first round of turns, if other replicas began it."""
 
     def __len__(self) -> int:
         return self.batches
@@ -83,7 +85,8 @@ class Span:
         samples = state["start"] + rounds * self.batch_size
         if not (turn or samples or state["checkpoint"]):
             return Position.edge(state["job"], self.epoch)
-        return replace(origin.at_sample(samples), turn=turn, layout=self.layout if turn else "")
+        layout = self.layout if rounds else self.first_layout or self.layout
+        return replace(origin.at_sample(samples), turn=turn, layout=layout if turn else "")
 
 
 @dataclass(frozen=True)

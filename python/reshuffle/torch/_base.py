@@ -16,7 +16,7 @@ from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
 from reshuffle.torch._group import has_process_group
 from reshuffle.torch._ranks import Ranks
-from reshuffle.torch._replicas import Replica
+from reshuffle.torch._replicas import EarlyRank, Replica
 
 T = TypeVar("T")
 A = TypeVar("A")
@@ -79,6 +79,10 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
             self._ranks = replica.ranks
         return replica
+
+    def _early_rank(self, dp_rank: int | None) -> EarlyRank:
+        """For a new loader. It checks nothing if the ranks are known, from a process group or by hand."""
+        return EarlyRank(dp_rank if self._needs_group else None)
 
     def _await_job(self) -> Job:
         """The job, once the worker has heard of it."""

@@ -51,7 +51,8 @@ class EqualShare:
             _next_samples(table, (it for it in table.holes if moved.get(it, it) in emptied), cells)
         )
         self._fillers = moved | self._padding
-        self._filling = {table.position(it) for it in self._fillers.values() if it in table.cells}
+        fillers = set(self._fillers.values()).difference(table.holes)
+        self._filling = {table.position(it) for it in fillers if it in table.cells}
         # The two reads of such a sample are close together, and a worker keeps its latest discards.
         self._read_again = set() if has_rounds else set(map(table.position, self._padding.values()))
         self.first_filler = table.position(table.cells.start + cells) if moved else None

@@ -64,7 +64,7 @@ class EpochLoader:
         self._reading: Reading | None = None
         job = self.dataset._await_job()
         self._job, self._has_readers, self._rank = job.id, bool(job.readers), self.dataset._rank_name()
-        self._is_alone = self.dataset._ranks.total(len(job.members)) == 1
+        self._is_alone = self.dataset._ranks.total(len(job.members)) == self._reader._machines
         self._course = Course(self._job)
         self._lengths = LengthCheck(self._reader.epoch_batches)
         # Whether other ranks may stand elsewhere; and if so, where they do, as far as that is known.
@@ -158,13 +158,7 @@ class EpochLoader:
             saved = saved.told(operator.index(untrained))
         elif saved.ranks:
             saved = _apart.settled(saved, self.dataset, self._rank, were_level=untrained == 0)
-        position = saved.position_of(self._rank)
-        if position.turn and position.layout != self._reader.layout:
-            raise StateMismatch(
-                f"the state was saved when only {position.turn} of a replica's machines had had their turn, "
-                "so it needs the same machines and batch size; resume from a step that is a multiple of a "
-                "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
-            )
+        self._reader.is_regrouped(saved.position_of(self._rank), is_own=saved.ranks is not None)
         self.dataset._expect(saved.stamp)
         self.dataset._take_asked_epoch()
         self.dataset._loader_resumes = saved

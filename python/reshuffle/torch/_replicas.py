@@ -2,19 +2,25 @@
 
 import atexit
 import os
+import uuid
 import weakref
 from collections import Counter
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 import torch.distributed as dist
+from torch.utils.data import DataLoader
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
-from reshuffle.torch._group import from_all_ranks
+from reshuffle.torch._group import from_all_ranks, group_store, has_process_group
 from reshuffle.torch._ranks import Ranks
+
+# By its group, each of this process's replicas, with a name that all ranks share.
+_replicas: "weakref.WeakKeyDictionary[dist.ProcessGroup, tuple[str, weakref.ref[Replica]]]"
+_replicas = weakref.WeakKeyDictionary()
 
 
 @dataclass(frozen=True)
@@ -29,17 +35,23 @@ class Replica:
     readers: list[int]
     """The global ranks that read, in the order of their turns."""
     layout: list[list[str]]
-    """Every replica's workers, in the order of their turns."""
+    """Every replica's readers as "worker/local rank", in the order of their turns."""
+    rank_of: dict[str, int]
+    """The global rank of each of those."""
     group: "weakref.ref[dist.ProcessGroup]"
     """PyTorch holds it until it is destroyed. Its threads last as long as any other reference."""
 
     @classmethod
     def gather(cls, worker: str, dp_rank: int) -> "Replica | None":
         """Exchanges places with all other ranks, in a collective call. None if no two share a `dp_rank`."""
-        places = from_all_ranks((dp_rank, worker))
+        unused = {name: group for group, (name, replica) in _replicas.items() if replica() is None}
+        places = from_all_ranks((dp_rank, worker, uuid.uuid4().hex, set(unused)))
+        # A group holds threads and sockets. It may go only once no rank can still be receiving in it.
+        for name in set(unused).intersection(*(names for *_, names in places)):
+            _destroy(weakref.ref(unused[name]), os.getpid())
         members: dict[int, list[int]] = {}
         readers: dict[int, dict[str, int]] = {}
-        for rank, (replica, name) in enumerate(places):
+        for rank, (replica, name, *_) in enumerate(places):
             members.setdefault(replica, []).append(rank)
             readers.setdefault(replica, {}).setdefault(name, rank)
         if len(members) == len(places):
@@ -51,28 +63,74 @@ class Replica:
                 "check dp_rank, or place the ranks evenly"
             )
         local = sorted(replica for replica, workers in readers.items() if worker in workers)
-        by_worker = Counter(name for workers in layout for name in workers)
+        by_worker, named = Counter[str](), []
+        for _, workers in sorted(readers.items()):
+            named.append({f"{name}/{by_worker[name]}": rank for name, rank in sorted(workers.items())})
+            by_worker.update(workers.keys())
         # Gloo, whatever trains the model: batches are still in the host's memory.
         group, _ = dist.new_subgroups_by_enumeration(list(members.values()), backend="gloo")
         assert isinstance(group, dist.ProcessGroup), "every rank is in a replica"
         atexit.register(_destroy, weakref.ref(group), os.getpid())
         own_readers = [rank for _, rank in sorted(readers[dp_rank].items())]
         ranks = Ranks(local.index(dp_rank), len(local), by_worker)
-        return cls(ranks, own_readers, layout, weakref.ref(group))
+        rank_of = {name: rank for it in named for name, rank in it.items()}
+        own = cls(ranks, own_readers, sorted(map(list, named)), rank_of, weakref.ref(group))
+        _, _, common_name, _ = places[0]
+        _replicas[group] = common_name, weakref.ref(own)
+        return own
 
-    def broadcast(self, loader: Iterable[Any], turns: range) -> Generator[Any, None, None]:
-        """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`."""
+    def __deepcopy__(self, _memo: object) -> "Replica":
+        """A loader's copy keeps the group in use."""
+        return self
+
+    def broadcast(
+        self, loader: DataLoader[Any], turns: range, first_round: Callable[[Any], list[Any]] | None = None
+    ) -> Generator[Any, None, None]:
+        """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`.
+
+        Args:
+            first_round: Takes this rank's own first batch, and gives what is left of the first round.
+        """
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self._live_group())
         rank = dist.get_rank()
-        batches = attempts(loader if rank in self.readers else ())
-        if rank in self.readers[: turns.start]:
+        if rank not in self.readers or (loader.persistent_workers and loader._iterator is not None):
+            # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
+            iter(DataLoader(cast(Any, ()), generator=loader.generator))
+        batches = attempts(iter(loader) if rank in self.readers else ())
+        if first_round:
+            rest = first_round(next(batches, None))
+            yield from rest[: len(turns)]
+            turns = turns[len(rest) :]
+        elif rank in self.readers[: turns.start]:
             next(batches)  # trained on before a resume
         for turn in turns:
             reader = self.readers[turn % len(self.readers)]
             message = [next(batches) if reader == rank else None]
             dist.broadcast_object_list(message, reader, self._live_group())
             yield message[0]
+
+    def finish_round(self, layout: list[list[str]], turn: int, own: Any) -> list[Any]:
+        """This replica's batches of a round that the replicas of another `layout` left at `turn`.
+
+        All of its own readers may have had their turn, or none, so it takes the batches of one of those
+        replicas. A collective call of all ranks, in which each reader gives its `own` batch of the round.
+        """
+        rank, batches = dist.get_rank(), []
+        everyone = dist.new_group(backend="gloo")
+        for earlier, present in zip(layout, self.layout, strict=True):
+            for name in earlier[turn:]:
+                message = [own if self.rank_of[name] == rank else None]
+                dist.broadcast_object_list(message, self.rank_of[name], everyone)
+                if self.rank_of[present[0]] in self.readers:
+                    batches += message
+        dist.barrier(everyone)
+        dist.destroy_process_group(everyone)
+        return batches
+
+    def agrees_on(self, own: object) -> bool:
+        """Whether all of its ranks give the same. A collective call."""
+        return all(it == own for it in from_all_ranks(own, self._live_group()))
 
     def of_readers(self, number: int) -> list[int]:
         """Each reader's `number`, in the order of their turns. A collective call."""
@@ -83,6 +141,27 @@ class Replica:
         if (group := self.group()) is None:
             raise Error("this loader's process group has been destroyed; make a new dataset and loader")
         return group
+
+
+@dataclass
+class EarlyRank:
+    """A `dp_rank` that was given before there was a process group, so that its loader has no replica."""
+
+    dp_rank: int | None
+
+    def check(self) -> None:
+        """Raises if another rank turns out to share it. It waits for none, since one may look alone."""
+        if self.dp_rank is None or not has_process_group():
+            return
+        rank = dist.get_rank()
+        first = int(group_store("reshuffle/dp_ranks").compare_set(str(self.dp_rank), "", str(rank)))
+        if first != rank:
+            raise Error(
+                f"ranks {first} and {rank} both have dp_rank={self.dp_rank}, but would get different "
+                "batches, since their loaders were made before the process group; make the loader after "
+                "init_process_group()"
+            )
+        self.dp_rank = None
 
 
 def _destroy(group: "weakref.ref[dist.ProcessGroup]", pid: int) -> None:

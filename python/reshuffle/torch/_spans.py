@@ -3,11 +3,14 @@
 import copy
 import json
 from collections.abc import Iterator
-from itertools import islice
+from dataclasses import replace
+from functools import partial
+from itertools import chain, islice
 from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
 
+from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle._position import Position, Span
 from reshuffle.torch._dataset import Dataset
@@ -24,7 +27,9 @@ class SpanReader:
         self._loader = loader
         self._replica = replica = self.dataset.join_group(dp_rank)
         self._machines = len(replica.readers) if replica else 1
-        self.layout = json.dumps({"batch_size": self.batch_size, "workers": replica and replica.layout})
+        self._early_rank = self.dataset._early_rank(dp_rank)
+        self._readers = replica.layout if replica else []
+        self.layout = json.dumps({"batch_size": self.batch_size, "readers": self._readers})
         if self._machines > 1 and loader.batch_size is None:
             raise ValueError("a batch_sampler needs each replica on one machine; give a batch_size instead")
         self.epoch_batches = self.next_batches = self._whole_batches()
@@ -36,9 +41,12 @@ class SpanReader:
         # A replica's first batches, which each of its ranks holds so that one may peek without the others.
         self._first: list[Any] = []
         self._after_first: Iterator[Any] | None = None
+        # The rest of a round that other replicas began.
+        self._taken_over: list[Any] = []
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_span": None, "_iterators": 0, "_first": [], "_after_first": None}
+        batches: dict[str, Any] = {"_first": [], "_after_first": None, "_taken_over": []}
+        return self.__dict__ | {"_span": None, "_iterators": 0} | batches
 
     @property
     def holds_dataset(self) -> bool:
@@ -48,6 +56,25 @@ class SpanReader:
     def is_at(self, span: Span) -> bool:
         return span is self._span and self.holds_dataset
 
+    def is_regrouped(self, start: Position, *, is_own: bool) -> bool:
+        """Whether its round of turns was begun by other replicas. Raises if these cannot finish it."""
+        if not start.turn:
+            return False
+        saved, own = json.loads(start.layout or "{}"), self._readers
+        # Up to 0.3.0 a state named only the workers.
+        workers = sorted([name.rpartition("/")[0] for name in it] for it in own)
+        readers = own if saved.get("workers") == workers else saved.get("readers", [])
+        has_same_readers = own and len(readers) == len(own) and {*chain(*readers)} == {*chain(*own)}
+        if not has_same_readers or saved["batch_size"] != self.batch_size:
+            raise StateMismatch(
+                f"the state was saved when only {start.turn} of a replica's machines had had their turn, "
+                "so it needs the same machines and batch size; resume from a step that is a multiple of a "
+                "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
+            )
+        if is_own and readers != own:
+            raise _regrouped_apart()
+        return bool(readers != own)
+
     def open(self, start: Position, most: int | None, *, is_own: bool) -> Span:
         """Waits for the epoch, unless the dataset is there already.
 
@@ -55,12 +82,19 @@ class SpanReader:
             most: After how many batches a whole epoch ends, if that is early.
             is_own: Whether other ranks may start elsewhere.
         """
+        self._early_rank.check()
         if self._span is not None and self.is_at(self._span) and (start, most) in self._opened_for:
             return self._span
         if start.is_over:
             return Span(start.dataset, 0, 0, self.batch_size, self._machines, self.layout, start.epoch)
         self._span, self._first, self._after_first, self._iterators = None, [], None, 0
-        state = self.dataset._begin(start.epoch, start.dataset_state if start.is_mid_epoch else None, is_own)
+        self._taken_over = []
+        # The dataset's count covers whole rounds of turns, so it is still 0 within the first.
+        saved = start.dataset_state | {"is_mid_round": start.turn > 0} if start.is_mid_epoch else None
+        state = self.dataset._begin(start.epoch, saved, is_own)
+        # This also keeps a reader from leaving an empty span before the other ranks have asked for its epoch.
+        if self._replica and not self._replica.agrees_on((state["start"], start.turn)) and is_own:
+            raise _regrouped_apart()
         if self.dataset.part._table:
             self.epoch_batches, self.next_batches = map(self._whole_batches, (0, 1))
         batches = max(len(self._loader) * self._machines - start.turn, 0)
@@ -69,6 +103,8 @@ class SpanReader:
         span = Span(
             json.dumps(state), start.turn, batches, self.batch_size, self._machines, self.layout, start.epoch
         )
+        if self.is_regrouped(start, is_own=False):
+            span = replace(span, first_layout=start.layout)
         if self._replica and batches:
             self._after_first = self._read_anew(span)
             self._first = list(islice(self._after_first, PEEK_BATCHES))
@@ -98,11 +134,26 @@ class SpanReader:
             loader = copy.copy(loader)
             loader._iterator = None
         turns = range(span.first_turn, span.first_turn + len(span))
+        first_round = partial(self._take_over, span) if span.first_layout else None
         self._iterators += 1
         try:
-            yield from replica.broadcast(loader, turns) if replica else attempts(loader)
+            yield from replica.broadcast(loader, turns, first_round) if replica else attempts(loader)
         finally:
             self._iterators -= span is self._span
+
+    def _take_over(self, span: Span, own: Any) -> list[Any]:
+        """Asks the other replicas only as the span is opened, since one may later look without them."""
+        if self._replica and not self._taken_over:
+            layout = json.loads(span.first_layout)["readers"]
+            self._taken_over = self._replica.finish_round(layout, span.first_turn, own)
+        return copy.deepcopy(self._taken_over)
+
+
+def _regrouped_apart() -> PositionUnknown:
+    return PositionUnknown(
+        "the replicas may have stood at different batches when this state was saved, and are now made up of "
+        "other ranks; finish its epoch with the machines in the order that they had"
+    )
 
 
 def _check_loader(loader: DataLoader[Any]) -> tuple[Dataset[Any], int]:

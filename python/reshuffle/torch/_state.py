@@ -106,7 +106,8 @@ def to_save(state: State, stamp: str) -> dict[str, Any]:
 def has_begun(state: State) -> bool:
     """Whether some rank may have trained on a part of its epoch."""
     layout = Meaning.parse(state["tail"]).layout
-    return bool(state["trained"] != 0 or state["checkpoint"] or (layout and layout.legs))
+    has_count = state["trained"] != 0 or state.get("is_mid_round")
+    return bool(has_count or state["checkpoint"] or (layout and layout.legs))
 
 
 def start_of(state: State, rank: str) -> int:

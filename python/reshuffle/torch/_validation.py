@@ -171,6 +171,7 @@ class ValidationLoader:
                 "the validation split is already divided, and each sample counts"
             )
         self._replica = dataset._join_group(None, dp_rank)
+        self._early_rank = dataset._early_rank(dp_rank)
         self.split_samples = dataset.part.split_samples
         """How many samples a pass has, over all ranks."""
         samples, steps = len(dataset), dataset._steps(batch_size)
@@ -184,6 +185,7 @@ class ValidationLoader:
         return len(self._turns)
 
     def __iter__(self) -> Iterator[Any]:
+        self._early_rank.check()
         return Batches(self._attempts()) if self._replica else iter(self._loader)
 
     def _samples_in(self, turn: int) -> int:
@@ -192,4 +194,5 @@ class ValidationLoader:
         return samples * (step + 1) // steps - samples * step // steps
 
     def _attempts(self) -> Generator[Any, None, None]:
+        self._early_rank.check()
         return self._replica.broadcast(self._loader, self._turns) if self._replica else attempts(self._loader)

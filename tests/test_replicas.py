@@ -1,0 +1,287 @@
+"""Loaders with a `dp_rank`, in a loop of the program's own."""
+
+import json
+import os
+import time
+from functools import partial
+from itertools import chain, islice
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, run_group, write_corpus
+from cluster.ranks import gloo_threads, let_gloo_finish
+from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
+from reshuffle.torch._group import from_all_ranks
+
+
+def key_of(key, _sample):
+    return key
+
+
+def split_loader(socket, dp_rank=0, state=None, batch_size=4, tail="pad", **options):
+    dataset = Dataset(socket, tail=tail, transform=key_of, timeout=PATIENCE_S)
+    loader = EpochLoader(DataLoader(dataset, batch_size, **options), dp_rank=dp_rank)
+    if state:
+        loader.load_state_dict(state)
+    return loader
+
+
+def train(loader, stop=None, epoch=0):
+    loader.set_epoch(epoch)
+    keys = []
+    for number, batch in enumerate(islice(loader, stop), 1):
+        keys += batch
+        loader.commit(number)
+    return keys
+
+
+def sockets_of(job):
+    return [job.socket(name) for name in job.workers]
+
+
+def in_a_pipeline(sockets, order, stages, state=None):
+    """The loader of a (stages, replicas) mesh, on machines of two ranks in this order."""
+    rank = dist.get_rank()
+    return split_loader(sockets[order[rank // 2]], rank % (dist.get_world_size() // stages), state)
+
+
+def of_all_replicas(keys, stages):
+    everyone = from_all_ranks(keys)
+    replicas = everyone[: len(everyone) // stages]
+    assert everyone == replicas * stages
+    return sorted(chain(*replicas))
+
+
+def as_of_0_3_0(state):
+    workers = [["w0", "w1"], ["w0", "w2"], ["w1", "w2"]]
+    return state | {"layout": json.dumps({"batch_size": 4, "workers": workers})}
+
+
+def resume_in_other_orders(keys, stages, orders, _rank, sockets):
+    state, trained = None, []
+    for order, stop in zip(orders, (stages + 1, 1, 1, None), strict=True):
+        loader = in_a_pipeline(sockets, order, stages, state)
+        peeked, more = list(chain(*loader.peek(5))), train(loader, stop)
+        assert more[:20] == peeked[: len(more)]
+        state, trained = from_all_ranks(loader.state_dict())[0], trained + of_all_replicas(more, stages)
+    assert sorted(trained) == keys
+
+
+@pytest.mark.parametrize(("stages", "order"), [(2, [2, 1, 0]), (2, [0, 2, 1, 3])])
+def test_a_split_model_resumes_on_its_machines_in_another_order(up, tmp_path, stages, order):
+    keys = sorted(write_corpus(tmp_path / "even", 192, 200))
+    check = partial(resume_in_other_orders, keys, stages, [sorted(order), order, order, sorted(order)])
+    run_group(tmp_path, check, [sockets_of(up(len(order), corpus=tmp_path / "even"))] * 2 * len(order))
+
+
+def regroup_twice_in_a_round(keys, rank, socket):
+    state, trained = None, []
+    for dp_ranks, stop in ([0, 0, 0, 1, 1, 1], 1), ([0, 1, 0, 0, 1, 1], 1), ([0, 1, 0, 1, 1, 0], None):
+        more = train(loader := split_loader(socket, dp_ranks[rank], state), stop)
+        state, trained = from_all_ranks(loader.state_dict())[0], [*trained, *chain(*from_all_ranks(more))]
+    assert sorted(trained) == sorted(keys * 3)
+
+
+def test_a_state_from_a_round_that_other_replicas_began_resumes_too(up, tmp_path):
+    check = partial(regroup_twice_in_a_round, list(write_corpus(tmp_path / "even", 96, 200)))
+    run_group(tmp_path, check, sockets_of(up(6, corpus=tmp_path / "even")))
+
+
+def resume_a_state_of_0_3_0(folder, order, rank, sockets):
+    trained = train(loader := in_a_pipeline(sockets, [0, 1, 2], 2), 3)
+    trained += train(in_a_pipeline(sockets, order, 2, as_of_0_3_0(loader.state_dict())))
+    (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained, 2)))
+
+
+def check_a_state_of_0_3_0(up, folder, order):
+    keys, check = write_corpus(folder / "even", 96, 200), partial(resume_a_state_of_0_3_0, folder, order)
+    run_group(folder, check, [sockets_of(up(3, corpus=folder / "even"))] * 6)
+    assert json.loads((folder / "0.json").read_text()) == sorted(keys)
+
+
+def test_a_split_models_state_of_0_3_0_resumes_in_the_same_order(up, tmp_path):
+    check_a_state_of_0_3_0(up, tmp_path, [0, 1, 2])
+
+
+def test_a_split_models_state_of_0_3_0_resumes_in_another_order(up, tmp_path):
+    check_a_state_of_0_3_0(up, tmp_path, [2, 1, 0])
+
+
+def resume_apart(folder, rank, sockets):
+    loader = in_a_pipeline(sockets, [0, 1, 2, 3], 2)
+    batches, marks = zip(*islice(loader.marked(), 2 + 2 * (rank // 2 % 2)), strict=True)
+    loader.commit(marks[-1])
+    loader.gather()
+    outcomes = []
+    for order in [0, 1, 2, 3], [0, 2, 1, 3]:
+        try:
+            rest = train(in_a_pipeline(sockets, order, 2, loader.state_dict()))
+            outcomes.append(of_all_replicas([*chain(*batches), *rest], 2))
+        except reshuffle.PositionUnknown as error:
+            outcomes.append(str(error))
+    (folder / f"{rank}.json").write_text(json.dumps(outcomes))
+
+
+def resumed_apart(up, folder):
+    """All keys, and what comes of a resume in the same order and in another."""
+    keys = sorted(write_corpus(folder / "even", 192, 200))
+    run_group(folder, partial(resume_apart, folder), [sockets_of(up(4, corpus=folder / "even"))] * 8)
+    return keys, *json.loads((folder / "0.json").read_text())
+
+
+def test_replicas_that_stood_apart_resume_exactly_or_raise(up, tmp_path):
+    keys, same, other = resumed_apart(up, tmp_path)
+    assert same == keys
+    assert other == keys or "in the order that they had" in other
+
+
+def test_replicas_that_stood_apart_resume_in_another_order(up, tmp_path):
+    keys, _, other = resumed_apart(up, tmp_path)
+    assert other == keys
+
+
+def save_in_the_first_round(folder, epoch, _rank, socket):
+    trained = train(loader := split_loader(socket, batch_size=32, tail="drop"), 1, epoch)
+    (folder / "saved.json").write_text(json.dumps([trained, loader.state_dict()]))
+
+
+def resume_after_a_drop(keys, trained, state, _rank, socket):
+    rest = train(loader := split_loader(socket, 0, state, 32, "drop"))
+    assert sorted(chain(trained, rest, *from_all_ranks(loader.dataset.dropped_keys))) == keys
+
+
+def saved_in_the_first_round(job, folder, epoch=0):
+    folder.mkdir()
+    run_group(folder, partial(save_in_the_first_round, folder, epoch), sockets_of(job))
+    return json.loads((folder / "saved.json").read_text())
+
+
+def drop(job, keys):
+    (job.run / "keys").write_text("\n".join(keys))
+    job.command("corpus", "drop", "--keys", job.run / "keys", "--on-disks-only")
+    job.epoch(1)
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_a_drop_moves_no_other_sample_of_a_state_from_the_first_round(up, tmp_path, rounds):
+    keys = sorted(write_corpus(tmp_path / "web", 321, 200))
+    job = up(2, "--readers", 8, "--rounds", rounds, corpus=tmp_path / "web")
+    trained, state = saved_in_the_first_round(job, tmp_path / "first")
+    drop(job, trained[:8])
+    run_group(tmp_path, partial(resume_after_a_drop, keys, trained, state), sockets_of(job))
+
+
+def refuse_another_order(state, _rank, socket):
+    with pytest.raises(reshuffle.StateMismatch, match="another order"):
+        train(split_loader(socket, 0, state, 32, "drop"), epoch=1)
+
+
+def test_an_addition_to_its_epoch_refuses_a_state_from_the_first_round(up, tmp_path):
+    for name, size in ("web", 200), ("news", 100):
+        write_corpus(tmp_path / name, 240, size)
+    flags = "--source", f"web={tmp_path}/web", "--job", "changing", "--readers", 8
+    first, second = (up(2, *flags, corpus=tmp_path) for _ in range(2))
+    first.epoch(0)
+    for job in first, second:
+        job.command("corpus", "add", f"news={tmp_path}/news", "--on-disks-only")
+    _, state = saved_in_the_first_round(first, tmp_path / "first", epoch=1)
+    run_group(tmp_path, partial(refuse_another_order, state), sockets_of(second))
+
+
+def test_dropped_keys_names_the_neighbour_of_a_filler_that_was_dropped(up, tmp_path):
+    keys = sorted(write_corpus(tmp_path / "web", 321, 200))
+    job = up(1, "--readers", 8, "--rounds", 2, corpus=tmp_path / "web")
+    trained = train(loader := split_loader(job.socket("w0"), None, None, 32, "drop"), 6)
+    state = loader.state_dict()
+    drop(job, trained)
+    rest = train(loader := split_loader(job.socket("w0"), None, state, 32, "drop"))
+    assert sorted(trained + rest + loader.dataset.dropped_keys) == keys
+
+
+def with_validation(up, folder):
+    for name, samples, size in ("train", 64, 200), ("val", 16, 100):
+        write_corpus(folder / "both" / name, samples, size)
+    return up(1, "--validation", "val", corpus=folder / "both").socket("w0")
+
+
+def make_loaders_before_the_group(rank, folder, socket):
+    os.environ.update(LOCAL_RANK=str(rank), LOCAL_WORLD_SIZE="2")
+    own, shared = (
+        [split_loader(socket, it), ValidationLoader(DataLoader(ValidationDataset(socket), 4), dp_rank=it)]
+        for it in (rank, 0)
+    )
+    dist.init_process_group("gloo", f"file://{folder}/rendezvous", rank=rank, world_size=2)
+    assert [len(list(it)) for it in own] == [8, 2]
+    for loader in shared[::-1] if rank else ():
+        with pytest.raises(reshuffle.Error, match="both have dp_rank=0"):
+            next(iter(loader))
+    dist.barrier()
+    let_gloo_finish()
+
+
+def test_loaders_from_before_the_process_group_raise_only_if_ranks_share_a_dp_rank(up, tmp_path):
+    torch.multiprocessing.spawn(make_loaders_before_the_group, (tmp_path, with_validation(up, tmp_path)), 2)
+
+
+def draw_in_the_loop(_rank, socket):
+    torch.manual_seed(0)
+    persistent = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
+    for options in {}, persistent:
+        loader = split_loader(socket, **options)
+        for epoch in range(2):
+            loader.set_epoch(epoch)
+            first, second = from_all_ranks([torch.rand(1).item() for _ in loader])
+            assert first == second
+
+
+def test_a_replicas_ranks_with_one_seed_draw_the_same_numbers(up, tmp_path):
+    run_group(tmp_path, draw_in_the_loop, [up(1).socket("w0")] * 2)
+
+
+def validate_often(_rank, socket):
+    training, validation = split_loader(socket), DataLoader(ValidationDataset(socket), 4)
+    threads = len(gloo_threads())
+    for _ in training:
+        assert len(list(ValidationLoader(validation, dp_rank=0))) == 4
+    assert len(gloo_threads()) <= threads + 4
+
+
+def test_each_new_validation_loader_frees_the_process_group_of_the_last(up, tmp_path):
+    run_group(tmp_path, validate_often, [with_validation(up, tmp_path)] * 2)
+
+
+def resume_with_no_batch_left(rank, socket):
+    train(loader := split_loader(socket, drop_last=True), 24)
+    loader = split_loader(socket, 0, loader.state_dict(), 8, drop_last=True)
+    time.sleep(2 * rank)
+    assert (train(loader), len(train(loader, epoch=1))) == ([], 96)
+
+
+def test_a_late_rank_does_not_take_its_replica_back_to_an_empty_rest(up, tmp_path):
+    run_group(tmp_path, resume_with_no_batch_left, [up(1).socket("w0")] * 2)
+
+
+def skip_a_bad_batch(rank, socket):
+    faults = [OSError("a bad image")] * rank
+
+    def collate(keys):
+        if faults:
+            raise faults.pop()
+        return keys
+
+    whole = train(split_loader(socket))
+    (loader := split_loader(socket, collate_fn=collate)).set_epoch(0)
+    next(batches := iter(loader))
+    with pytest.raises(OSError, match="a bad image"):
+        next(batches)
+    next(batches)
+    loader.commit(2)
+    assert train(split_loader(socket, 0, from_all_ranks(loader.state_dict())[0])) == whole[12:]
+
+
+def test_any_ranks_state_serves_the_only_replica_after_a_batch_has_raised(up, tmp_path):
+    run_group(tmp_path, skip_a_bad_batch, sockets_of(up(2)))
