@@ -484,6 +484,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signalled command saved after its successor](bug-a-signal-lifted-the-fence.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
+- [A split model resumed with other turns](bug-a-split-model-resumed-with-other-turns.md)
+- [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
+- [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
+- [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
+- [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
+- [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
+- [The only replica was taken for two](bug-the-only-replica-was-taken-for-two.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
 - [A state forgot that samples were dropped](bug-a-state-forgot-a-drop.md)
 - [A StatefulDataLoader's count was of other batches](bug-a-stateful-loaders-count-of-other-batches.md)

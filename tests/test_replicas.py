@@ -17,6 +17,8 @@ from cluster.ranks import gloo_threads, let_gloo_finish
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
 from reshuffle.torch._group import from_all_ranks
 
+STAGES = 2
+
 
 def key_of(key, _sample):
     return key
@@ -43,16 +45,16 @@ def sockets_of(job):
     return [job.socket(name) for name in job.workers]
 
 
-def in_a_pipeline(sockets, order, stages, state=None):
+def in_a_pipeline(sockets, order, state=None):
     """The loader of a (stages, replicas) mesh, on machines of two ranks in this order."""
     rank = dist.get_rank()
-    return split_loader(sockets[order[rank // 2]], rank % (dist.get_world_size() // stages), state)
+    return split_loader(sockets[order[rank // 2]], rank % (dist.get_world_size() // STAGES), state)
 
 
-def of_all_replicas(keys, stages):
+def of_all_replicas(keys):
     everyone = from_all_ranks(keys)
-    replicas = everyone[: len(everyone) // stages]
-    assert everyone == replicas * stages
+    replicas = everyone[: len(everyone) // STAGES]
+    assert everyone == replicas * STAGES
     return sorted(chain(*replicas))
 
 
@@ -61,20 +63,20 @@ def as_of_0_3_0(state):
     return state | {"layout": json.dumps({"batch_size": 4, "workers": workers})}
 
 
-def resume_in_other_orders(keys, stages, orders, _rank, sockets):
+def resume_in_other_orders(keys, orders, _rank, sockets):
     state, trained = None, []
-    for order, stop in zip(orders, (stages + 1, 1, 1, None), strict=True):
-        loader = in_a_pipeline(sockets, order, stages, state)
+    for order, stop in zip(orders, (3, 1, 1, None), strict=True):
+        loader = in_a_pipeline(sockets, order, state)
         peeked, more = list(chain(*loader.peek(5))), train(loader, stop)
         assert more[:20] == peeked[: len(more)]
-        state, trained = from_all_ranks(loader.state_dict())[0], trained + of_all_replicas(more, stages)
+        state, trained = from_all_ranks(loader.state_dict())[0], trained + of_all_replicas(more)
     assert sorted(trained) == keys
 
 
-@pytest.mark.parametrize(("stages", "order"), [(2, [2, 1, 0]), (2, [0, 2, 1, 3])])
-def test_a_split_model_resumes_on_its_machines_in_another_order(up, tmp_path, stages, order):
+@pytest.mark.parametrize("order", [[2, 1, 0], [0, 2, 1, 3]])
+def test_a_split_model_resumes_on_its_machines_in_another_order(up, tmp_path, order):
     keys = sorted(write_corpus(tmp_path / "even", 192, 200))
-    check = partial(resume_in_other_orders, keys, stages, [sorted(order), order, order, sorted(order)])
+    check = partial(resume_in_other_orders, keys, [sorted(order), order, order, sorted(order)])
     run_group(tmp_path, check, [sockets_of(up(len(order), corpus=tmp_path / "even"))] * 2 * len(order))
 
 
@@ -92,9 +94,9 @@ def test_a_state_from_a_round_that_other_replicas_began_resumes_too(up, tmp_path
 
 
 def resume_a_state_of_0_3_0(folder, order, rank, sockets):
-    trained = train(loader := in_a_pipeline(sockets, [0, 1, 2], 2), 3)
-    trained += train(in_a_pipeline(sockets, order, 2, as_of_0_3_0(loader.state_dict())))
-    (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained, 2)))
+    trained = train(loader := in_a_pipeline(sockets, [0, 1, 2]), 3)
+    trained += train(in_a_pipeline(sockets, order, as_of_0_3_0(loader.state_dict())))
+    (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained)))
 
 
 def check_a_state_of_0_3_0(up, folder, order):
@@ -112,15 +114,15 @@ def test_a_split_models_state_of_0_3_0_resumes_in_another_order(up, tmp_path):
 
 
 def resume_apart(folder, rank, sockets):
-    loader = in_a_pipeline(sockets, [0, 1, 2, 3], 2)
+    loader = in_a_pipeline(sockets, [0, 1, 2, 3])
     batches, marks = zip(*islice(loader.marked(), 2 + 2 * (rank // 2 % 2)), strict=True)
     loader.commit(marks[-1])
     loader.gather()
     outcomes = []
     for order in [0, 1, 2, 3], [0, 2, 1, 3]:
         try:
-            rest = train(in_a_pipeline(sockets, order, 2, loader.state_dict()))
-            outcomes.append(of_all_replicas([*chain(*batches), *rest], 2))
+            rest = train(in_a_pipeline(sockets, order, loader.state_dict()))
+            outcomes.append(of_all_replicas([*chain(*batches), *rest]))
         except reshuffle.PositionUnknown as error:
             outcomes.append(str(error))
     (folder / f"{rank}.json").write_text(json.dumps(outcomes))
@@ -216,7 +218,8 @@ def make_loaders_before_the_group(rank, folder, socket):
     )
     dist.init_process_group("gloo", f"file://{folder}/rendezvous", rank=rank, world_size=2)
     assert [len(list(it)) for it in own] == [8, 2]
-    for loader in shared[::-1] if rank else ():
+    shared[0].set_epoch(0)
+    for loader in shared if rank else ():
         with pytest.raises(reshuffle.Error, match="both have dp_rank=0"):
             next(iter(loader))
     dist.barrier()

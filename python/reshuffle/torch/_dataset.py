@@ -469,7 +469,7 @@ class Dataset(WorkerDataset[T]):
                     reached = [int(_state.checkpoint_for(state, here, job.readers) or 0)]
                 steps = *reached, begun_at
                 first = steps[0] if ranks.by_worker else choice.first_step(job, *steps)
-                if first in reached:
+                if first and first in reached:
                     return at_step(first), None
                 if first != begun_at:
                     state = _state.in_whole_epoch(state, job.readers)

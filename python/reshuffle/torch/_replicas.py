@@ -118,6 +118,7 @@ class Replica:
         """
         rank, batches = dist.get_rank(), []
         everyone = dist.new_group(backend="gloo")
+        assert isinstance(everyone, dist.ProcessGroup), "every rank is in it"
         for earlier, present in zip(layout, self.layout, strict=True):
             for name in earlier[turn:]:
                 message = [own if self.rank_of[name] == rank else None]
