@@ -451,3 +451,40 @@ def test_skip_first_batches_is_refused_with_advice(open_dataset):
     accelerator, loader = prepared(open_dataset())
     with pytest.raises(reshuffle.Error, match="remove that call"):
         accelerator.skip_first_batches(loader, 0)
+
+
+def train_in_parts(dataset, parts, *, saves=None, resumes=None, commits=False, **options):
+    """Takes so many steps on each batch in turn. It stops at the first, if it `saves`."""
+    (accelerator, loader), model = prepared(dataset, **options), Linear()
+    optimizer = accelerator.prepare(torch.optim.SGD(model.parameters()))
+    if resumes:
+        accelerator.load_state(resumes)
+    loader.set_epoch(0)
+    if commits:
+        loader.commit(0, ahead=True)
+    for number, (batch, steps) in enumerate(zip(loader, parts, strict=False), 1):
+        for part in batch["x"].chunk(steps):
+            accelerator.backward(model(part)["loss"])
+            optimizer.step()
+            if saves:
+                accelerator.save_state(saves)
+                return model.trained_on
+        if commits:
+            loader.commit(number)
+    return model.trained_on
+
+
+def test_a_loop_with_several_steps_a_batch_refuses_the_checkpoint_of_its_first(open_dataset, order, tmp_path):
+    saved, halves = tmp_path / "saved", [2] * 13
+    assert train_in_parts(open_dataset(), halves, saves=saved) == order[:4]
+    with pytest.raises(reshuffle.PositionUnknown, match="several steps on a batch"):
+        train_in_parts(open_dataset(), halves, resumes=saved)
+    assert train_in_parts(open_dataset(), halves, resumes=saved, untrained=0) == order[8:101]
+    train_in_parts(open_dataset(), halves, saves=saved, commits=True)
+    assert train_in_parts(open_dataset(), halves, resumes=saved, commits=True, untrained=1) == order[:101]
+
+
+@pytest.mark.parametrize(("parts", "commits"), [([1] * 13, False), ([1] + [2] * 12, False), ([2] * 13, True)])
+def test_the_checkpoint_of_a_plain_first_step_resumes(open_dataset, order, tmp_path, parts, commits):
+    first = train_in_parts(open_dataset(), [1], saves=(saved := tmp_path / "saved"))
+    assert first + train_in_parts(open_dataset(), parts, resumes=saved, commits=commits) == order[:101]

@@ -301,6 +301,24 @@ def test_lightning_says_why_a_wrapper_of_trainings_own_loader_cannot_evaluate(li
         trainer.validate(module, Wrapper(trainer.train_dataloader))
 
 
+def test_lightning_says_how_to_overfit(lightning_parts, open_dataset, order):
+    make_trainer, make_module, make_data = lightning_parts
+    for data in make_data(), staged(make_data()):
+        with pytest.raises(ValueError, match=r"overfit_batches.*peek\(n\)"):
+            make_trainer(overfit_batches=2).fit(make_module(), data)
+    batches = reshuffle.torch.EpochLoader(DataLoader(open_dataset(), 8)).peek(2)
+    trainer = make_trainer(overfit_batches=2, use_distributed_sampler=False)
+    trainer.fit(module := make_module(), DataLoader(batches, batch_size=None))
+    assert module.model.trained_on == order[:16] * EPOCHS
+
+
+def test_lightning_overfits_the_data_modules_batches(lightning_parts, order):
+    make_trainer, make_module, make_data = lightning_parts
+    with suppress(ValueError):
+        make_trainer(overfit_batches=2).fit(module := make_module(), make_data())
+    assert module.model.trained_on == order[:16] * EPOCHS
+
+
 def test_a_fit_refuses_a_training_loader_that_was_taken_outside_it(lightning_parts):
     make_trainer, make_module, make_data = lightning_parts
 

@@ -20,6 +20,9 @@ from reshuffle._position import Position, Saved, Span, is_loader_state
 from reshuffle.accelerate._weights import checksums
 from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients, lost_counts
 
+# In a checkpoint: the loaders whose loop had yet to show that one step is all that a batch has.
+AT_FIRST_STEP = "reshuffle_at_first_step"
+
 
 class _PassState(DataLoaderStateMixin):  # type: ignore[misc]
     # Keeps the mixin from counting padding that `gather_for_metrics` would cut off: there is none.
@@ -90,7 +93,9 @@ class Slots:
         )
 
     def state_dict(self) -> dict[str, Any]:
-        return {"reshuffle": {name: loader.state_dict() for name, loader in self.loaders.items()}}
+        states = {name: loader.state_dict() for name, loader in self.loaders.items()}
+        unproven = [name for name, loader in self.loaders.items() if loader.may_owe_steps()]
+        return {"reshuffle": states, AT_FIRST_STEP: unproven}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         self._register_at([self.accelerator._custom_objects.index(self)])
@@ -106,6 +111,8 @@ class Slots:
             loader.load_state_dict(
                 loader.at_last_step(states[name]) if is_loader_state(state) else states[name]
             )
+        for name in state.get(AT_FIRST_STEP, ()):
+            self.loaders[name].resumes_first_step = not Saved.parse(states[name]).untold
 
     def watch_optimizers(self) -> None:
         for optimizer in self.accelerator._optimizers:
@@ -185,6 +192,10 @@ class PreparedLoader(FrameworkLoader):
         """Those through which it was last read."""
         self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
+        self.resumes_first_step = False
+        """Whether the loaded checkpoint was saved while `may_owe_steps` held."""
+        # How many batches have had a step of all optimizers, since it was made or loaded.
+        self._steps = 0
         self._forget_batches()
 
     @cached_property  # which a program may set
@@ -211,6 +222,7 @@ class PreparedLoader(FrameworkLoader):
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         super().load_state_dict(state, untrained=untrained)
         self._forget_batches()
+        self._steps, self.resumes_first_step = 0, False
         # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
         self._accelerator.step -= self._accelerator.step % self._accelerator.gradient_accumulation_steps
 
@@ -264,7 +276,20 @@ class PreparedLoader(FrameworkLoader):
         if moved := self._unworked():
             self._trainings_among(moved)
         elif not (has_new_batch or self._has_gradients) and self._tally not in (None, self._run_out):
+            is_first_batch = self.may_owe_steps()
             self._lose_count()  # a batch has several steps, so the first does not cover it
+            if self.resumes_first_step and is_first_batch and self._untrained != 0:
+                raise PositionUnknown(
+                    "this loop takes several steps on a batch, but the checkpoint was saved after a run's "
+                    "very first step, and counts that batch as done. To lose nothing, start from where that "
+                    "run did, one step earlier, with loader.commit(0, ahead=True) before the loop and "
+                    "loader.commit(n) after each batch's last step. To go on after that batch instead, pass "
+                    "prepare(accelerator, loader, untrained=0)"
+                )
+
+    def may_owe_steps(self) -> bool:
+        """Whether only this run's first step says that its batch is done. A second may yet follow."""
+        return self._steps == 1 and not (self._program_commits or self._has_lost_count or self._unworked())
 
     def _trainings_among(self, moved: dict[Tally[Mark], int]) -> Tally[Mark]:
         """The other iterators are peeks that are still open. Loses count unless it has moved by one batch."""
@@ -300,6 +325,7 @@ class PreparedLoader(FrameworkLoader):
         if self._has_gradients:
             self._see_step(self._mark if is_whole and not self._has_lost_count else None)
             self._has_gradients = not is_whole
+            self._steps += is_whole
         elif self._unworked() or self._strays:
             self._see_step(None)
 

@@ -12,6 +12,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle import PositionUnknown
+from reshuffle._marks import Staged
 from reshuffle._position import Position, Saved, is_loader_state
 from reshuffle.lightning._evaluation import EvaluationLoader, data_parallel_rank, for_evaluation, is_fitting
 from reshuffle.lightning._loader import EPOCH_BATCHES, TrainerLoader
@@ -151,6 +152,18 @@ def _check_for_evaluation(loader: object, *arguments: Any) -> None:
         data_connector._check_dataloader_iterable(loader, *arguments)
 
 
+def _resolve_overfit_batches(loaders: CombinedLoader, *arguments: Any, **options: Any) -> None:
+    """Lightning's own error would ask for a subclass of DataLoader."""
+    if any(isinstance(it, EpochLoader | Staged) for it in loaders.flattened):
+        raise ValueError(
+            "overfit_batches needs the same batches in each epoch, but reshuffle gives each epoch others. "
+            "Take batches = reshuffle.torch.EpochLoader(loader).peek(n), and fit on "
+            "DataLoader(batches, batch_size=None) with use_distributed_sampler=False"
+        )
+    data_connector._resolve_overfit_batches(loaders, *arguments, **options)
+
+
+vars(fit_loop).update(_resolve_overfit_batches=_resolve_overfit_batches)
 fit_loop._check_dataloader_iterable = _check_iterable  # type: ignore[attr-defined, assignment]
 for _loop in evaluation_loop, prediction_loop:
     vars(_loop).update(_check_dataloader_iterable=_check_for_evaluation, _process_dataloader=for_evaluation)
