@@ -8,7 +8,7 @@ A tester of the known limits reproduced the first two. For each, a right program
 | torchdata's own `load_state_dict` of a state of 0.3.0, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. [Later ones have a note](bug-a-wrappers-count-on-other-ranks.md). |
 | A `commit` while a buffer holds earlier samples | The same commit with the buffer empty | The buffer is the program's. |
 | A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
-| A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. |
+| A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. [The resumed loop may show it](bug-a-first-step-did-not-finish-its-batch.md). |
 | A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |
 | `consumed` is a sum of lengths, after bad files have taken just one batch's worth | It is steps times batch size, with one batch read ahead | The count and the reads are the same. We take the guide's form, which can only repeat. |
 | A state of 0.3.0 from an epoch that was released again after a drop within it | One from the epoch's first release, after that drop | Both count the same changes. We take the first release, which can only repeat. |
@@ -18,6 +18,16 @@ A tester of the known limits reproduced the first two. For each, a right program
 | Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
 
 A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.
+
+## A packer under Accelerate
+
+We ran both generators, with 7 of each batch's 8 samples in a step. They gave batches of the same shapes, and the states were equal after each of three steps. The first then owed 3 samples, and the second none.
+So a resume that is exact for one is wrong for the other, and unlike a second step on a batch, nothing in the resumed run shows which it is. To refuse every generator around the loader would refuse tqdm.
+
+## A collator that drops samples
+
+We tried to weigh a batch by its labels' rows, if those are fewer than its samples and no field has a row for each sample. The open test's loss then went from 5.47 to the right 4.71.
+But a collator that keeps all samples, of which some have no label, went from the right 4.5 to 4.27. So it was left out. A refusal would hit that collator too.
 
 ## Why the sum of lengths and the state of 0.3.0 do not raise
 
