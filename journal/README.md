@@ -411,6 +411,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A wrapper's count resumed at the wrong samples](bug-a-wrappers-count-on-other-ranks.md)
 - [Accelerate's first step did not finish its batch](bug-a-first-step-did-not-finish-its-batch.md)
 - [`overfit_batches` gave no advice](bug-overfit-batches-gave-no-advice.md)
+- [A shuffled state of 0.3.0 lost a quarter of its epoch](bug-a-shuffled-state-of-0-3-0.md)
 - [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
 - [A stale compressed MDS shard passed](bug-a-stale-compressed-mds-shard-passed.md)
 - [A web server's failure hid a file beside the shards](bug-a-failure-hid-a-file-beside-the-shards.md)

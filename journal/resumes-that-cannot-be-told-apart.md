@@ -31,7 +31,7 @@ But a collator that keeps all samples, of which some have no label, went from th
 
 ## Why the sum of lengths and the state of 0.3.0 do not raise
 
-The guides promise that their twins resume: steps times batch size behind a prefetcher, and any state after a drop. Neither loses a sample.
+The guides promise that their twins resume: steps times batch size behind a prefetcher, and any state after a drop. Neither loses a sample, except [behind a sampler that shuffles](bug-a-shuffled-state-of-0-3-0.md), where the state of 0.3.0 does raise.
 0.3.0 miscounts that sum in the same way: 216 for 220, in the same test.
 
 For the state of 0.3.0 we tried the rule that 0.3.0 has in effect: if its epoch is the released one, the state is of that release. That mended the epoch that was begun anew.

@@ -7,7 +7,7 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
-from test_stamps import drop, lose_a_batchs_worth, read, start
+from test_stamps import assert_each_once, drop, lose_a_batchs_worth, read, start
 from test_unstepped_batches import resume_an_old_checkpoint
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -25,6 +25,31 @@ def test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop(up,
     state = read(job, "dataset", stop=15, tail="drop")[1]
     old = state | {"tail": "drop in 30", "job": state["job"].partition("+")[0] + "+24"}
     assert read(job, "dataset", old, tail="drop")[0] == read(job, "dataset", state, tail="drop")[0]
+
+
+def shuffled_as_of_0_3_0(job, changed):
+    first, state = read(job, "stateful", stop=15, tail="drop", shuffle=True)
+    own = state["dataset_state"]
+    own |= {"tail": "drop in 30", "job": own["job"].partition("+")[0] + f"+{changed}" * bool(changed)}
+    return first, state
+
+
+@pytest.mark.parametrize("kind", ["stateful", "late stateful"])
+def test_a_shuffled_state_of_0_3_0_is_refused_if_its_epoch_may_have_been_begun_anew(up, tmp_path, kind):
+    drop(job := start(up, tmp_path), read(job, "dataset", stop=1, tail="drop")[0])
+    job.epoch(1)
+    with pytest.raises(reshuffle.StateMismatch, match="begun_before_drop"):
+        read(job, kind, shuffled_as_of_0_3_0(job, 8)[1], tail="drop", shuffle=True)
+
+
+@pytest.mark.parametrize(("changed", "goes_back"), [(0, True), (8, False), (8, True)])
+def test_a_shuffled_state_of_0_3_0_holds_in_an_epoch_begun_before_a_drop(up, tmp_path, changed, goes_back):
+    first, state = shuffled_as_of_0_3_0(job := start(up, tmp_path), changed)
+    drop(job, dropped := first[:8])
+    if goes_back:
+        job.epoch(1)
+    told = {"begun_before_drop": True} if changed and goes_back else {}
+    assert_each_once(first + read(job, "stateful", state | told, tail="drop", shuffle=True)[0], dropped)
 
 
 def test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation(open_dataset, order, tmp_path):

@@ -15,7 +15,7 @@ from reshuffle import StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks.stack import parts_of
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._layout import Meaning
+from reshuffle.torch._layout import BEGUN_BEFORE_DROP, Meaning
 from reshuffle.torch._loader_state import parts, states_in
 from reshuffle.torch._view import GlobalBatchSampler
 
@@ -99,6 +99,7 @@ def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
         for own in (it for it in states if job.readers and it["job"] == job.id):
             if is_in_a_pass:
                 is_bare = dataset is loader.dataset and type(dataset).__getitem__ is Dataset.__getitem__
+                own["must_be_sure"] = not (_reads_in_order(loader) or state.get(BEGUN_BEFORE_DROP))
                 dataset._load(own | {"may_shorten_batches": is_bare and loader.batch_sampler is not None})
             else:
                 dataset._expect(own["stamp"])
