@@ -422,6 +422,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
+- [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)

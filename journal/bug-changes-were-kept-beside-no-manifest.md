@@ -16,6 +16,10 @@ Under `run` and `up` the line is believed, since it is the one that new machines
 **A master that founds the job on new machines, without the mount,** sees just what it does at a first start. To make no missing folders would not do, since a mount point exists. But new disks are empty, so no epoch begins without a sender.
 One that was started by hand now reads the change files once, and reads no sample while its master lacks one of their changes. `status` says why. It does not pass the changes on, since that master would keep the next one on its own disk. A master looks at the files whenever a sender comes, so a twin's change holds nothing up.
 
-**What no node can tell.** If every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start.
+**A replacement master without the mount** has the record's very path, and a command on its machine confirmed a drop there. So a master that takes over a job which has run begins no notes beside a manifest that a node has made, and the command confirms nothing where there are none. Its error names a file by which an operator says that the place is right.
+
+**A mount may show a change late.** NFS remembers that a name was missing. The command lists the folder first, which makes a client with default options check that again, but one with `nocto` need not, nor a mounted bucket. So it looks for 6 s before it exits with 1, and can be repeated. This is from how those work: none was at hand.
+
+**What no node can tell.** If on all-new machines every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start.
 
 **Tests.** `test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it` and those after it.

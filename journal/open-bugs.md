@@ -18,7 +18,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
-| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](what-the-guards-leave-open.md). |
+| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
 | the three that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_a_split_models_state_of_0_3_0_resumes_in_another_order`, `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
@@ -46,4 +46,4 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` | Its figure of free room [lags until it commits](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
 | `test_plan_holds_under_the_grid_on_small_disks_in_rounds` | [Their disks are not followed](bug-plan-overstated-small-disks.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
-| `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |
+| `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |
