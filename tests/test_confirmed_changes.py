@@ -419,6 +419,13 @@ def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_pat
         assert (len(keys), GONE in keys) == (100, False)
 
 
+def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, pinned):
+    with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "peers") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    with by_hand(tmp_path, tmp_path / "unmounted/job") as nodes:
+        assert GONE not in keys_in(nodes, 1)
+
+
 def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
     with by_hand(tmp_path, pinned[-1]) as nodes:
         with up_in(tmp_path, "twin", "--job", "ours", *pinned, "--transport", "peers") as job:
