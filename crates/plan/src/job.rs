@@ -129,19 +129,26 @@ impl JobSpec {
     pub fn ample_disk(&self, workers: u32) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
         let (mut count, mut bytes, mut variance) = (0.0, 0.0, 0.0);
+        let (own_readers, mut most_samples) = (f64::from(grid.readers.div_ceil(workers)), 0.0);
         for (lot, steps) in grid.most_steps_by_lot(&self.sizes) {
-            let drawn = steps.div_ceil(grid.rounds.into()) as f64 * f64::from(grid.readers.div_ceil(workers));
+            let (steps, samples) = (steps.div_ceil(grid.rounds.into()) as f64, lot.end - lot.start);
+            let (drawn, passes) = (steps * own_readers, steps / samples.div_ceil(grid.readers.into()) as f64);
             let (mut mean, mut square) = (0.0, 0.0);
             for (run, size) in self.sizes.runs(lot.clone()) {
                 let share = (run.end - run.start).saturating_sub(grid.dropped_among(&run)) as f64
                     / (lot.end - lot.start) as f64;
                 (mean, square) = (mean + share * size, square + share * size * size);
             }
-            (count, bytes) = (count + drawn, bytes + drawn * mean);
-            variance += drawn * f64::max(square - mean * mean, 0.0);
+            let (held, variance_of_held) = match passes > 1.0 {
+                true => distinct_samples(samples as f64, own_readers / f64::from(grid.readers), passes),
+                false => (drawn, 0.0),
+            };
+            most_samples += drawn.min(samples as f64);
+            (count, bytes) = (count + held, bytes + held * mean);
+            variance += held * f64::max(square - mean * mean, 0.0) + variance_of_held * mean * mean;
         }
         let likely = (bytes - bytes / f64::max(count, 1.0) + 4.0 * f64::sqrt(variance)).round() as u64;
-        let heaviest = self.sizes.largest().saturating_mul(count as u64);
+        let heaviest = self.sizes.largest().saturating_mul(most_samples as u64).min(self.sizes.bytes());
         let slice = likely.saturating_add(self.sizes.largest()).min(heaviest);
         slice.saturating_add(self.sizes.ample_validation_part(workers))
     }
@@ -298,4 +305,16 @@ impl FromStr for SchemeKind {
         let known = Self::ALL.into_iter().chain([Self::Grid]).find(|kind| kind.name() == name);
         known.ok_or("use ring, grid, lookahead, structured or uncoded")
     }
+}
+
+/// The mean and the variance of how many different samples a worker has, if each pass gives it this share of them afresh.
+fn distinct_samples(samples: f64, share: f64, passes: f64) -> (f64, f64) {
+    let of_whole_passes = |samples: f64, passes: f64| {
+        let (never, in_no_other) = ((1.0 - share).powf(passes), (1.0 - share).powf(passes - 1.0));
+        // The last term is there since a pass gives it a fixed number.
+        (samples * (1.0 - never), samples * never * (1.0 - never - passes * share * in_no_other).max(0.0))
+    };
+    let fewer = of_whole_passes(samples * (1.0 - passes.fract()), passes.floor());
+    let more = of_whole_passes(samples * passes.fract(), passes.ceil());
+    (fewer.0 + more.0, fewer.1 + more.1)
 }

@@ -337,6 +337,32 @@ fn an_ample_disk_holds_the_heaviest_round_of_several_sources() {
     }
 }
 
+/// A worker stores a sample once, however often its slice has it.
+#[test]
+fn an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more() {
+    for repeat in ["1.5", "2", "3", "4.7", "10"] {
+        for (workers, rounds, spare) in
+            [(1, 1, 0.5), (2, 1, 5.0), (3, 1, 0.0), (3, 1, 2.0), (12, 1, 2.0), (3, 3, 0.5)]
+        {
+            let mut spec = job(12, rounds, spare, &[(96, "1"), (300, repeat)]);
+            spec.sizes = SizeProfile::of(396, |_| 10);
+            let grid = Grid::new(&spec);
+            let fullest = (0..20).flat_map(|number| {
+                let mut held = BTreeMap::<_, BTreeSet<_>>::new();
+                for it in epoch(&grid, number) {
+                    held.entry((it.reader % workers, it.round)).or_default().insert(it.sample);
+                }
+                held.into_values().map(|samples| 10 * samples.len() as u64)
+            });
+            let (fullest, ample) = (fullest.max().unwrap(), spec.ample_disk(workers));
+            assert!(
+                (fullest..fullest * 5 / 4).contains(&ample),
+                "{ample} for {fullest} bytes, with {repeat} repeats, {workers} workers and {rounds} rounds"
+            );
+        }
+    }
+}
+
 #[test]
 fn an_ample_disk_needs_no_room_for_dropped_samples() {
     let mut spec = job(4, 1, 0.5, &[(40, "1"), (40, "1.0")]);

@@ -1,0 +1,20 @@
+# A repeated source blocked an eviction
+
+**Found by** a tester of the record. 0.3.0 did not have it.
+
+**How it showed.** Four workers, a corpus of 2 MB with one source at `--repeat 10`, and a `--disk` of 3 MB. One died, and the job waited: "slices may need 5180000 bytes".
+
+**Cause.** [The new sum](bug-eviction-misjudged-the-disks.md) counted every reading of a sample, though a worker stores it once.
+
+**Fix.** Where a round has more than one pass of a source, `JobSpec::ample_disk` counts the different samples. Each pass gives a worker a share f of them afresh, so after p passes it has 1 − (1 − f)^p.
+The margin of four standard deviations now also covers how that number varies. The sum is never over the whole corpus.
+
+| on real processes | `--disk` | the three that are left |
+|---|---|---|
+| `--repeat 10` | 3.0 MB | evict, and train on |
+| `--repeat 3` | 1.4 MB | evict, and train on |
+| `--repeat 3` | 1.1 MB | wait, and rightly: after `members remove` each needed 1.2 MB |
+
+A cap at the source's size would have been simpler, but asks for 1.7 MB in the second row.
+
+**Test.** `an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more` holds the sum to the true slices of 30 jobs over 20 epochs: never under them, and under a quarter above.
