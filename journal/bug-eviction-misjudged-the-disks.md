@@ -40,7 +40,20 @@ A tester of the record read that each btrfs subvolume and each overlay has a dev
 
 **Cost.** Overlays on separate disks of equal size can hold up an eviction that would fit. `members remove` still works.
 
-**Left.** An overlay and a plain folder of the same disk still count it twice. To know all disks by their size would mend that, but would take a machine's equal disks for one. ZFS datasets were not tried.
+ZFS datasets were not tried.
 
-With the fix, the test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
-A worker could make that sync whenever its file grows, but would then wait for all other programs' writes. That was not tried.
+### An overlay beside a plain folder
+
+Those two still counted one disk twice. To know all disks by their size would have taken a machine's equal disks for one.
+A worker now also reports the id that an overlay on its disk would have. The master counts the workers on such overlays with each disk that may lie below them, and still keeps two plain disks apart.
+
+**Tests.** `test_an_overlay_and_the_disk_below_it_count_their_room_once`, and two more cases of `workers_on_one_file_system_count_its_free_room_once`.
+
+**Cost.** One more field in a report. An overlay on another disk of just that size can hold up an eviction that would fit.
+
+### Room that btrfs had yet to count
+
+The test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
+That sync would wait for all other programs' writes. So a worker whose data file has grown asks btrfs only for a commit.
+
+**Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free`. **Cost.** A commit for each growth of a data file on btrfs.

@@ -217,13 +217,20 @@ fn under_etcd_one_of_three_is_evicted_though_another_was_wiped() {
 
 #[test]
 fn workers_on_one_file_system_count_its_free_room_once() {
-    for (is_shared, free_bytes, members) in [(true, 299, 4), (true, 300, 3), (false, 100, 3)] {
+    const OVERLAY: u64 = 9;
+    for (file_systems, free_bytes, members) in [
+        ([0, 0, 0], 299, 4),
+        ([0, 0, 0], 300, 3),
+        ([0, 1, 2], 100, 3),
+        ([0, 1, OVERLAY], 199, 4),
+        ([0, 1, OVERLAY], 200, 3),
+    ] {
         let mut job = Job::new(named(4), 1);
         job.spec = JobSpec::of_sizes(SchemeKind::Ring, 0.0, SizeProfile::of(120, |_| 10));
         job.restart_master(0);
-        for (number, worker) in (0..).zip(&mut job.workers) {
+        for (file_system, worker) in file_systems.into_iter().zip(&mut job.workers) {
             worker.disk.data_file =
-                Some(DataFile { file_system: if is_shared { 0 } else { number }, bytes: 300 });
+                Some(DataFile { file_system, file_system_of_overlays: OVERLAY, bytes: 300 });
             worker.disk.disk_capacity_bytes = Some(300 + free_bytes);
         }
         let mut job = job.begun();

@@ -99,6 +99,7 @@ pub enum EndWhen {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most messages are reports")]
 pub enum ToMaster {
     /// The first message of every node.
     Hello {
@@ -242,6 +243,8 @@ pub struct WorkerInfo {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DataFile {
     pub file_system: u64,
+    /// What a worker on an overlay of that file system gives as its own. Other disks of that size give the same.
+    pub file_system_of_overlays: u64,
     pub bytes: u64,
 }
 

@@ -183,22 +183,24 @@ impl Director {
 }
 
 /// For each file system, one of its workers, and what each could have of their files and the free room together.
+/// The workers on overlays also count on each disk that may lie below those.
 fn shares_of_file_systems<'a>(
     workers: impl Iterator<Item = (&'a String, &'a WorkerSlot)>,
 ) -> impl Iterator<Item = (&'a String, u64)> {
     let mut sharing = BTreeMap::<_, Vec<_>>::new();
     for (name, report) in workers.filter_map(|(name, slot)| Some((name, slot.report.as_ref()?))) {
         if let Some((file, capacity)) = report.data_file.zip(report.disk_capacity_bytes) {
-            sharing.entry(file.file_system).or_default().push((
-                name,
-                file.bytes,
-                capacity.saturating_sub(file.bytes),
-            ));
+            sharing.entry(file.file_system).or_default().push((name, file, capacity));
         }
     }
-    sharing.into_values().map(|workers| {
-        let free = workers.iter().map(|&(_, _, free)| free).max().unwrap_or(0);
-        let all = workers.iter().map(|&(_, own, _)| own).fold(free, u64::saturating_add);
-        (workers[0].0, all / workers.len() as u64)
-    })
+    let shares = sharing.iter().map(|(&id, on_it)| {
+        let (name, file, _) = on_it[0];
+        let on_overlays =
+            sharing.get(&file.file_system_of_overlays).filter(|_| file.file_system_of_overlays != id);
+        let workers = on_it.iter().chain(on_overlays.into_iter().flatten());
+        let free = workers.clone().map(|(_, file, capacity)| capacity.saturating_sub(file.bytes)).max();
+        let all = workers.clone().map(|(_, file, _)| file.bytes).fold(free.unwrap_or(0), u64::saturating_add);
+        (name, all / workers.count() as u64)
+    });
+    Vec::from_iter(shares).into_iter()
 }

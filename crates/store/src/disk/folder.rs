@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
-        LazyLock, Mutex, PoisonError,
+        Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -184,6 +184,9 @@ impl Disk for FolderDisk {
                 // Some was given up. If it is gone, the writes that need it say so.
                 _ = hints::allocate(handle, 0..len);
             }
+            if file == File::Data && len > old_len {
+                room::count_what_was_taken(handle);
+            }
             Ok(())
         })
     }
@@ -205,11 +208,8 @@ impl Disk for FolderDisk {
         hints::drop_cached(self.handle(file), 0..self.len(file).unwrap_or(0));
     }
 
-    fn file_system(&self) -> Option<u64> {
-        static BOOT: LazyLock<Option<Vec<u8>>> =
-            LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok());
-        let (kind, name) = room::name_of(self.handle(File::Data))?;
-        Some(twox_hash::XxHash3_64::oneshot_with_seed(name, &[BOOT.as_ref()?, kind.as_bytes()].concat()))
+    fn file_system(&self) -> Option<room::FileSystem> {
+        room::file_system_of(self.handle(File::Data))
     }
 
     fn free_bytes(&self) -> Option<u64> {

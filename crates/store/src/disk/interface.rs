@@ -58,8 +58,8 @@ pub trait Disk: Send + Sync {
     /// The room that is left on the file system, if that keeps count. Others may take it at any moment.
     fn free_bytes(&self) -> Option<u64>;
 
-    /// The same for all disks that draw on that room, and for no other. Absent if that is not known.
-    fn file_system(&self) -> Option<u64> {
+    /// Tells which other disks draw on that room. Absent if that is not known.
+    fn file_system(&self) -> Option<super::FileSystem> {
         None
     }
 

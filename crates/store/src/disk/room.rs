@@ -1,34 +1,83 @@
-//! Tells which of a machine's files draw on the same free room.
+//! Tells which of a machine's files draw on the same free room, and keeps the count of that room up to date.
 
-use std::{fs::File, os::unix::fs::MetadataExt};
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    sync::LazyLock,
+};
 
-/// A kind of name, and the name. The device will do, except where each part of a file system has its own.
-pub fn name_of(file: &File) -> Option<(&'static str, u64)> {
-    #[cfg(target_os = "linux")]
-    if let Some(name) = name_of_the_whole(file) {
-        return Some(name);
-    }
-    Some(("device", file.metadata().ok()?.dev()))
+use twox_hash::XxHash3_64;
+
+const BTRFS: u32 = 0x9123_683e;
+const OVERLAY: u32 = 0x794c_7630;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileSystem {
+    /// The same for all files that are known to draw on one room.
+    pub id: u64,
+    /// The id that an overlay on it would have. An overlay tells nothing of the disk below but its size.
+    pub id_of_overlays: u64,
+}
+
+struct Description {
+    kind: u32,
+    blocks: u64,
+    first_word_of_id: u32,
+}
+
+pub fn file_system_of(file: &File) -> Option<FileSystem> {
+    static BOOT: LazyLock<Option<Vec<u8>>> =
+        LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok());
+    let (boot, found) = (BOOT.as_ref()?, describe(file)?);
+    let id_from = |kind: &str, name| XxHash3_64::oneshot_with_seed(name, &[boot, kind.as_bytes()].concat());
+    // To take two disks for one only holds up an eviction.
+    let id_of_overlays = id_from("blocks below an overlay", found.blocks);
+    let id = match found.kind {
+        // Each subvolume has a device of its own, and its number is mixed into the second word.
+        BTRFS => id_from("btrfs", found.first_word_of_id.into()),
+        OVERLAY => id_of_overlays,
+        _ => id_from("device", file.metadata().ok()?.dev()),
+    };
+    Some(FileSystem { id, id_of_overlays })
 }
 
 #[cfg(target_os = "linux")]
-fn name_of_the_whole(file: &File) -> Option<(&'static str, u64)> {
+fn describe(file: &File) -> Option<Description> {
     use std::{mem, os::fd::AsRawFd};
 
-    const BTRFS: u32 = 0x9123_683e;
-    const OVERLAY: u32 = 0x794c_7630;
-
     // SAFETY: zeroes are a valid `statfs`, the call only fills it in, and its id is two words.
-    let (found, [first_word, _]) = unsafe {
+    let (found, [first_word_of_id, _]) = unsafe {
         let mut found: libc::statfs = mem::zeroed();
         (libc::fstatfs(file.as_raw_fd(), &mut found) == 0).then_some(())?;
         (found, mem::transmute::<libc::fsid_t, [u32; 2]>(found.f_fsid))
     };
-    match found.f_type as u32 {
-        // The subvolume's number is mixed into the second word.
-        BTRFS => Some(("btrfs", first_word.into())),
-        // It tells nothing else of the disk below. To take two disks for one only holds up an eviction.
-        OVERLAY => Some(("blocks below an overlay", found.f_blocks)),
-        _ => None,
+    Some(Description { kind: found.f_type as u32, blocks: found.f_blocks, first_word_of_id })
+}
+
+/// btrfs may count room that was just taken as free until its next commit, so this makes one. Unlike a sync of the file
+/// system, a commit leaves other programs' cached writes alone.
+#[cfg(target_os = "linux")]
+pub fn count_what_was_taken(file: &File) {
+    use std::os::fd::AsRawFd;
+
+    const START_SYNC: libc::Ioctl = libc::_IOR::<u64>(0x94, 24);
+    const WAIT_SYNC: libc::Ioctl = libc::_IOW::<u64>(0x94, 22);
+
+    if describe(file).is_some_and(|it| it.kind == BTRFS) {
+        let mut transaction = 0_u64;
+        // SAFETY: the descriptor is open, and both calls take a pointer to a `u64`.
+        unsafe {
+            if libc::ioctl(file.as_raw_fd(), START_SYNC, &mut transaction) == 0 {
+                libc::ioctl(file.as_raw_fd(), WAIT_SYNC, &transaction);
+            }
+        }
     }
 }
+
+#[cfg(not(target_os = "linux"))]
+fn describe(_: &File) -> Option<Description> {
+    None
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn count_what_was_taken(_: &File) {}

@@ -4,7 +4,7 @@ use std::{io, ops::Range};
 
 use crate::{
     data::{self, CHUNK_BYTES},
-    disk::{Disk, File, read_padded},
+    disk::{Disk, File, FileSystem, read_padded},
     holdings::Held,
     index_file::{self, Reader},
     record::{IndexRecord, Slot},
@@ -32,7 +32,7 @@ pub struct Grown {
     /// What the file system has left, if it keeps count.
     pub free_bytes: Option<u64>,
     /// As [`Disk::file_system`].
-    pub file_system: Option<u64>,
+    pub file_system: Option<FileSystem>,
 }
 
 impl GrowTask {

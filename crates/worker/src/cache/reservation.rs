@@ -18,7 +18,7 @@ use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_store::{
-    DiskError, IndexGrowth, Repack,
+    DiskError, FileSystem, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
 use reshuffle_wire::control::DataFile;
@@ -192,9 +192,13 @@ impl Reservation {
         }
     }
 
-    pub fn note_room(&mut self, file_bytes: u64, free_bytes: Option<u64>, file_system: Option<u64>) {
+    pub fn note_room(&mut self, file_bytes: u64, free_bytes: Option<u64>, file_system: Option<FileSystem>) {
         self.disk_capacity_bytes = free_bytes.map(|free| free.saturating_add(file_bytes));
-        self.data_file = file_system.map(|file_system| DataFile { file_system, bytes: file_bytes });
+        self.data_file = file_system.map(|it| DataFile {
+            file_system: it.id,
+            file_system_of_overlays: it.id_of_overlays,
+            bytes: file_bytes,
+        });
     }
 
     pub fn note_failure(&mut self, error: &io::Error) {
