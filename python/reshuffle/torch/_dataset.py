@@ -469,7 +469,7 @@ class Dataset(WorkerDataset[T]):
                     reached = [int(_state.checkpoint_for(state, here, job.readers) or 0)]
                 steps = *reached, begun_at
                 first = steps[0] if ranks.by_worker else choice.first_step(job, *steps)
-                if first in reached:
+                if first and first in reached:
                     return at_step(first), None
                 if first != begun_at:
                     state = _state.in_whole_epoch(state, job.readers)
@@ -492,6 +492,7 @@ class Dataset(WorkerDataset[T]):
         self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
+        self._checks.count_note = view.count_note
         if self._discards:
             self._discards.begin(part, view.positions.never_read_from(start))
 
