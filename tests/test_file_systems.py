@@ -141,6 +141,65 @@ def test_a_worker_restarts_where_a_full_disk_refuses_even_its_socket(cleanup, up
         assert_whole(cluster.epoch(epoch), corpus)
 
 
+def write_even_corpus(folder, count, sample_bytes):
+    corpus = {str(number): number.to_bytes(sample_bytes, "little") for number in range(count)}
+    folder.mkdir()
+    for key, sample in corpus.items():
+        (folder / key).write_bytes(sample)
+    return corpus
+
+
+def fill_btrfs(disk):
+    for _ in range(2):  # a commit may bring room
+        take_every_free_block(disk)
+        subprocess.run(["sync", "--file-system", disk], check=True)
+
+
+def test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    corpus = write_even_corpus(tmp_path / "even", 300, 20_000)
+    cluster = up(3, "--spare", 0, corpus=tmp_path / "even")
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    cluster.epoch(1)
+    fill_btrfs(disk)
+    for epoch in 2, 3, 4:
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+def assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent):
+    disk = new_disk(cleanup, tmp_path, 400, "mkfs.btrfs", "-q")
+    subprocess.run(["mount", "-o", "remount,commit=300", disk], check=True)
+    write_even_corpus(tmp_path / "even", 300, 20_000)
+    cluster = up(3, corpus=tmp_path / "even")
+    data, budget = disk / "w0" / "reshuffle.data", 300 * 20_000
+    if in_one_extent:
+        data.parent.mkdir()
+        subprocess.run(["chattr", "+C", data.parent], check=True)
+        subprocess.run(["fallocate", "--length", str(budget), data], check=True)
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    cluster.kill("w0")
+    assert data.stat().st_size == budget
+    fill_btrfs(disk)
+    cluster.restart("w0")
+
+    def has_room():
+        return shutil.disk_usage(disk).free >= 1 << 20
+
+    wait_until(lambda: has_room() or data.stat().st_size < budget / 2, "the worker has given room back")
+    assert has_room()
+    assert data.stat().st_size >= budget / 2
+
+
+def test_room_that_a_worker_gives_back_on_btrfs_is_free_at_once(cleanup, up, tmp_path):
+    assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent=False)
+
+
+def test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs(cleanup, up, tmp_path):
+    assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent=True)
+
+
 def folder_on(disk, name, kind, cleanup):
     folder = disk / name
     if kind == "subvolume":

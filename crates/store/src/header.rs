@@ -39,9 +39,12 @@ impl Header {
 
     /// Atomic, and durable on success. After an error, a restart may find the old header or the new.
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let fields = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let (line, checksum) = (format!("{MAGIC}{VERSION}\n"), checksum_of(&fields));
-        let bytes = [line.as_bytes(), &checksum.to_le_bytes(), &fields].concat();
+        let mut fields = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let line = format!("{MAGIC}{VERSION}\n");
+        // The checksum covers the padding, and every release reads past it.
+        let fields_at = line.len() + size_of::<u64>();
+        fields.resize((fields_at + fields.len()).next_multiple_of(disk.header_unit_bytes()) - fields_at, 0);
+        let bytes = [line.as_bytes(), &checksum_of(&fields).to_le_bytes(), &fields].concat();
         if bytes.len() > MAX_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "the worker's record is over 4 MiB"));
         }

@@ -17,8 +17,8 @@ use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 use super::{
     aio,
     bad_sectors::BadSectors,
-    hints, huge_pages,
-    interface::{Disk, File, read_present},
+    btrfs, hints, huge_pages,
+    interface::{DEVICE_BLOCK_BYTES, Disk, File, read_present},
     room,
 };
 use crate::error::OpenError;
@@ -48,6 +48,7 @@ pub struct FolderDisk {
     names_are_durable: AtomicBool,
     bad_sectors: BadSectors,
     is_on_tmpfs: bool,
+    is_on_btrfs: bool,
 }
 
 #[derive(Debug)]
@@ -103,6 +104,7 @@ impl FolderDisk {
         let (replacing_header, names_are_durable, bad_sectors) = Default::default();
         Ok(Self {
             is_on_tmpfs: huge_pages::is_on_tmpfs(&files[File::Data as usize].handle),
+            is_on_btrfs: hints::forbids_copy_on_write(&files[File::Data as usize].handle),
             dir,
             files,
             direct_data,
@@ -126,6 +128,28 @@ impl FolderDisk {
 
     fn handle(&self, file: File) -> &fs::File {
         &self.files[file as usize].handle
+    }
+
+    /// Returns whether the file system can set room aside.
+    fn allocate(&self, file: &fs::File, bytes: Range<u64>) -> io::Result<bool> {
+        if !self.is_on_btrfs {
+            return hints::allocate(file, bytes);
+        }
+        btrfs::extents(bytes).try_fold(true, |can, extent| Ok(can && hints::allocate(file, extent)?))
+    }
+
+    fn reserve(&self, file: &fs::File, bytes: Range<u64>) -> io::Result<()> {
+        if self.allocate(file, bytes.clone())? { Ok(()) } else { write_zeros(file, bytes) }
+    }
+
+    fn reserve_headroom(&self, header: &fs::File, len: u64) {
+        if !self.is_on_btrfs {
+            return hints::allocate_ahead(header, 0..len + HEADER_HEADROOM_BYTES);
+        }
+        // An extent for each block, so that what a shorter record cuts off can be reserved again.
+        for start in (len..len + HEADER_HEADROOM_BYTES).step_by(DEVICE_BLOCK_BYTES as usize) {
+            hints::allocate_ahead(header, start..start + DEVICE_BLOCK_BYTES);
+        }
     }
 
     pub fn index_path(&self) -> PathBuf {
@@ -174,15 +198,18 @@ impl Disk for FolderDisk {
                 if has_huge_pages {
                     huge_pages::grow(handle, old_len..len);
                 }
-                reserve(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
+                self.reserve(handle, old_len..len).inspect_err(|_| _ = handle.set_len(old_len))?;
             }
             handle.set_len(len)?;
             if len < old_len && has_huge_pages {
                 huge_pages::trim(handle, len);
             }
+            if len < old_len && self.is_on_btrfs {
+                btrfs::commit_if_nearly_full(handle);
+            }
             if file == File::Data && handle.metadata().is_ok_and(|it| it.blocks() * 512 < len) {
                 // Some was given up. If it is gone, the writes that need it say so.
-                _ = hints::allocate(handle, 0..len);
+                _ = self.allocate(handle, 0..len);
             }
             Ok(())
         })
@@ -225,6 +252,11 @@ impl Disk for FolderDisk {
         }
     }
 
+    /// btrfs keeps a file of less than a block among its metadata, and needs a free block for each write to that.
+    fn header_unit_bytes(&self) -> usize {
+        if self.is_on_btrfs { DEVICE_BLOCK_BYTES as usize } else { 1 }
+    }
+
     /// Two files take turns, so that a worker can save its record even on a disk with no block free.
     fn replace_header(&self, bytes: &[u8]) -> io::Result<()> {
         let _guard = self.replacing_header.lock().unwrap_or_else(PoisonError::into_inner);
@@ -239,14 +271,10 @@ impl Disk for FolderDisk {
         };
         self.locked_dir.swap_in(&header, &next, || {
             let spare = write_spare()?;
-            hints::allocate_ahead(&spare, 0..bytes.len() as u64 + HEADER_HEADROOM_BYTES);
+            self.reserve_headroom(&spare, bytes.len() as u64);
             spare.sync_data()
         })
     }
-}
-
-fn reserve(file: &fs::File, bytes: Range<u64>) -> io::Result<()> {
-    if hints::allocate(file, bytes.clone())? { Ok(()) } else { write_zeros(file, bytes) }
 }
 
 /// Takes room the slow way. A gap would take none, and others could have it before the samples come.

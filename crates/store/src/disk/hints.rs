@@ -3,7 +3,8 @@
 use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
-    allocate, allocate_ahead, drop_cached, forbid_copy_on_write, open_direct, punch_hole, start_writeback,
+    allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, open_direct,
+    punch_hole, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -73,6 +74,20 @@ mod system {
         }
     }
 
+    /// Whether the file bears the mark of [`forbid_copy_on_write`]. That tells btrfs even below an overlay.
+    pub fn forbids_copy_on_write(file: &File) -> bool {
+        let mut flags: libc::c_int = 0;
+        // SAFETY: as above.
+        unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETFLAGS, &mut flags) };
+        flags & FS_NOCOW_FL != 0
+    }
+
+    /// Leaves any error of the file's own for its next sync to report.
+    pub fn sync_file_system(file: &File) {
+        // SAFETY: the descriptor is open, and the call touches no memory of ours.
+        unsafe { libc::syncfs(file.as_raw_fd()) };
+    }
+
     /// Does not wait for the writes to end, and so leaves any error for the next sync to report.
     pub fn start_writeback(file: &File, bytes: Range<u64>) {
         let (offset, len) = signed(bytes);
@@ -114,6 +129,12 @@ mod system {
     pub fn punch_hole(_: &File, _: Range<u64>) {}
 
     pub fn forbid_copy_on_write(_: &File) {}
+
+    pub fn forbids_copy_on_write(_: &File) -> bool {
+        false
+    }
+
+    pub fn sync_file_system(_: &File) {}
 
     pub fn start_writeback(_: &File, _: Range<u64>) {}
 

@@ -66,6 +66,11 @@ pub trait Disk: Send + Sync {
     /// At most `limit` bytes of the header; none if there is no header.
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>>;
 
+    /// A header's length must be a multiple of this, if it is to be replaced on a full disk.
+    fn header_unit_bytes(&self) -> usize {
+        1
+    }
+
     /// Atomic, and durable on success.
     fn replace_header(&self, bytes: &[u8]) -> io::Result<()>;
 }

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod aio;
 mod bad_sectors;
+mod btrfs;
 mod folder;
 mod hints;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,28 @@
+//! What it takes on btrfs for reserved room to be usable, and for a cut to give room back.
+
+use std::{fs::File, iter, ops::Range};
+
+use super::hints;
+
+const LEAST_EXTENT_BYTES: u64 = 64 << 10;
+/// Keeps the calls for a terabyte to about 15,000.
+const EXTENTS_A_DOUBLING: u64 = 1024;
+/// With less than this free, some worker may be giving room back or waiting for it.
+const NEARLY_FULL_BYTES: u64 = 2 << 20;
+
+/// The pieces in which to reserve a stretch of a file. btrfs frees an extent only once no part of it is in use, so a
+/// cut keeps the rest of one piece: under 64 KiB, or a thousandth of the file.
+pub fn extents(bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let from = move |start: u64| {
+        let len = 1 << (start / EXTENTS_A_DOUBLING).max(LEAST_EXTENT_BYTES).ilog2();
+        (start < bytes.end).then(|| start..(start + 1).next_multiple_of(len).min(bytes.end))
+    };
+    iter::successors(from(bytes.start), move |last| from(last.end))
+}
+
+/// What was cut off a file counts as free only after a commit, which btrfs by itself makes every 30 s.
+pub fn commit_if_nearly_full(file: &File) {
+    if hints::free_bytes(file).is_some_and(|free| free < NEARLY_FULL_BYTES) {
+        hints::sync_file_system(file);
+    }
+}

@@ -1,0 +1,15 @@
+# On a full btrfs no worker could save its record
+
+Found by a tester of the record.
+
+**How it showed.** Another program filled the disk after the workers had reserved their budgets. Every save failed, and the job stopped with all slices delivered. 0.3.0 trained on, but only since [a failed save counted as a vote](bug-a-failed-save-counted-as-a-vote.md).
+
+**Cause.** btrfs keeps a file of up to 2 KiB among its metadata: `filefrag` shows an `inline` extent, and room set aside only from the second block on. A write to that needs a free block, even with copy on write off. So it is the write that fails, and not the sync.
+The workers then cut their data files, which [freed nothing](bug-a-cut-freed-nothing-on-btrfs.md).
+
+**What failed.** Setting the room aside before the first write. Linux 7.3 still made the file inline, and gave its first block up.
+
+**Fix.** On btrfs the header is padded with zeros to a multiple of 4 KiB. The checksum covers them and every release's decoder reads past them, so the version stays. The order of write, sync and swap is as it was, and so are headers on other file systems.
+The 32 KiB to grow into are set aside block by block, or a shorter record would cut off room that could not be had again. With no block free, headers of 1, 8, 2, 9, 1 and 5 blocks were saved in turn.
+
+**Test.** `test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs` in `test_file_systems.py`.
