@@ -170,9 +170,9 @@ def test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs(cle
 def assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent):
     disk = new_disk(cleanup, tmp_path, 400, "mkfs.btrfs", "-q")
     subprocess.run(["mount", "-o", "remount,commit=300", disk], check=True)
-    write_even_corpus(tmp_path / "even", 300, 20_000)
+    write_even_corpus(tmp_path / "even", 300, 40_000)
     cluster = up(3, corpus=tmp_path / "even")
-    data, budget = disk / "w0" / "reshuffle.data", 300 * 20_000
+    data, budget = disk / "w0" / "reshuffle.data", 300 * 40_000
     if in_one_extent:
         data.parent.mkdir()
         subprocess.run(["chattr", "+C", data.parent], check=True)
@@ -184,12 +184,14 @@ def assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent):
     fill_btrfs(disk)
     cluster.restart("w0")
 
+    slices = 0.7 * budget  # a little over the two that it may need
+
     def has_room():
         return shutil.disk_usage(disk).free >= 1 << 20
 
-    wait_until(lambda: has_room() or data.stat().st_size < budget / 2, "the worker has given room back")
+    wait_until(lambda: has_room() or data.stat().st_size < slices, "the worker has given room back")
     assert has_room()
-    assert data.stat().st_size >= budget / 2
+    assert data.stat().st_size >= slices
 
 
 def test_room_that_a_worker_gives_back_on_btrfs_is_free_at_once(cleanup, up, tmp_path):
