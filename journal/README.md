@@ -409,6 +409,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked shards that were rewritten at the same size](bug-an-addition-overlooked-rewritten-shards.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
 - [A wrapper's count resumed at the wrong samples](bug-a-wrappers-count-on-other-ranks.md)
+- [Accelerate's first step did not finish its batch](bug-a-first-step-did-not-finish-its-batch.md)
+- [`overfit_batches` gave no advice](bug-overfit-batches-gave-no-advice.md)
+- [A shuffled state of 0.3.0 lost a quarter of its epoch](bug-a-shuffled-state-of-0-3-0.md)
 - [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
 - [A stale compressed MDS shard passed](bug-a-stale-compressed-mds-shard-passed.md)
 - [A web server's failure hid a file beside the shards](bug-a-failure-hid-a-file-beside-the-shards.md)
@@ -416,6 +419,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked a rewritten Parquet file](bug-an-addition-overlooked-a-rewritten-table.md)
 - [A range skipped the state of a saved dataset](bug-a-range-skipped-the-state-of-a-saved-dataset.md)
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
+- [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
+- [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
@@ -486,6 +491,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signalled command saved after its successor](bug-a-signal-lifted-the-fence.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
+- [A split model resumed with other turns](bug-a-split-model-resumed-with-other-turns.md)
+- [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
+- [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
+- [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
+- [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
+- [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
+- [The only replica was taken for two](bug-the-only-replica-was-taken-for-two.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
 - [A state forgot that samples were dropped](bug-a-state-forgot-a-drop.md)
 - [A StatefulDataLoader's count was of other batches](bug-a-stateful-loaders-count-of-other-batches.md)
