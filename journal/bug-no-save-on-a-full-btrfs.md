@@ -12,4 +12,6 @@ The workers then cut their data files, which [freed nothing](bug-a-cut-freed-not
 **Fix.** On btrfs the header is padded with zeros to a multiple of 4 KiB. The checksum covers them and every release's decoder reads past them, so the version stays. The order of write, sync and swap is as it was, and so are headers on other file systems.
 The 32 KiB to grow into are set aside block by block, or a shorter record would cut off room that could not be had again. With no block free, headers of 1, 8, 2, 9, 1 and 5 blocks were saved in turn.
 
+**What is left.** The two header files of an earlier release each need a free block once, which a cut of its data file [may not bring](bug-a-cut-freed-nothing-on-btrfs.md).
+
 **Test.** `test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs` in `test_file_systems.py`.
