@@ -421,6 +421,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
+- [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)

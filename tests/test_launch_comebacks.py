@@ -112,6 +112,26 @@ def test_a_machine_that_rejoins_and_fails_before_its_first_slice_ends_no_other(s
     finish(others)
 
 
+@pytest.mark.parametrize("size", ["3", "2:3"])
+def test_a_machine_that_rejoins_and_cannot_keep_its_worker_ends_no_other(site, corpus, size):
+    def start(host, rank):
+        flags = ["--masters", 2, "--evict-after", "20s", "--launch-timeout", "12s"]
+        return site.start(host, *flags, "--machines", size, "--machine-rank", rank)
+
+    head, away, third = machines = [start(host, rank) for rank, host in enumerate("abc")]
+    train(machines, 0, corpus)
+    away.cut_power()
+    train(others := [head, third], 1, corpus)
+    await_command(again := start("b", 1))
+    (folder,) = (it.parent for it in again.dir.rglob("reshuffle.data"))
+    folder.rename(folder.with_name("lost"))
+    folder.touch()
+    again.nodes()["worker"].send_signal(signal.SIGKILL)
+    assert again.exit_code() == 2
+    train(others, 2, corpus)
+    finish(others)
+
+
 def test_a_machine_that_rejoins_in_the_last_epoch_holds_up_nobodys_end(site, corpus):
     others, again = rejoin_in_epoch_1(site, corpus, command=["false"])
     finish(others)

@@ -68,7 +68,7 @@ use self::{
     place::Place,
     rendezvous::protocol::{Job, LastLaunch, NodeKind, Origin, Stage, Start},
     replace::REPLACED,
-    session::Session,
+    session::{Session, stage_after},
 };
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
@@ -111,7 +111,7 @@ impl Launch {
     pub fn run(self: &Arc<Self>) -> Result<u8> {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
-        let (mut joined_at, mut is_being_named) = (None, false);
+        let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
         let outcome = self.await_start(&mut meeting).and_then(|(start, clearing, unkept)| {
             meeting.share = None;
             joined_at = Some(Instant::now());
@@ -144,14 +144,14 @@ impl Launch {
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             (has_begun, was_signalled) = (session.has_begun(), session.was_signalled());
+            is_dispensable = session.is_dispensable();
             self.name_the_offset(&start, |_, _| matches!(outcome, Ok(0)));
             outcome
         });
         let ended_at = Instant::now();
         let Meeting { mut attendee, head, .. } = meeting;
-        attendee.leave(
-            outcome.as_ref().map_or_else(|error| Stage::Broken(format!("{error:#}")), |_| Stage::Left),
-        );
+        attendee
+            .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
             // This only spares the next launch a doubt.
             _ = self.folder.record(&LastLaunch {

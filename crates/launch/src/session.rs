@@ -42,6 +42,11 @@ const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
+/// What the head is told of an error on this machine. It would end the launch over one that is broken.
+pub fn stage_after(error: &anyhow::Error, is_dispensable: bool) -> Stage {
+    if is_dispensable { Stage::Left } else { Stage::Broken(format!("{error:#}")) }
+}
+
 /// The nodes are killed when it is dropped.
 pub struct Session<'a> {
     launch: &'a Arc<Launch>,
@@ -125,6 +130,11 @@ impl<'a> Session<'a> {
         self.signalled_at.is_some()
     }
 
+    /// Whether the others have done without this machine, and will evict it again if it fails.
+    pub fn is_dispensable(&self) -> bool {
+        self.has_begun() && self.situation.is_rejoining
+    }
+
     /// Waits until the command may start. Returns an exit code if a signal comes first.
     fn await_turn(&mut self) -> Result<Option<u8>> {
         // A command that started sooner could fail and take its worker away before the launch has taken effect, or
@@ -160,9 +170,18 @@ impl<'a> Session<'a> {
 
     /// Returns the command's exit code.
     pub fn run(&mut self) -> Result<u8> {
-        if let Some(code) = self.await_turn()? {
-            return Ok(code);
+        loop {
+            if let Some(code) = self.await_turn()? {
+                return Ok(code);
+            }
+            if let Some(code) = self.try_command()? {
+                return Ok(code);
+            }
         }
+    }
+
+    /// Returns its exit code, unless it is to be tried again.
+    fn try_command(&mut self) -> Result<Option<u8>> {
         (self.situation.has_begun, self.situation.is_command_running) = (true, true);
         self.attendee.report(Stage::Running);
         if self.start.was_unnamed && self.record.name().is_some() {
@@ -181,17 +200,15 @@ impl<'a> Session<'a> {
                     "the command has failed with no slice; it starts again once the others end their epoch",
                 );
                 self.situation.is_command_running = false;
-                drop(keeper);
-                return self.run();
+                return Ok(None);
             }
-            // The others have done without it, and will evict it again.
-            Ok(code @ 1..) if self.situation.is_rejoining => Ok(code),
+            Ok(code @ 1..) if self.is_dispensable() => Ok(code),
             Ok(code) => {
                 self.serve_the_others(code);
                 Ok(code)
             }
             Err(error) => {
-                self.attendee.report(Stage::Broken(format!("{error:#}")));
+                self.attendee.report(stage_after(&error, self.is_dispensable()));
                 self.stop_command(keeper)?;
                 Err(error)
             }
@@ -200,7 +217,7 @@ impl<'a> Session<'a> {
             self.write_report(path)
                 .unwrap_or_else(|error| logging::warning(&format!("no report: {error:#}")));
         }
-        outcome
+        outcome.map(Some)
     }
 
     fn report_path(&self) -> Option<&'a Path> {

@@ -288,7 +288,7 @@ pub enum Stage {
     Succeeded,
     /// Its command has ended otherwise.
     Failed,
-    /// It was stopped by a signal, and takes its nodes with it.
+    /// It was stopped by a signal, or has failed to rejoin, and takes its nodes with it.
     Left,
     /// It cannot do its part, for this reason, and takes its nodes with it.
     Broken(String),

@@ -281,11 +281,20 @@ impl Running {
         if !machines().any(is_at_work) {
             return Some(FromHead::Over);
         }
+        let is_there = |machine: &Participant| {
+            !machine.is_gone(now) && now < machine.heard_at + self.patience.for_a_node.max(SILENT_AFTER)
+        };
+        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && is_there(machine));
+        let lost = self.needed.iter().copied().find(|&kind| !is_run(kind));
         // A launch takes effect only with all the machines that it was started for.
         let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
         for machine in self.members().filter(|machine| machine.has_begun || !machine.start.is_late()) {
-            let is_vital = needs_all || !machine.start.roles.is_empty();
-            if let (Stage::Broken(line), true) = (&machine.stage, is_vital) {
+            // An elastic launch has done without one that came late.
+            let has_vital_node = match machine.start.is_late() {
+                true => lost.is_some_and(|kind| machine.start.roles.has(kind)),
+                false => !machine.start.roles.is_empty(),
+            };
+            if let (Stage::Broken(line), true) = (&machine.stage, needs_all || has_vital_node) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
@@ -296,12 +305,8 @@ impl Running {
                 return Some(FromHead::StartOver);
             }
         }
-        let is_there = |machine: &Participant| {
-            !machine.is_gone(now) && now < machine.heard_at + self.patience.for_a_node.max(SILENT_AFTER)
-        };
-        let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && is_there(machine));
-        let lost = self.needed.iter().find(|&&kind| !is_run(kind)).map(|kind| kind.role());
-        let abort = lost.map(|role| FromHead::Abort(format!("the {role}'s machine has left the launch")));
+        let abort =
+            lost.map(|kind| FromHead::Abort(format!("the {}'s machine has left the launch", kind.role())));
         // The others can go on without a head, and will find it silent.
         abort.or_else(|| self.head().is_gone(now).then_some(FromHead::Alive))
     }
