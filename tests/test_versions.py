@@ -1,6 +1,7 @@
 """What another release wrote or says gets one clear line, and is never taken for damage."""
 
 import json
+import signal
 import socket
 import struct
 import subprocess
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, assert_whole, free_port, set_flag, wait_until
+from cluster import PATIENCE_S, assert_whole, await_end, free_port, set_flag, wait_until
 from etcd_server import Etcd
 
 # A message of version 99, whose rest no present release can decode.
@@ -69,6 +70,26 @@ def test_nodes_say_that_a_master_has_another_version_and_wait_for_theirs(up, cor
         wait_until(all_have_said_so, "every node has named the version")
     cluster.restart("m0")
     assert_whole(cluster.epoch(1), corpus)
+
+
+@pytest.mark.usefixtures("corpus")
+def test_replace_says_that_the_earlier_launch_has_another_version(site):
+    old = site.start("a", "--job", "j", command=["sh", "-c", "echo ready; cat"])
+    old.await_line("ready")
+    pid = old.nodes()["master"]
+    old.process.send_signal(signal.SIGSTOP)
+    pid.send_signal(signal.SIGKILL)
+    await_end([pid])
+    (address,) = json.loads((old.dir / "j" / "launch.json").read_text())["masters"]
+    with socket.create_server(host_and_port(address)) as master:
+        new = site.start("a", "--job", "j", "--replace")
+
+        def has_said_so():
+            answer_from_the_future(master)
+            return "waiting for" in new.log.read_text()
+
+        wait_until(has_said_so, "it says what it waits for")
+    assert "version 99" in new.log.read_text()
 
 
 def test_status_says_that_a_master_has_another_version():

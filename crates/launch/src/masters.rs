@@ -10,7 +10,9 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{
     control::{EndWhen, JoiningId, LaunchId, Order, ToMaster},
+    message::DecodeError,
     status::LaunchReport,
+    version::OtherVersion,
 };
 
 use super::rendezvous::protocol::LastLaunch;
@@ -129,13 +131,17 @@ impl LastLaunch {
         operator::ask_all(&addresses(false), &request, security, ASK_WITHIN);
     }
 
-    /// Has the launch end itself, which takes the operator's credentials.
-    pub fn ask_to_end(&self, security: &Security) {
-        self.ask_to_end_if(security, EndWhen::Now);
+    /// Has the launch end itself, which takes the operator's credentials. Says so if its version keeps it from obeying.
+    pub fn ask_to_end(&self, security: &Security) -> Option<OtherVersion> {
+        self.ask_to_end_if(security, EndWhen::Now)
     }
 
-    pub fn ask_to_end_if(&self, security: &Security, when: EndWhen) {
+    pub fn ask_to_end_if(&self, security: &Security, when: EndWhen) -> Option<OtherVersion> {
         let request = ToMaster::EndLaunch { launch: self.id, when };
-        operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
+        let answers = operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
+        answers.into_iter().find_map(|answer| match answer.err()?.downcast() {
+            Ok(DecodeError::OtherVersion(other)) => Some(other),
+            _ => None,
+        })
     }
 }

@@ -160,7 +160,7 @@ pub fn ask_all(
         let body = link.exchange(request, security, timeout)?;
         message::decode::<FromMaster>(&body)
             .map(|answer| answer.order)
-            .map_err(|_| ErrorKind::InvalidData.into())
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     };
     thread::scope(|scope| {
         let askers: Vec<_> = masters.iter().map(|master| scope.spawn(move || ask(master))).collect();

@@ -55,9 +55,9 @@ impl Claim {
         advice: &str,
         is_awaited: impl Fn() -> bool,
     ) -> anyhow::Result<Option<Self>> {
-        let awaited = format!(
-            "an earlier launch of this job to end, which holds {}; {}; {advice}",
-            path.display(),
+        let holder = format!("an earlier launch of this job to end, which holds {}", path.display());
+        let mut awaited = format!(
+            "{holder}; {}; {advice}",
             if args.replace { "if it goes on, its output may say why" } else { "stop it, or give --replace" }
         );
         // A later note would be of a launch that has begun meanwhile.
@@ -77,8 +77,11 @@ impl Claim {
                         earlier.socket.as_deref().unwrap_or_default().as_bytes(),
                     );
                 }
-                if may_replace && args.security.has(Role::Operator)? {
-                    earlier.ask_to_end(&args.security.load(&[Role::Operator])?);
+                if may_replace
+                    && args.security.has(Role::Operator)?
+                    && let Some(other) = earlier.ask_to_end(&args.security.load(&[Role::Operator])?)
+                {
+                    awaited = format!("{holder}; stop it yourself, since --replace cannot: {other}");
                 }
             }
             thread::sleep(earlier.as_ref().map_or(ASK_AGAIN_AFTER, |it| it.pause(ASK_AGAIN_AFTER)));
