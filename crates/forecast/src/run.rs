@@ -11,6 +11,7 @@ use crate::job::Job;
 use crate::load::Load;
 use crate::network::Transport;
 use crate::planners::Planners;
+use crate::readers::Effort;
 use crate::traffic::{Traffic, TrafficMeter, orders};
 
 /// At first only the disks of about this many samples are followed, and of at least this many workers,
@@ -84,7 +85,7 @@ pub(crate) struct PlannedEpochs {
 /// Plans epoch 0 and so many `epochs` after it. Follows only a few disks, if they can stand for the rest.
 pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
     if job.spec.grid.is_some() {
-        return crate::readers::plan_epochs(job, epochs);
+        return crate::readers::plan_epochs(job, epochs, Effort::Thorough);
     }
     let planners = Planners::new(&job.spec, &job.members);
     let follow = |workers| Run::new(job, &planners, workers).plan(epochs);

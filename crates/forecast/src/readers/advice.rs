@@ -5,7 +5,7 @@ use reshuffle_plan::{
     grid::{Arrangement, Grid, GridSpec, Weight},
 };
 
-use super::{followed, plan_epochs};
+use super::{Effort, followed, plan_epochs};
 use crate::{Caveat, Job, Transport, Warning, caveat::ample_disk, forecast};
 
 /// `ring` is forecast on a copy of the job that has so many samples, or ample steps if that is more.
@@ -49,7 +49,8 @@ pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
     }
     let pool = one_thread();
     let worst_on = |disk| {
-        let epochs = pool.install(|| plan_epochs(&Job { disk, ..job.clone() }, EPOCHS)).ok()?.later;
+        let epochs =
+            pool.install(|| plan_epochs(&Job { disk, ..job.clone() }, EPOCHS, Effort::Quick)).ok()?.later;
         epochs.into_iter().min_by(|one, other| one.gain().total_cmp(&other.gain()))
     };
     let will_do = |disk| worst_on(Some(disk)).is_some_and(|it| it.gain().recip() <= MAX_PLANNED_COST);
@@ -82,7 +83,7 @@ pub(crate) fn jump_passes_in_rounds(job: &Job) -> Option<f64> {
     if rounds == 1.0 || spec.scheme != SchemeKind::Grid || matches!(job.transport, Transport::Peers) {
         return None;
     }
-    let epochs = one_thread().install(|| plan_epochs(job, 1)).ok()?;
+    let epochs = one_thread().install(|| plan_epochs(job, 1, Effort::Quick)).ok()?;
     let passes = |bytes: u64| bytes as f64 / spec.sizes.bytes() as f64;
     let filled = f64::min(1.0, (spec.spare + 0.5 / rounds) * passes(spec.epoch_bytes()));
     let jump = filled + passes(epochs.later[0].payload_bytes) * (1.0 - 1.0 / rounds);

@@ -1,8 +1,13 @@
 //! The forecast of a grid whose workers cannot keep all the records that they are dealt, since their disks are small
 //! or some samples weigh much beside a spare. Sums over bands do not show what that costs, so each disk is followed.
 
+use std::{iter::successors, ops::Range};
+
 use rayon::prelude::*;
-use reshuffle_plan::{Budget, Leg, Route, SEGMENTS, SchemeKind, SendingOrder, StorageMap, Stream, layout};
+use reshuffle_plan::{
+    Budget, Epoch, Itinerary, Layout, Leg, Route, SEGMENTS, SchemeKind, SendingOrder, StorageMap, Stream,
+    WorkerIx, layout,
+};
 
 use crate::{
     disk::{Disk, DiskEpoch},
@@ -10,21 +15,26 @@ use crate::{
     job::Job,
     network::Transport,
     run::{PlannedEpochs, figures},
-    traffic::{TrafficMeter, orders},
+    traffic::{Traffic, TrafficMeter, orders},
 };
 
 /// Bounds the time.
 const MOST_SAMPLES: u64 = 100_000;
+/// Likewise, for a job whose epochs have several legs. Each counts as all of the corpus, and as at least so many.
+const MOST_SAMPLES_OF_ALL_LEGS: u64 = 1_000_000;
+const LEAST_SAMPLES_A_LEG: u64 = 4000;
+const LEAST_SAMPLES_A_WORKER: u64 = 200;
 /// Of a slice.
 const HEAVY_SAMPLE: f64 = 0.25;
 
 pub(super) fn is_possible(job: &Job) -> bool {
-    let (spec, sizes) = (&job.spec, &job.spec.sizes);
-    spec.scheme == SchemeKind::Grid
-        && spec.has_plain_epochs()
+    is_sent_by_the_grid(job) && job.spec.has_plain_epochs() && job.spec.sizes.samples() <= MOST_SAMPLES
+}
+
+fn is_sent_by_the_grid(job: &Job) -> bool {
+    job.spec.scheme == SchemeKind::Grid
         && !matches!(job.transport, Transport::Peers)
-        && !Budget::holds_whole_corpus(job.disk, spec, job.members.count())
-        && sizes.samples() <= MOST_SAMPLES
+        && !Budget::holds_whole_corpus(job.disk, &job.spec, job.members.count())
 }
 
 pub(super) fn has_heavy_samples(job: &Job) -> bool {
@@ -34,29 +44,79 @@ pub(super) fn has_heavy_samples(job: &Job) -> bool {
 }
 
 pub(super) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
-    let (workers, new_layout) = (job.members.count(), || layout(&job.spec, &job.members));
-    let (mut senders, mut later) = (new_layout(), Vec::new());
-    let disk = |worker| (worker, Disk::within(senders.budget(job.disk.into(), worker)));
-    let mut disks = Vec::from_iter((0..workers).map(disk));
+    let (mut disks, mut later) = (Disks::new(job), Vec::new());
     for epoch in 0..=epochs.into() {
         let stream = if epoch == 0 { Stream::Fill } else { Stream::Step };
-        let route = Route { stream, epoch, leg: Leg::default() };
-        let outcomes = disks.par_iter_mut().map_init(new_layout, |layout, (worker, disk)| {
+        let (traffic, outcomes) = disks.advance(Route { stream, epoch, leg: Leg::default() })?;
+        later.push(figures(job, stream, orders(job, epoch) + traffic, &outcomes));
+    }
+    Ok(PlannedEpochs { first: later.remove(0), later, workers_followed: job.members.count() })
+}
+
+/// What each of these epochs sends, in a job with rounds or a `--repeat`. `None` if its disks cannot be followed.
+pub(super) fn traffic_of_legs(job: &Job, epochs: Range<Epoch>) -> Option<Vec<Traffic>> {
+    if !is_sent_by_the_grid(job) || job.spec.has_plain_epochs() {
+        return None;
+    }
+    let least = LEAST_SAMPLES_A_LEG.max(LEAST_SAMPLES_A_WORKER * u64::from(job.members.count()));
+    let most_legs = (MOST_SAMPLES_OF_ALL_LEGS / job.spec.sizes.samples().max(least)) as usize;
+    let routes = Vec::from_iter((0..epochs.end).flat_map(|epoch| routes(job, epoch)).take(most_legs + 1));
+    if routes.len() > most_legs {
+        return None;
+    }
+    let mut disks = Disks::new(job);
+    let mut all = Vec::from_iter((0..epochs.end).map(|epoch| orders(job, epoch)));
+    for route in routes {
+        let sum = &mut all[route.epoch as usize];
+        *sum = *sum + disks.advance(route).ok()?.0;
+    }
+    Some(all.split_off(epochs.start as usize))
+}
+
+/// An epoch's streams. A fill brings all of the first round.
+fn routes(job: &Job, epoch: Epoch) -> impl Iterator<Item = Route> + use<> {
+    let itinerary = Itinerary::new(&job.spec, epoch);
+    let first = match epoch == 0 || job.spec.fills_every_epoch() {
+        true => Route { stream: Stream::Fill, epoch, leg: itinerary.end_of(0) },
+        false => Route { stream: Stream::Step, epoch, leg: Leg::default() },
+    };
+    successors(Some(first), move |last| {
+        Some(Route { stream: Stream::Step, epoch, leg: itinerary.after(last.leg)? })
+    })
+}
+
+struct Disks<'a> {
+    job: &'a Job<'a>,
+    senders: Box<dyn Layout>,
+    disks: Vec<(WorkerIx, Disk)>,
+}
+
+impl<'a> Disks<'a> {
+    fn new(job: &'a Job<'a>) -> Self {
+        let senders = layout(&job.spec, &job.members);
+        let disk = |worker| (worker, Disk::within(senders.budget(job.disk.into(), worker)));
+        Self { job, disks: (0..job.members.count()).map(disk).collect(), senders }
+    }
+
+    /// Takes all through one stream, and counts that and their fetches.
+    fn advance(&mut self, route: Route) -> Result<(Traffic, Vec<DiskEpoch>), DiskTooSmall> {
+        let job = self.job;
+        let new_layout = || layout(&job.spec, &job.members);
+        let outcomes = self.disks.par_iter_mut().map_init(new_layout, |layout, (worker, disk)| {
             disk.advance(job, layout.share(route, *worker, &disk.held))
         });
         let outcomes: Vec<DiskEpoch> = outcomes.collect::<Result<_, _>>()?;
-        let (mut meter, mut traffic) = (TrafficMeter::new(job), orders(job, epoch));
-        let mut map = StorageMap::new(workers, job.spec.sizes.clone());
+        let (mut meter, mut traffic) = (TrafficMeter::new(job), Traffic::default());
+        let mut map = StorageMap::new(job.members.count(), job.spec.sizes.clone());
         for (worker, outcome) in (0..).zip(&outcomes) {
             map.set(worker, outcome.needs.clone());
             traffic = traffic + outcome.fetched.iter().map(|&sample| meter.fetch(sample)).sum();
         }
         for segment in 0..SEGMENTS {
-            senders.broadcasts(&map, route, SendingOrder::Any, segment, &mut |broadcast| {
+            self.senders.broadcasts(&map, route, SendingOrder::Any, segment, &mut |broadcast| {
                 traffic = traffic + meter.broadcast(&broadcast);
             });
         }
-        later.push(figures(job, stream, traffic, &outcomes));
+        Ok((traffic, outcomes))
     }
-    Ok(PlannedEpochs { first: later.remove(0), later, workers_followed: workers })
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use reshuffle_plan::{
     Budget, Epoch, SampleId,
-    grid::{Dealing, Grid, Stretch},
+    grid::{Dealing, Grid, Stretch, Weight},
 };
 
 pub use self::advice::ring_link_bytes;
@@ -27,17 +27,32 @@ use crate::{
     traffic::{Traffic, TrafficMeter, orders},
 };
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Effort {
+    /// For warnings, which hold up a job's start.
+    Quick,
+    /// Disks are followed through rounds and repeats too.
+    Thorough,
+}
+
 /// Plans epoch 0, and so many `epochs` from the first in which every lot has had a pass.
-pub(crate) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskTooSmall> {
+pub(crate) fn plan_epochs(job: &Job, epochs: u32, effort: Effort) -> Result<PlannedEpochs, DiskTooSmall> {
     let grid = Grid::new(&job.spec);
     let (dealing, room) = (Dealing::new(&job.spec, &job.members), Room::new(job, &grid)?);
     if followed::is_possible(job) && (followed::has_heavy_samples(job) || room.kept_share() < 1.0) {
         return followed::plan_epochs(job, epochs);
     }
     let settled = job.spec.epochs_a_pass();
+    let epochs = settled..settled + Epoch::from(epochs);
+    let repeats = grid.lots().iter().any(|lot| lot.content().weight > Weight::ONE);
+    let follows = effort == Effort::Thorough && (repeats || room.kept_share() < 1.0);
+    let counted = follows.then(|| followed::traffic_of_legs(job, epochs.clone())).flatten();
     let bands = Bands { job, grid, dealing, room };
-    let later = bands.of_epochs(settled..settled + Epoch::from(epochs));
-    Ok(PlannedEpochs { later, first: bands.of_epochs(0..1).remove(0), workers_followed: 0 })
+    Ok(PlannedEpochs {
+        later: bands.of_epochs(epochs, counted.as_deref()),
+        first: bands.of_epochs(0..1, None).remove(0),
+        workers_followed: counted.map_or(0, |_| job.members.count()),
+    })
 }
 
 struct Bands<'a> {
@@ -48,16 +63,18 @@ struct Bands<'a> {
 }
 
 impl Bands<'_> {
-    fn of_epochs(&self, epochs: Range<Epoch>) -> Vec<Figures> {
+    /// Traffic that has been `counted` for each epoch takes the place of the estimate.
+    fn of_epochs(&self, epochs: Range<Epoch>, counted: Option<&[Traffic]>) -> Vec<Figures> {
         let (first, has_peers) = (epochs.start, matches!(self.job.transport, Transport::Peers));
         let supplies =
             has_peers.then(|| keeping::supplies(self.job, self.room.budget_bytes(), epochs.clone()));
         let supply = |epoch: Epoch| Some(&supplies.as_ref()?[(epoch - first) as usize]);
-        epochs.into_par_iter().map(|epoch| self.figures(epoch, supply(epoch))).collect()
+        let counted = |epoch: Epoch| Some(counted?[(epoch - first) as usize]);
+        epochs.into_par_iter().map(|epoch| self.figures(epoch, supply(epoch), counted(epoch))).collect()
     }
 
     /// There are `supplies` between peers, one for each source.
-    fn figures(&self, epoch: Epoch, supplies: Option<&Vec<Supply>>) -> Figures {
+    fn figures(&self, epoch: Epoch, supplies: Option<&Vec<Supply>>, counted: Option<Traffic>) -> Figures {
         let (job, workers) = (self.job, f64::from(self.job.members.count()));
         let stretches = self.grid.stretches(epoch);
         let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
@@ -93,7 +110,7 @@ impl Bands<'_> {
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }
-        let share = self.room.greatest_share();
+        let (traffic, share) = (counted.unwrap_or(traffic), self.room.greatest_share());
         let load = Load {
             link: traffic.link,
             port: traffic.port,
