@@ -422,6 +422,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
 - [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
+- [`--replace` did not name a version](bug-replace-did-not-name-a-version.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -581,6 +582,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [No warning came for rows that were alike until compressed](bug-no-warning-of-padded-rows.md)
 - [`plan` overstated `grid` on small disks](bug-plan-overstated-small-disks.md)
+- [`plan` overstated rounds and repeats](bug-plan-overstated-rounds-and-repeats.md)
+- [Many reads of repeats took the link](bug-many-reads-of-repeats-took-the-link.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
@@ -613,6 +616,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
 - [Small rounds of a mixture](small-rounds-of-a-mixture.md)
+- [Workers that return one by one](workers-that-return-one-by-one.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)

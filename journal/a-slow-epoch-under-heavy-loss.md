@@ -14,6 +14,16 @@ Two changes were tried. Each figure of the first column is one run. The others a
 | while cuts are on trial, the stream goes before repairs | 61, 10 and 18 s | 5.2 to 5.5 | not run |
 | what goes over a connection keeps only to `--rate`, since TCP backs off by itself | 3, 10 and 5 s | 5.1 to 5.7 | 4.6 to 5.4 |
 
-The first failed. The second is promising, but is not in: it has not met slow ports, a job with no `--rate`, or the simulation. It is a change to `LinkQueue::due_at`.
+The first failed. The second, a change to `LinkQueue::due_at`, was built again and met more jobs. Gains are of three runs each.
+
+| | as it is | with it |
+|---|---|---|
+| the script's longest epoch | 49, 14 and 9 s | about 3 s in six runs, and 10 s in two |
+| gain behind that switch, with no `--rate` | 3.4 to 5.3 | 4.9 to 5.4 |
+| with all ports at 10 Mbit/s | 3.9 to 4.0 | 3.9 to 5.7 |
+| the same with no `--rate` | 3.5 to 5.3 | 3.4 to 3.9 |
+| with one port at 5 Mbit/s | 4.8 | 4.7 to 4.8 |
+
+It did no harm that these show, but the script still failed in two runs of eight. So it is no fix, and is not in. It has not met the simulation.
 
 **Expected failure.** `tests/bugs/disk/a_multicast_epoch_is_slow_once_heavy_loss_begins.py`. Loss that is there from the job's start did not show it in two runs: the epochs after the first took under 2 s.

@@ -13,4 +13,7 @@ That is not done where the disk is merely full, since a neighbour would take the
 
 **What is left.** The file keeps its length meanwhile. A file system that refuses to punch holes too keeps the room, and so do blocks that a hole shares with a sample.
 
+To cut the file all the same was tried by hand, from 5.8 to 3 MB. The worker could then not open its store, and its trainer got no slice. Uncut, it served all 40 samples.
+No cut can be harmless: a sample that lies beyond it can be neither moved nor fetched without a write, and trainers get only what is durable.
+
 **Tests.** `test_a_disk_that_fails_writes_still_gives_back_what_is_over_its_budget`.

@@ -33,3 +33,5 @@ At first it allowed for 64 groups in the whole job, striped or not, in slices of
 This is still open. With four samples a worker, `bench` over `plan` is 1.00 for samples of 30 kB, 1.01 for 3 kB, 1.02 for 1 kB and 1.04 for 300 bytes. The difference is some tens of bytes for each worker and epoch, whatever
 the size. The forecast counts the least that a master's orders take, which is right for most epochs. But epoch 1 takes 180 bytes more for each worker, and
 now and then another does, by the timing.
+
+No forecast of the bytes alone can hold here. Six runs of the test's job sent 8,557 to 8,942 bytes an epoch, the two highest at 100 kbit/s. No figure is within 2% of both ends.

@@ -43,4 +43,4 @@ A tester of the record read that each btrfs subvolume and each overlay has a dev
 **Left.** An overlay and a plain folder of the same disk still count it twice. To know all disks by their size would mend that, but would take a machine's equal disks for one. ZFS datasets were not tried.
 
 With the fix, the test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
-A worker could make that sync whenever its file grows, but would then wait for all other programs' writes. That was not tried.
+A worker could make that sync whenever its file grows, but would then wait for all other programs' writes. Beside a neighbour's 400 MB, it took 0.55 s in two runs, where the file's own took under 0.01 s. So one large checkpoint would stall the worker, and it was not built.

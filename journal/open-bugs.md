@@ -37,9 +37,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_worker_keeps_its_room_after_a_snapshot` | A snapshot [holds any reserve too](bug-room-that-was-not-reserved.md). |
 | `test_senders_send_no_sample_of_an_owner_that_only_stands_still` | It [looks like one that is slow or dead](what-a-busy-machine-costs.md). |
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
-| `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Not traced](small-rounds-of-a-mixture.md): samples are fetched more often than they are read. |
+| `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
 | `test_an_overlay_and_the_disk_below_it_count_their_room_once` | An overlay [does not name the disk below](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
 | `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` | Its figure of free room [lags until it commits](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
-| `test_plan_holds_under_the_grid_on_small_disks_in_rounds` | [Their disks are not followed](bug-plan-overstated-small-disks.md). |
+| `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bug-plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |

@@ -11,6 +11,18 @@ Like jobs under `relay` do warn, but cost far more than they say. Their sources 
 | 60, 40 kB, 0.5 | 3, 6 | 1.69 | 2.63 | 2.41 | 1.01, 1.05 |
 | 20, 300 kB, 0.5 | 3, 6 | 1.64 | 1.43 | 1.99 | 1.00, 1.05 |
 
-An epoch reads about 1.6 passes, so samples cross more often than they are read. In four of the five jobs, nearly all bytes counted as repair. Why has not been traced, and no fix has been tried.
+An epoch reads about 1.6 passes, so samples cross more often than they are read. In four of the five jobs, nearly all bytes counted as repair.
+
+**Cause.** In the test's job, a disk holds two mean rounds, which is seven samples. The second round stood still, and after 1.5 s reads fetched for themselves. One worker's trainer was past half of its slice before the third round began.
+Each later round then fetched its samples again, though they had been read and discarded.
+
+| tried on that job, which foretells 1.69 | passes | the epoch took |
+|---|---|---|
+| as it is | 2.55 to 2.63 | |
+| a read fetches nothing ahead | 2.64 | |
+| each such read waits 250 ms for the stream again | 2.36, 2.36 | 8 s |
+| a disk of three rounds | 1.63, 1.64 | 0.7 s |
+
+Only the last helps, and that is a spare which the user has refused: it breaks the promised budget. Nor may reads wait without end, since ranks that drift would deadlock. None was kept. To leave discarded samples out of a round was not tried.
 
 **Expected failure.** `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says`.

@@ -61,7 +61,7 @@ A developer who had written none of these read them.
 | test | how it changed | verdict |
 |---|---|---|
 | `test_a_sender_falls_silent_and_says_what_it_waits_for` | Three requests for each range, in place of 200 in all. | As strict as its promise, which is silence after the refusal. It now asks for that, and retries would make eleven. |
-| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core. | **Looser, and left so.** Under load the excuse is usual, and has no cap. It is for [a cost that stays](what-a-busy-machine-costs.md), which has its own expected failure. Four runs at a load of about 100 fetched nothing, and cost 0.35. |
+| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core. | **Looser, within a cap.** Under load the excuse is usual. It had no cap, and now covers at most a tenth of uncoded in each epoch. It is for [a cost that stays](what-a-busy-machine-costs.md), which has its own expected failure. Four runs at a load of about 100 fetched nothing, and cost 0.35. |
 | `a_release_writes_neither_old_events_nor_unchanged_members` | Its figures lack the members' digest. A real release writes about 35 bytes more, which is over its limit. | Not part of this reading. |
 | the tests of the index's allowance | Their keys are in capitals, which are not packed. | As strict: capitals weigh what the old keys did. Packed keys now have such a test too. |
 | `test_new_job_writes_nothing_beside…` | It allowed any `manifest.reached-*`. | Was looser. It allows one new one, and every earlier file must keep its bytes. |

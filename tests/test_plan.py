@@ -202,7 +202,8 @@ def test_tiny_rows_cost_at_most_half(job):
 
 
 def test_tiny_rows_cost_at_most_half_under_multicast(tmp_path):
-    """Once a node has stood still, workers fetch rows, at 200 bytes each. Only then are those left out."""
+    """Once a node has stood still, workers fetch rows, at 200 bytes each. Only then are those left out,
+    up to a tenth of uncoded in each epoch."""
     job = "--workers 8 --samples 16000 --sample-size 60 --epochs 4 --transport multicast --json"
     waits_s = [0]
     with (
@@ -214,7 +215,7 @@ def test_tiny_rows_cost_at_most_half_under_multicast(tmp_path):
             time.sleep(0.1)
         assert bench.returncode == 0
     for epoch in json.loads((tmp_path / "out").read_text())["epochs"][1:]:
-        excused = epoch["fetch_bytes"] * (max(waits_s) > 0.1)
+        excused = min(epoch["fetch_bytes"], epoch["uncoded_bytes"] / 10) * (max(waits_s) > 0.1)
         assert epoch["link_bytes"] - excused <= epoch["uncoded_bytes"] / 2, f"after {max(waits_s)} s"
 
 
@@ -390,7 +391,12 @@ def test_plan_holds_under_the_grid(job):
 
 
 def assert_plan_holds_on_disks_of(slices, flags=""):
-    job = f"--workers 8 --readers 16 --samples 3200 --sample-size 5000 --disk {slices * 2e6:.0f} {flags}"
+    assert_plan_holds_for(
+        f"--workers 8 --readers 16 --samples 3200 --sample-size 5000 --disk {slices * 2e6:.0f} {flags}"
+    )
+
+
+def assert_plan_holds_for(job):
     _, *later = ask(f"bench {job} --epochs 5")["epochs"]
     sent = sum(epoch["link_bytes"] for epoch in later) / 4
     assert ask(f"plan {job} --epochs 4")["link_bytes"] == pytest.approx(sent, rel=0.02)
@@ -403,6 +409,24 @@ def test_plan_holds_under_the_grid_on_small_disks(slices):
 
 def test_plan_holds_under_the_grid_on_small_disks_in_rounds():
     assert_plan_holds_on_disks_of(1.25, "--rounds 2")
+
+
+def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
+    assert_plan_holds_for("--workers 8 --readers 16 --samples 104000 --sample-size 500 --disk 8125000")
+
+
+def test_plan_holds_for_short_rounds_under_multicast():
+    assert_plan_holds_for(
+        "--workers 8 --readers 8 --rounds 4 --transport multicast --repeat a=2 "
+        "--source a=synthetic:samples=30,size=6000,seed=97,sigma=0.7"
+    )
+
+
+@pytest.mark.parametrize("flags", ["a=1.2 --spare 0.1", "a=1.5 --spare 0", "a=1.5 --disk 5MB"])
+def test_plan_holds_for_a_fractional_repeat(flags):
+    assert_plan_holds_for(
+        f"--workers 8 --readers 8 --source a=synthetic:samples=3200,size=5000 --repeat {flags}"
+    )
 
 
 def test_plan_holds_for_the_first_epoch_of_a_repeated_source():

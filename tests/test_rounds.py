@@ -4,6 +4,7 @@ import json
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice, pairwise
 
 import pytest
@@ -302,6 +303,28 @@ def test_an_early_start_sends_a_repeated_source_once(up, tmp_path):
     cluster, corpus = up_with_a_repeated_source(up, tmp_path, "--transport", "peers", "--rate", "20Mbit")
     train(cluster, corpus, range(2), early_start=True)
     assert passes(cluster, corpus, range(1))[0] < 1.05
+
+
+def test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream(up, tmp_path):
+    flags = ["--transport", "peers", "--rate", "4Mbit"]
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, *flags)
+
+    def read_in_threads(part):
+        with ThreadPoolExecutor(32) as threads:
+            assert list(threads.map(part.__getitem__, range(len(part)))) == [corpus[it] for it in part.keys]
+
+    in_parallel(read_in_threads, cluster.epoch(0, early_start=True).values())
+    train(cluster, corpus, range(1, 2))
+    assert passes(cluster, corpus, range(1))[0] < 1.2
+
+
+def test_plan_holds_on_small_disks_if_each_sample_is_discarded_at_once(up, tmp_path):
+    corpus = write_corpus(tmp_path / "many", 1600, 5000)
+    flags = ["--readers", 16, "--rounds", 2, "--disk", 1_250_000, "--transport", "relay"]
+    train(cluster := up(8, *flags, corpus=tmp_path / "many"), corpus, range(6))
+    sent = sum(passes(cluster, corpus, range(1, 5))) / 4 * sum(map(len, corpus.values()))
+    plan = run_reshuffle("plan", "--corpus", tmp_path / "many", "--workers=8", *flags, "--epochs=4", "--json")
+    assert json.loads(plan.stdout)["link_bytes"] == pytest.approx(sent, rel=0.02)
 
 
 def test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says(up, tmp_path):
