@@ -5,10 +5,12 @@ import hashlib
 import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
+from cluster import flag, wait_until
 from memory_bucket import bucket
 from stored_manifests import STORED
 from test_bad_files import tar_of
@@ -207,12 +209,22 @@ def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
         return form.format(hashlib.new(name, shard).hexdigest().upper()).encode()
 
     write(folder, {"0.tar": TAR, file: line(TAR)})
-    assert indexed(folder)[0] == 1 + (not file.endswith((".md5", ".sha256")))
+    meant = ["--train-on", file] * (file == "0.tar.sha1")
+    assert indexed(folder, *meant)[0] == 1 + (not file.endswith((".md5", ".sha256")))
     assert indexed(folder, "--exclude", file)[0] == 1
     write(folder, {file: line(TAR + b"what the download lacks")})
     for flags in [], [], ["--exclude", file]:
         assert_refused(["index", folder, *flags], "0.tar does not have the checksum")
     assert indexed(folder, "--exclude", file, "--train-on", "0.tar")[0] == 1
+
+
+@pytest.mark.parametrize("name", ["sha1", "sha512"])
+def test_a_shards_checksum_is_no_sample_unasked(folder, name):
+    write(folder, {"0.tar": TAR, f"0.tar.{name}": hashlib.new(name, TAR).hexdigest().encode()})
+    for _ in range(2):
+        assert_refused(["index", folder], f"0.tar.{name} is the checksum", "--exclude", "--train-on")
+    assert indexed(folder, "--exclude", f"*.{name}")[0] == 1
+    assert indexed(folder, "--train-on", f"*.{name}")[0] == 2
 
 
 @pytest.mark.parametrize("name", ["1.tar.md5", "MD5SUMS"])
@@ -257,6 +269,19 @@ def test_a_cached_manifest_does_not_hide_checksums_that_came_later(folder, tmp_p
     assert_refused(["plan", "--corpus", folder, "--workers", 1], "0.tar does not have the checksum")
     assert_refused(["run", "--corpus", folder, "--dir", tmp_path / "run", "--", "true"], "the checksum")
     assert_refused(["index", folder], "0.tar does not have the checksum")
+
+
+def test_indexing_again_does_not_forget_a_wrong_checksum_that_a_sender_passed_over(up, folder, tmp_path):
+    write(folder, {"0.tar": TAR})
+    job, manifest = up(1, corpus=folder), tmp_path / "manifest"
+    write(folder, {"0.tar.md5": b"0" * 32})
+    flags = ["--master", flag(job, "s0", "--master"), "--corpus", folder, "--manifest", manifest]
+    with subprocess.Popen(["reshuffle", "sender", "--name", "s9", *flags]) as sender:
+        try:
+            wait_until(manifest.exists, "the sender has indexed")
+        finally:
+            sender.kill()
+    assert_refused(["index", folder, "--manifest", manifest], "0.tar does not have the checksum")
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):
