@@ -488,6 +488,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
 - [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
 - [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's ranks must fetch together](a-replicas-ranks-fetch-together.md), which is open
 - [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
 - [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)

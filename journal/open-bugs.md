@@ -20,6 +20,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | the three that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_a_split_models_state_of_0_3_0_resumes_in_another_order`, `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
+| `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes` | A broadcast and a new epoch [each wait for other ranks](a-replicas-ranks-fetch-together.md). |
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |

@@ -15,7 +15,7 @@ import reshuffle
 from cluster import PATIENCE_S, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
-from reshuffle.torch._group import from_all_ranks
+from reshuffle.torch._group import from_all_ranks, wait_until
 
 STAGES = 2
 
@@ -218,11 +218,15 @@ def make_loaders_before_the_group(rank, folder, socket):
     )
     dist.init_process_group("gloo", f"file://{folder}/rendezvous", rank=rank, world_size=2)
     assert [len(list(it)) for it in own] == [8, 2]
-    shared[0].set_epoch(0)
+    shared[0].dataset.set_epoch(0)
+    errors = []
     for loader in shared if rank else ():
-        with pytest.raises(reshuffle.Error, match="both have dp_rank=0"):
+        try:
             next(iter(loader))
+        except reshuffle.Error as error:
+            errors.append(str(error))
     dist.barrier()
+    assert ["both have dp_rank=0" in it for it in errors] == [True, True] * rank
     let_gloo_finish()
 
 
@@ -288,3 +292,35 @@ def skip_a_bad_batch(rank, socket):
 
 def test_any_ranks_state_serves_the_only_replica_after_a_batch_has_raised(up, tmp_path):
     run_group(tmp_path, skip_a_bad_batch, sockets_of(up(2)))
+
+
+def goes_on_alone(folder, rank, call):
+    """Notes whether rank 0 gets through the call while rank 1 waits for it. Rank 1 then makes it too."""
+    if rank and wait_until((folder / "called").exists, 3):
+        (folder / "alone").touch()
+    call()
+    (folder / "called").touch()
+
+
+def fetch_stage_by_stage(folder, rank, socket):
+    batches = iter(split_loader(socket))
+    list(islice(batches, 3))
+    goes_on_alone(folder, rank, partial(next, batches))
+
+
+def test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica(up, tmp_path):
+    run_group(tmp_path, partial(fetch_stage_by_stage, tmp_path), sockets_of(up(2)))
+    assert (tmp_path / "alone").exists()
+
+
+def peek_past_an_owed_batch(folder, rank, socket):
+    list(loader := split_loader(socket))
+    loader.commit(len(loader) - 1, ahead=True)
+    (loader := split_loader(socket, 0, loader.state_dict())).set_epoch(1)
+    loader.next_pass_length()
+    goes_on_alone(folder, rank, partial(loader.peek, 2))
+
+
+def test_one_rank_may_peek_past_the_batches_that_a_resume_owes(up, tmp_path):
+    run_group(tmp_path, partial(peek_past_an_owed_batch, tmp_path), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "alone").exists()
