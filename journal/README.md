@@ -409,6 +409,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked shards that were rewritten at the same size](bug-an-addition-overlooked-rewritten-shards.md)
 - [An evaluation on the training loader chose its own slice](bug-an-evaluation-chose-its-own-slice.md)
 - [A wrapper's count resumed at the wrong samples](bug-a-wrappers-count-on-other-ranks.md)
+- [Accelerate's first step did not finish its batch](bug-a-first-step-did-not-finish-its-batch.md)
+- [`overfit_batches` gave no advice](bug-overfit-batches-gave-no-advice.md)
+- [A shuffled state of 0.3.0 lost a quarter of its epoch](bug-a-shuffled-state-of-0-3-0.md)
 - [MDS shards of a range skipped their index](bug-mds-shards-skipped-their-index.md)
 - [A stale compressed MDS shard passed](bug-a-stale-compressed-mds-shard-passed.md)
 - [A web server's failure hid a file beside the shards](bug-a-failure-hid-a-file-beside-the-shards.md)
@@ -416,7 +419,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked a rewritten Parquet file](bug-an-addition-overlooked-a-rewritten-table.md)
 - [A range skipped the state of a saved dataset](bug-a-range-skipped-the-state-of-a-saved-dataset.md)
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
+- [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
+- [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
+- [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
@@ -450,6 +457,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
 - [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
@@ -506,6 +515,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
+- [A repeated source blocked an eviction](bug-a-repeated-source-blocked-an-eviction.md)
 - [A late founding hid a forced record](bug-a-late-founding-hid-a-forced-record.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)

@@ -5,7 +5,10 @@ use std::{mem, time::Duration};
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::record::{Decisions, JobName};
+use reshuffle_wire::{
+    home::Home,
+    record::{Decisions, JobName},
+};
 
 use crate::Master;
 
@@ -20,6 +23,10 @@ pub struct Errand {
     pub spec: JobSpec,
     /// The files must first be given the changes that they lack.
     pub writes: bool,
+    /// No record is known to have this master's `--manifest`.
+    pub may_be_astray: bool,
+    /// The settings are a record's, and not only those with which a job would be founded.
+    pub is_recorded: bool,
     /// The job takes in what they have beyond that.
     looks: bool,
 }
@@ -33,6 +40,10 @@ pub struct ChangeKeeping {
     is_awaited: bool,
     last_look: Option<(Time, Errand)>,
     failure: Option<(Time, String)>,
+    /// This master's `--manifest`, or its lack of one, overrules the record's.
+    moves_the_home: bool,
+    /// It has found a record that had no home or no release.
+    has_found_no_past: bool,
 }
 
 impl ChangeKeeping {
@@ -55,6 +66,26 @@ impl Master {
         self.council.current().filter(|it| it.is_committed).map(|it| &it.payload)
     }
 
+    /// Says that this master's `--manifest` is meant, even if the record has another.
+    pub fn move_the_home(&mut self) {
+        self.keeping.moves_the_home = true;
+    }
+
+    /// Whether no earlier master need have noted an epoch at the job's home.
+    pub fn may_be_first_at_home(&self) -> bool {
+        self.keeping.moves_the_home || self.keeping.has_found_no_past
+    }
+
+    pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {
+        self.keeping.has_found_no_past |=
+            self.council.latest().is_some() && (decided.home.is_absent() || decided.release.is_none());
+        if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
+            return decided;
+        }
+        let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
+        Decisions { home: Home(own.cloned()), ..decided }
+    }
+
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
     pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
         let spec = self.spec().filter(|_| self.has_change_files())?;
@@ -67,7 +98,17 @@ impl Master {
             return None;
         }
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
-        Some(Errand { name, spec, writes, looks: mem::take(&mut self.keeping.wants_a_look) })
+        let home = self.council.latest().and_then(|record| record.payload.home.0.as_ref());
+        let may_be_astray = home != Some(&self.config.corpus.pinned);
+        let is_recorded = self.council.current().is_some();
+        Some(Errand {
+            name,
+            spec,
+            writes,
+            may_be_astray,
+            is_recorded,
+            looks: mem::take(&mut self.keeping.wants_a_look),
+        })
     }
 
     /// Takes the job as the files have it, or why they cannot be used.

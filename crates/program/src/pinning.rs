@@ -75,7 +75,11 @@ impl ManifestPlace {
 /// What is kept beside a job's manifest is in a place of the same kind.
 impl ManifestPlace {
     pub fn pinned_in(paths: &CorpusPaths) -> Option<Self> {
-        Self::from_os_str(paths.pinned.as_ref()).ok().filter(|_| !paths.pinned.is_empty())
+        Self::recorded_as(&paths.pinned)
+    }
+
+    pub fn recorded_as(text: &str) -> Option<Self> {
+        Self::from_os_str(text.as_ref()).ok().filter(|_| !text.is_empty())
     }
 
     pub fn location(&self) -> Location {
@@ -202,7 +206,7 @@ fn read_start(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// What follows this path in each name of its folder that begins with it.
-fn endings_of(start: &Path) -> io::Result<Vec<String>> {
+pub(crate) fn endings_of(start: &Path) -> io::Result<Vec<String>> {
     let start = path::absolute(start)?;
     let (Some(folder), Some(name)) = (start.parent(), start.file_name()) else { return Ok(Vec::new()) };
     let ending = |entry: fs::DirEntry| {
