@@ -18,4 +18,10 @@ It cannot be exact, since the epoch has been divided by then, and the wrapper ma
 
 **Left.** A state of 0.3.0 has no note. Two ranks and three save the same counts after five batches, so no fix is possible.
 
+And a count that leaves other ranks none of the dataset passes: 80 of 240 samples were lost. With no loader processes and a wrapper of fixed length, nothing calls the dataset.
+A patch of torchdata's class could see it, and has not been tried.
+
+**Later.** A tester of this fix found that, and three faults that are mended. `check_reads=False` did not lift the refusal. The check waited for the loader's first process, which may have no batch left.
+And with readers the note had only the total of ranks, though a count from within a step holds only for the same number on each machine.
+
 **Tests.** `test_hidden_datasets.py`.

@@ -8,6 +8,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). |
 | `test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks` | [The state has only counts](bug-a-wrappers-count-on-other-ranks.md). |
+| `test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample` | [The dataset is never read](bug-a-wrappers-count-on-other-ranks.md). |
+| `test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors` | [The program throws the refusal away](trainers-open-bugs.md#a-prefetcher-that-swallows-errors). |
 | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bug-overfit-batches-gave-no-advice.md). |
 | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |

@@ -12,6 +12,11 @@ Each program's calls are the first calls of a right one. Only its exit sets it a
 | It loads a state of 0.2.0 that owes batches, and reads `next_epoch`, which is its number of epochs. | It has one more epoch, whose pass has those batches first. The number of epochs is the program's. |
 | It reads a resumed pass through a progress bar, and does not commit the last batches. | It steps on them after the loop, or calls `end_epoch()`. |
 
+## A prefetcher that swallows errors
+
+A tester of upgrades suspected it. A state that owes an epoch's last batches raises at the first batch, unless `set_epoch` came first. If the prefetcher takes that for the end, the pass is empty, and an `end_epoch()` after it gives those batches up.
+The load cannot raise, since `set_epoch` comes later. `end_epoch` could, but a program that catches the error and drops the batches on purpose makes the same calls. We have not tried it.
+
 ## A restarted trainer whose old process still waits
 
 One connection waits for the next epoch, a second asks for the present one as the same rank, and the next is released. If the second is a notebook, granting its wish takes the new slice from the trainer.

@@ -35,7 +35,8 @@ class Hiding:
 
 def read(job, state=None, stop=None, *, ranks=1, epoch=0, tail="pad", global_batch=None, **options):
     """The first rank's samples of `stop` batches, and the state after them."""
-    (dataset := open_dataset(job, tail, local=(0, ranks), timeout=30)).set_epoch(epoch)
+    checks = options.pop("check_reads", True)
+    (dataset := open_dataset(job, tail, local=(0, ranks), timeout=30, check_reads=checks)).set_epoch(epoch)
     options |= {"batch_sampler": dataset.batch_sampler(global_batch)} if global_batch else {"batch_size": 8}
     loader = StatefulDataLoader(Hiding(dataset), collate_fn=list, **options)
     loader.load_state_dict(copy.deepcopy(state or {}))
@@ -86,3 +87,28 @@ def test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks(up, tmp_
     with suppress(reshuffle.StateMismatch):
         rest = read(job, state | {"_IterableDataset_len_called": None}, ranks=2)[0]
         assert set(read(job, ranks=2)[0]) <= {*first, *rest}
+
+
+def test_check_reads_false_lets_a_wrappers_count_go_on(up, tmp_path):
+    state = read(job := start(up, tmp_path), stop=5)[1]
+    assert read(job, state, ranks=2, check_reads=False)[0] == read(job, ranks=2)[0][40:]
+
+
+def test_a_wrappers_count_is_refused_on_other_machines_with_as_many_ranks(up):
+    first, second = (up(machines, "--readers", 12) for machines in (1, 2))
+    first.epoch(0), second.epoch(0)
+    state = read(first, stop=2, ranks=2)[1]
+    with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
+        read(second, state)
+
+
+def test_a_wrappers_count_is_refused_though_the_first_process_has_no_batch_left(up):
+    state = read(job := up(1), stop=3, **FORK)[1]
+    with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
+        read(job, state, ranks=4, **FORK)
+
+
+def test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample(up, tmp_path):
+    first, state = read(job := start(up, tmp_path), stop=15)
+    with suppress(reshuffle.StateMismatch):
+        assert set(read(job, ranks=2)[0]) <= {*first, *read(job, state, ranks=2)[0]}

@@ -141,6 +141,22 @@ def test_a_resume_holds_though_the_loops_count_of_epochs_is_one_behind(open_data
         assert [it for _ in range(saved_epoch, 2) for it in numbers_in(resumed)] == order[101:]
 
 
+def test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors(open_dataset, order):
+    def prefetched(batches):
+        with suppress(Exception):
+            yield from list(batches)
+
+    loader, resumed = (EpochLoader(DataLoader(open_dataset(), 8)) for _ in range(2))
+    trained = numbers_in(islice(prefetched(loader), 11))
+    loader.commit(11, ahead=True)
+    with suppress(reshuffle.PositionUnknown):
+        resumed.load_state_dict(loader.state_dict())
+        for _ in range(resumed.next_epoch, 2):
+            trained += numbers_in(prefetched(resumed))
+            resumed.end_epoch()
+        assert trained == order
+
+
 def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dataset, order, tmp_path):
     (saver, loader), model = prepared(open_dataset()), Linear()
     optimizer = saver.prepare(torch.optim.SGD(model.parameters()))

@@ -25,7 +25,8 @@ class CountNote(NamedTuple):
 
     job: str
     epoch: int
-    ranks: dict[str, int] | int
+    ranks: dict[str, int] | list[int]
+    """On each machine."""
     drops: int
     """The digest of those that have moved other samples."""
 

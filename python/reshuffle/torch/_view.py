@@ -93,14 +93,14 @@ class View:
 
     @property
     def count_note(self) -> CountNote:
-        """With readers, a count holds for any machines with as many ranks, and one of steps for any."""
+        """With readers, a count holds under any names of the workers, and one of steps for any ranks."""
         part, ranks = self.part, self.ranks
+        by_worker = ranks.by_worker or dict.fromkeys(part.members, ranks.local_ranks)
         if not part._table:
-            by_worker = ranks.by_worker or dict.fromkeys(part.members, ranks.local_ranks)
             return CountNote(part.job, part.epoch, dict(by_worker), 0)
         moves = self._kind == "uneven" or self.layout.filled_steps
         drops = by_digests(self.layout, part).drops if moves else 0
-        return CountNote(part.job, part.epoch, 0 if self.batches else ranks.total(len(part.members)), drops)
+        return CountNote(part.job, part.epoch, [] if self.batches else sorted(by_worker.values()), drops)
 
     @cached_property
     def origin(self) -> int:

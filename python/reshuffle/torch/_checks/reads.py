@@ -34,6 +34,8 @@ class Reader:
     number: int = 0
     taken: int = 0
     """How many batches of the pass with that number the trainer has had."""
+    is_count_checked: bool = False
+    """Whether any note that a loaded state gave it has passed. Later notes are of this run."""
 
 
 @dataclass
@@ -267,13 +269,14 @@ class ReadChecks:
             self._on_taken(reader, False, top)
 
     def _on_taken(self, reader: Reader, has_ended: bool, top: FrameType | None = None) -> None:
+        if self.is_on and self.count_note and not (reader.is_count_checked or has_ended):
+            self.count_note.check(stack.current_iterator(top))
+            reader.is_count_checked = True
         seen, turn = reader.summary(), self._turn()
         if not seen.samples or seen.generation != turn.generation:
             return
         if is_first := seen.number != reader.number:
             if self.count_note and not has_ended:
-                if reader.loader is None:  # any later note is of this run
-                    self.count_note.check(stack.current_iterator(top))
                 self.count_note.note_in(stack.current_iterator(top))
             reader.loader, reader.number, reader.taken = stack.current_loader(top), seen.number, 0
         loader, reader.taken, turn.latest = reader.loader, reader.taken + (not has_ended), reader
