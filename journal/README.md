@@ -419,7 +419,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition overlooked a rewritten Parquet file](bug-an-addition-overlooked-a-rewritten-table.md)
 - [A range skipped the state of a saved dataset](bug-a-range-skipped-the-state-of-a-saved-dataset.md)
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
+- [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
+- [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
+- [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
@@ -453,6 +457,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
 - [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
@@ -487,6 +493,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signalled command saved after its successor](bug-a-signal-lifted-the-fence.md)
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
+- [A split model resumed with other turns](bug-a-split-model-resumed-with-other-turns.md)
+- [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
+- [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
+- [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
+- [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
+- [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
+- [The only replica was taken for two](bug-the-only-replica-was-taken-for-two.md)
 - [A standby's hung disk stopped the job](bug-a-standbys-hung-disk-stopped-the-job.md)
 - [A state forgot that samples were dropped](bug-a-state-forgot-a-drop.md)
 - [A StatefulDataLoader's count was of other batches](bug-a-stateful-loaders-count-of-other-batches.md)
@@ -500,6 +514,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
+- [A repeated source blocked an eviction](bug-a-repeated-source-blocked-an-eviction.md)
 - [A late founding hid a forced record](bug-a-late-founding-hid-a-forced-record.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)

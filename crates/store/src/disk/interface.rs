@@ -58,13 +58,18 @@ pub trait Disk: Send + Sync {
     /// The room that is left on the file system, if that keeps count. Others may take it at any moment.
     fn free_bytes(&self) -> Option<u64>;
 
-    /// The same for all disks that draw on that room, and for no other. Absent if that is not known.
-    fn file_system(&self) -> Option<u64> {
+    /// Tells which other disks draw on that room. Absent if that is not known.
+    fn file_system(&self) -> Option<super::FileSystem> {
         None
     }
 
     /// At most `limit` bytes of the header; none if there is no header.
     fn read_header(&self, limit: usize) -> io::Result<Vec<u8>>;
+
+    /// A header's length must be a multiple of this, if it is to be replaced on a full disk.
+    fn header_unit_bytes(&self) -> usize {
+        1
+    }
 
     /// Atomic, and durable on success.
     fn replace_header(&self, bytes: &[u8]) -> io::Result<()>;
