@@ -501,6 +501,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
 - [A replica's ranks must fetch together](a-replicas-ranks-fetch-together.md), which is open
 - [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
+- [A regrouped resume hung behind a prefetcher](bug-a-regrouped-resume-hung.md)
+- [A bare iterator failed in a split model](bug-a-bare-iterator-in-a-split-model.md)
 - [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
 - [The only replica was taken for two](bug-the-only-replica-was-taken-for-two.md)

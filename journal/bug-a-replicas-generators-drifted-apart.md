@@ -6,6 +6,6 @@ Found by a tester of split models. 0.3.0 has it too.
 
 **Cause.** A DataLoader's new iterator draws a seed, and only readers made one.
 
-**Fix.** Every rank draws one seed as a pass begins. A transform that runs in the trainer's process still draws only on the reader, as the guide now says.
+**Fix.** Every rank draws one seed as a pass begins. A transform that runs in the trainer's process still draws only on the reader, which is a known issue. No fix has been tried: to set the global generator aside while reading would race with a loop behind a prefetcher's thread.
 
 **Test.** `test_a_replicas_ranks_with_one_seed_draw_the_same_numbers`.

@@ -7,7 +7,7 @@ Found by a tester of split models. 0.3.0 has it too.
 **Cause.** In the middle of a round of turns, some readers are a batch ahead. The state named each replica's workers, but not their local ranks, and both follow from the order of the machines.
 
 **Fix.** The state's `layout` names each reader as worker/local rank. That alone is too little: a new replica may have only readers that are ahead, or none, and all replicas must take equally many steps.
-So each new replica finishes the round of one of the earlier ones, whose readers send it their batches. That costs one Gloo group of all ranks and a broadcast of under one batch a reader, once, and only after such a change.
+So each new replica finishes the round of one of the earlier ones, whose readers send it their batches. That sends under one batch a reader [through the store](bug-a-regrouped-resume-hung.md), once, and only after such a change.
 
 **What is left.**
 

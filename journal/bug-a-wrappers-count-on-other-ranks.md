@@ -19,7 +19,15 @@ It cannot be exact, since the epoch has been divided by then, and the wrapper ma
 **Left.** A state of 0.3.0 has no note. Two ranks and three save the same counts after five batches, so no fix is possible.
 
 And a count that leaves other ranks none of the dataset passes: 80 of 240 samples were lost. With no loader processes and a wrapper of fixed length, nothing calls the dataset.
-A patch of torchdata's class could see it, and has not been tried.
+We tried a patch of `__next__` in torchdata's class, of 17 lines, that checks the note before an iterator's first batch. One rank saved, in an epoch of 30 batches, and two resumed, with and without loader processes.
+
+| saved after | today | patched |
+|---|---|---|
+| 15 batches, just what a new rank has | an empty pass | refused |
+| 28, 30, or the pass's end | torchdata raises `StopIteration` | the same |
+
+So it finds the loss, which under the stock sampler was silent only where the count equals the new length. It is not in. It changes a private class for loaders of any data.
+And by our reasoning, not by a run, it refuses a right loop that saves after its epoch's last step and throws the rest away, for which the empty pass is correct.
 
 **Later.** A tester of this fix found that, and three faults that are mended. `check_reads=False` did not lift the refusal. The check waited for the loader's first process, which may have no batch left.
 And with readers the note had only the total of ranks, though a count from within a step holds only for the same number on each machine.

@@ -10,6 +10,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks` | [The state has only counts](bug-a-wrappers-count-on-other-ranks.md). |
 | `test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample` | [The dataset is never read](bug-a-wrappers-count-on-other-ranks.md). |
 | `test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors` | [The program throws the refusal away](trainers-open-bugs.md#a-prefetcher-that-swallows-errors). |
+| `test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform` | [Only the reader runs the transform](bug-a-replicas-generators-drifted-apart.md). |
+| `test_a_loader_from_between_two_process_groups_follows_its_dp_rank` | [It is taken for a rank that reads alone](trainers-open-bugs.md#a-loader-from-between-two-process-groups). |
+| `test_a_first_steps_state_with_no_note_loses_nothing` | [Only this release's `save_state` has the note](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bug-overfit-batches-gave-no-advice.md). |
 | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |

@@ -15,7 +15,21 @@ Each program's calls are the first calls of a right one. Only its exit sets it a
 ## A prefetcher that swallows errors
 
 A tester of upgrades suspected it. A state that owes an epoch's last batches raises at the first batch, unless `set_epoch` came first. If the prefetcher takes that for the end, the pass is empty, and an `end_epoch()` after it gives those batches up.
-The load cannot raise, since `set_epoch` comes later. `end_epoch` could, but a program that catches the error and drops the batches on purpose makes the same calls. We have not tried it.
+The load cannot raise, since `set_epoch` comes later. `end_epoch` could, but a program that catches the error and drops the batches on purpose makes the same calls. We tried it on nine programs, with two epochs of 101 samples and a state after 88.
+
+| program | today | `end_epoch` raises the error again | only if its traceback ends in a generator or another thread |
+|---|---|---|---|
+| A generator or a thread swallows it (two) | loses 13 | refused | refused |
+| The same with no `end_epoch()` (two) | loses 114 | loses 114 | loses 114 |
+| Right: calls `set_epoch` | passes | passes | passes |
+| Right: catches it and drops the batches, directly or handed on by a thread (two) | passes | refused | passes |
+| Right: the same, if the thread hands on a copy, or a generator of its own catches it (two) | passes | refused | refused |
+
+Each design misses half of the wrong programs, and they refuse four and two of five right ones. Neither is in.
+
+## A loader from between two process groups
+
+A tester of the fixes for split models found it. The dataset has seen a group, so `_early_rank` checks nothing, and ranks with one `dp_rank` get different batches. No fix has been tried.
 
 ## A restarted trainer whose old process still waits
 

@@ -488,3 +488,20 @@ def test_a_loop_with_several_steps_a_batch_refuses_the_checkpoint_of_its_first(o
 def test_the_checkpoint_of_a_plain_first_step_resumes(open_dataset, order, tmp_path, parts, commits):
     first = train_in_parts(open_dataset(), [1], saves=(saved := tmp_path / "saved"))
     assert first + train_in_parts(open_dataset(), parts, resumes=saved, commits=commits) == order[:101]
+
+
+def test_a_first_steps_checkpoint_is_still_refused_once_it_is_saved_again(open_dataset, order, tmp_path):
+    train_in_parts(open_dataset(), [2], saves=(saved := tmp_path / "saved"))
+    accelerator, _ = prepared(open_dataset())
+    accelerator.load_state(saved)
+    accelerator.save_state(saved)
+    with pytest.raises(reshuffle.PositionUnknown, match="several steps on a batch"):
+        train_in_parts(open_dataset(), [2] * 13, resumes=saved)
+    assert train_in_parts(open_dataset(), [1] * 13, resumes=saved) == order[8:101]
+
+
+def test_a_first_steps_state_with_no_note_loses_nothing(open_dataset, order, tmp_path):
+    first = train_in_parts(open_dataset(), [2], saves=(saved := tmp_path / "saved"))
+    file = saved / "custom_checkpoint_0.pkl"
+    torch.save({"reshuffle": torch.load(file, weights_only=False)["reshuffle"]}, file)
+    assert first + train_in_parts(open_dataset(), [2] * 13, resumes=saved) == order[:101]

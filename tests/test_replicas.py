@@ -5,6 +5,7 @@ import os
 import time
 from functools import partial
 from itertools import chain, islice
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -324,3 +325,55 @@ def peek_past_an_owed_batch(folder, rank, socket):
 def test_one_rank_may_peek_past_the_batches_that_a_resume_owes(up, tmp_path):
     run_group(tmp_path, partial(peek_past_an_owed_batch, tmp_path), [up(1).socket("w0")] * 2)
     assert (tmp_path / "alone").exists()
+
+
+def draw_beside_a_random_transform(folder, rank, socket):
+    torch.manual_seed(0)
+    dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.rand(1))
+    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
+    (folder / f"{rank}.json").write_text(json.dumps([torch.rand(1).item() for _ in loader]))
+
+
+def test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform(up, tmp_path):
+    run_group(tmp_path, partial(draw_beside_a_random_transform, tmp_path), [up(1).socket("w0")] * 2)
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
+def make_a_loader_between_groups(folder, rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=key_of)
+    dist.barrier()
+    dist.destroy_process_group()
+    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
+    dist.init_process_group("gloo", f"file://{folder}/second-group", world_size=2, rank=rank)
+    (folder / f"{rank}.json").write_text(json.dumps(train(loader)))
+
+
+def test_a_loader_from_between_two_process_groups_follows_its_dp_rank(up, tmp_path):
+    run_group(tmp_path, partial(make_a_loader_between_groups, tmp_path), sockets_of(up(2)))
+    assert (tmp_path / "0.json").read_text() == (tmp_path / "1.json").read_text()
+
+
+def read_a_bare_iterator(_rank, socket):
+    class Bare(DataLoader):
+        def __iter__(self):
+            return type("Iterator", (), {"__next__": super().__iter__().__next__})()
+
+    loader = EpochLoader(Bare(Dataset(socket, tail="pad", transform=key_of), 4), dp_rank=0)
+    assert train(loader) == train(split_loader(socket))
+
+
+def test_a_split_models_loader_may_have_an_iterator_with_only_next(up, tmp_path):
+    run_group(tmp_path, read_a_bare_iterator, [up(1).socket("w0")] * 2)
+
+
+def regroup_with_large_batches(keys, rank, socket):
+    trained = train(first := split_loader(socket, rank // 2), 1)
+    loader = split_loader(socket, rank % 2, first.state_dict(), collate_fn=lambda it: (it, bytes(5 << 20)))
+    with patch.object(dist, "new_group", side_effect=AssertionError("a pass has made a group")):
+        trained += chain(*train(loader)[::2])
+    assert sorted(chain(*from_all_ranks(trained))) == sorted(keys * 2)
+
+
+def test_a_regrouped_pass_makes_no_group_since_it_may_run_on_a_thread(up, tmp_path):
+    check = partial(regroup_with_large_batches, list(write_corpus(tmp_path / "even", 48, 200)))
+    run_group(tmp_path, check, sockets_of(up(4, corpus=tmp_path / "even")))

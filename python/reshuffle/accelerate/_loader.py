@@ -94,7 +94,7 @@ class Slots:
 
     def state_dict(self) -> dict[str, Any]:
         states = {name: loader.state_dict() for name, loader in self.loaders.items()}
-        unproven = [name for name, loader in self.loaders.items() if loader.may_owe_steps()]
+        unproven = [name for name, loader in self.loaders.items() if loader.rests_on_first_step()]
         return {"reshuffle": states, AT_FIRST_STEP: unproven}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
@@ -290,6 +290,10 @@ class PreparedLoader(FrameworkLoader):
     def may_owe_steps(self) -> bool:
         """Whether only this run's first step says that its batch is done. A second may yet follow."""
         return self._steps == 1 and not (self._program_commits or self._has_lost_count or self._unworked())
+
+    def rests_on_first_step(self) -> bool:
+        """Whether `may_owe_steps` holds, or did in the loaded checkpoint, which has had no step since."""
+        return self.may_owe_steps() or (self.resumes_first_step and not self._course.commits.latest)
 
     def _trainings_among(self, moved: dict[Tally[Mark], int]) -> Tally[Mark]:
         """The other iterators are peeks that are still open. Loses count unless it has moved by one batch."""

@@ -1,5 +1,6 @@
 """How ranks tell each other things: in a collective call, or through the process group's store."""
 
+import pickle
 import threading
 import time
 from collections.abc import Callable
@@ -16,6 +17,8 @@ from reshuffle import Error, Timeout
 A = TypeVar("A")
 
 SAVE_PATIENCE_S = 10.0
+# PyTorch's TCP store takes no value over 8 MiB.
+PIECE_BYTES = 4 << 20
 
 
 def has_process_group() -> bool:
@@ -91,6 +94,25 @@ def wait_until(is_done: Callable[[], bool], patience_s: float) -> bool:
     while not (done := is_done()) and time.monotonic() < deadline:
         time.sleep(0.005)
     return done
+
+
+def post(name: str, value: object) -> None:
+    """Leaves a value in the store, for one rank to `collect`."""
+    store, data = group_store(name), pickle.dumps(value)
+    for start in range(0, len(data), PIECE_BYTES):
+        store.set(str(start), data[start : start + PIECE_BYTES])
+    store.set("size", str(len(data)))
+
+
+def collect(name: str) -> Any:
+    """Takes a posted value out. It polls, since a store that waits blocks this process's other threads."""
+    store, data = group_store(name), bytearray()
+    if not wait_until(partial(store.check, ["size"]), store.patience_s):
+        raise Timeout(f"no rank has sent {name} in {store.patience_s:.0f} s; every rank must read the loader")
+    for start in range(0, int(store.get("size")), PIECE_BYTES):
+        data += store.get(str(start))
+        store.delete_key(str(start))
+    return pickle.loads(data)
 
 
 @dataclass(frozen=True)

@@ -5,9 +5,10 @@ import os
 import uuid
 import weakref
 from collections import Counter
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import chain, count, repeat
 from typing import Any, cast
 
 import torch.distributed as dist
@@ -15,7 +16,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
-from reshuffle.torch._group import from_all_ranks, group_store, has_process_group
+from reshuffle.torch._group import collect, from_all_ranks, group_store, has_process_group, post
 from reshuffle.torch._ranks import Ranks
 
 # By its group, each of this process's replicas, with a name that all ranks share.
@@ -40,6 +41,10 @@ class Replica:
     """The global rank of each of those."""
     group: "weakref.ref[dist.ProcessGroup]"
     """PyTorch holds it until it is destroyed. Its threads last as long as any other reference."""
+    name: str
+    """The same on the ranks of all replicas."""
+    rounds: Iterator[int] = field(default_factory=count, compare=False)
+    """Numbers the calls of `finish_round`."""
 
     @classmethod
     def gather(cls, worker: str, dp_rank: int) -> "Replica | None":
@@ -74,8 +79,8 @@ class Replica:
         own_readers = [rank for _, rank in sorted(readers[dp_rank].items())]
         ranks = Ranks(local.index(dp_rank), len(local), by_worker)
         rank_of = {name: rank for it in named for name, rank in it.items()}
-        own = cls(ranks, own_readers, sorted(map(list, named)), rank_of, weakref.ref(group))
         _, _, common_name, _ = places[0]
+        own = cls(ranks, own_readers, sorted(map(list, named)), rank_of, weakref.ref(group), common_name)
         _replicas[group] = common_name, weakref.ref(own)
         return own
 
@@ -97,7 +102,8 @@ class Replica:
         if rank not in self.readers or (loader.persistent_workers and loader._iterator is not None):
             # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
             iter(DataLoader(cast(Any, ()), generator=loader.generator))
-        batches = attempts(iter(loader) if rank in self.readers else ())
+        # A subclass's iterator may have no `__iter__`.
+        batches = attempts(map(next, repeat(iter(loader))) if rank in self.readers else ())
         if first_round:
             rest = first_round(next(batches, None))
             yield from rest[: len(turns)]
@@ -115,19 +121,16 @@ class Replica:
 
         All of its own readers may have had their turn, or none, so it takes the batches of one of those
         replicas. A collective call of all ranks, in which each reader gives its `own` batch of the round.
+        They go through the store, since a prefetcher's thread must not make a group.
         """
-        rank, batches = dist.get_rank(), []
-        everyone = dist.new_group(backend="gloo")
-        assert isinstance(everyone, dist.ProcessGroup), "every rank is in it"
-        for earlier, present in zip(layout, self.layout, strict=True):
-            for name in earlier[turn:]:
-                message = [own if self.rank_of[name] == rank else None]
-                dist.broadcast_object_list(message, self.rank_of[name], everyone)
-                if self.rank_of[present[0]] in self.readers:
-                    batches += message
-        dist.barrier(everyone)
-        dist.destroy_process_group(everyone)
-        return batches
+        rank, call = dist.get_rank(), f"reshuffle/rounds/{self.name}/{next(self.rounds)}"
+        names = {self.rank_of[now[0]]: then[turn:] for then, now in zip(layout, self.layout, strict=True)}
+        for name in chain(*names.values()):
+            if self.rank_of[name] == rank:
+                post(f"{call}/{name}", own)
+        message = [[collect(f"{call}/{name}") for name in names.get(rank, ())]]
+        dist.broadcast_object_list(message, self.readers[0], self._live_group())
+        return message[0]
 
     def agrees_on(self, own: object) -> bool:
         """Whether all of its ranks give the same. A collective call."""
