@@ -418,6 +418,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
 - [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
+- [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
+- [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)

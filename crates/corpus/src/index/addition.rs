@@ -145,9 +145,16 @@ impl Adding<'_> {
                 continue;
             };
             let spent = source.manifest.files_of_only(&source.dropped)?.into_iter();
-            let here =
-                spent.filter_map(|it| Some([&own_root[..], &it].concat().strip_prefix(&root[..])?.to_vec()));
-            options.spent.extend(here);
+            let here = |it: Vec<u8>| Some([&own_root[..], &it].concat().strip_prefix(&root[..])?.to_vec());
+            options.spent.extend(spent.filter_map(here));
+            if let Origin::Files(files) = source.manifest.origin()
+                && (own_root.starts_with(root) || root.starts_with(&own_root))
+            {
+                let mut own = IndexedFile::all_in(source.manifest, files)?;
+                // One that had no samples may only just have been opened.
+                own.retain(|_, it| !it.samples.is_empty());
+                options.accepted.extend(own.into_keys().filter_map(here));
+            }
         }
         for source in self.sources_here() {
             let Origin::Files(files) = source.manifest.origin() else { continue };

@@ -100,6 +100,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         exclude: &exclude,
         validation: &validation,
         train_on: &train_on,
+        accepted: &options.accepted,
         meter,
     };
     let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
@@ -242,7 +243,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Some(earlier) => earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled),
         _ => configs.find_repeated(source, &indexed, contents)?,
     };
-    let unwaived = indexed.iter().filter(|it| !train_on.matches(&it.file.path));
+    let is_waived = |path: &[u8]| train_on.matches(path) || options.accepted.contains(path);
+    let unwaived = indexed.iter().filter(|it| !is_waived(&it.file.path));
     let contradicted = mds_indexes.find_contradicted(
         source,
         unwaived.filter(|it| !options.spent.contains(&it.file.path)),
@@ -252,7 +254,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     // The flag that allows missing shards must hide no other doubt.
     findings.doubt = counts
         .find_short(source, &indexed, &exclusions)
-        .or_else(|| find_cut(source, &indexed, |path| train_on.matches(path)))
+        .or_else(|| find_cut(source, &indexed, is_waived))
         .or(repeated)
         .or(contradicted)
         .or(findings.doubt);
@@ -280,9 +282,10 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
             .push(format!("leaving out {samples} samples of {shards}: Energon's list excludes them"));
     }
     (findings.exclusions, findings.token_bytes) = (exclusions.clone(), token_bytes);
-    // No later listing may pass for this one, if a file was left out, or not read as it was listed.
-    let is_in_question =
-        !options.left_out.is_empty() || indexed.iter().any(|it| it.file.stamp.version.is_empty());
+    // No later listing may pass for this one, if a file was left out or unchecked, or not read as it was listed.
+    let is_in_question = !options.left_out.is_empty()
+        || !options.accepted.is_empty()
+        || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
     let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };
     let files = Files {

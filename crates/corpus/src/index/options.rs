@@ -29,6 +29,9 @@ pub struct IndexOptions {
     pub left_out: BTreeSet<Vec<u8>>,
     /// Files of which the job has dropped all samples. They count as there, though they may have been deleted.
     pub spent: BTreeSet<Vec<u8>>,
+    /// Files that the job has taken in, and that its own manifest judges. Neither what other files say of their
+    /// contents, nor a gap before one of them, stops an addition.
+    pub accepted: BTreeSet<Vec<u8>>,
     /// For each column of numbers in the rows that the job has from this place, whether they are integers.
     pub are_integers: BTreeMap<String, bool>,
     /// Files to take for absent, by their full names. Unlike those that are left out, they get nothing refused.

@@ -15,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     StagingFolder,
-    erasure::{erase, is_zeros},
+    erasure::{erase, is_zeros, make_erasable},
     restore::mismatch,
     writer::write_copy,
 };
@@ -140,7 +140,7 @@ impl Aside {
         let locked = folder.lock_shared(source.location())?;
         let path = locked.unfinished_path();
         let file = no_follow().read(true).write(true).create_new(true).mode(0o600).open(&path);
-        let file = file.and_then(|file| fs::remove_file(&path).map(|()| file));
+        let file = file.inspect(make_erasable).and_then(|file| fs::remove_file(&path).map(|()| file));
         Ok(self.held().file.insert(file.map_err(CorpusError::writing(&path))?.into()).clone())
     }
 }

@@ -171,6 +171,20 @@ impl Erasure {
     }
 }
 
+/// Has btrfs write over the blocks of a file that is still empty, where it would put zeros in new ones.
+pub(super) fn make_erasable(file: &fs::File) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+        // Neither `FS_COMPR_FL` nor `FS_NOCOMP_FL` may be set beside it.
+        let compression = IFlags::from_bits_retain(0x4 | 0x400);
+        _ = ioctl_getflags(file)
+            .and_then(|flags| ioctl_setflags(file, (flags - compression) | IFlags::NOCOW));
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = file;
+}
+
 /// Durably overwrites these parts of a copy with zeros.
 pub fn erase(
     path: &Path,

@@ -15,7 +15,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{LockedFolder, contents};
+use super::{LockedFolder, contents, erasure::make_erasable};
 use crate::{
     CorpusError, Format,
     file_kind::FileKind,
@@ -54,7 +54,7 @@ pub fn mirroring<T>(
     read: impl FnOnce(Input) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
     let (unfinished, is_whole) = (folder.unfinished_path(), AtomicBool::new(true));
-    let Ok(mirror) = create_anew(&unfinished, 0o600) else { return read(input) };
+    let Ok(mirror) = create_anew(&unfinished, 0o600).inspect(make_erasable) else { return read(input) };
     // The room is taken first, so that all who mirror at once see one another. Not every file system can do that.
     let reserved = fallocate(&mirror, FallocateFlags::KEEP_SIZE, 0, input.size());
     if matches!(reserved, Err(Errno::NOSPC | Errno::DQUOT)) || !folder.folder.may_keep(&mirror) {

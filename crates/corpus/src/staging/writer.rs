@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, compressor, may_be_compressed};
 use reshuffle_folder::create_anew;
 
-use super::{contents, folder::LockedFolder};
+use super::{contents, erasure::make_erasable, folder::LockedFolder};
 use crate::{
     CorpusError,
     formats::{self, Context, Extent, FormatError, Found, Input, OnSample, Sink},
@@ -43,7 +43,8 @@ pub fn stage_file(
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path());
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let mut write_and_rename = || {
-        let mut file = BufWriter::with_capacity(1 << 20, create_anew(&unfinished, 0o600).map_err(failed)?);
+        let file = create_anew(&unfinished, 0o600).inspect(make_erasable).map_err(failed)?;
+        let mut file = BufWriter::with_capacity(1 << 20, file);
         let mut list = contents::Reading::of(input.file, context, &compressor()).begin_a_list();
         let on_sample = &mut |sample| {
             contents::add(&mut list, &sample);

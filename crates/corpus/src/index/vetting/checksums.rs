@@ -73,7 +73,9 @@ impl Vetting<'_> {
     pub fn find_checksum_among_samples(&self) -> Option<Doubt> {
         let is_of_a_shard = |path: &[u8]| {
             let owner = SAMPLE_ENDINGS.iter().find_map(|it| path.strip_suffix(it.as_bytes()));
-            owner.is_some_and(|it| self.kind(it).is_shard()) && !self.is_waived(path)
+            owner.is_some_and(|it| self.kind(it).is_shard())
+                && !self.is_waived(path)
+                && !self.accepted.contains(path)
         };
         let file = self.files.iter().find(|it| is_of_a_shard(&it.path))?;
         let problem = "is the checksum of a tar shard, and would be a sample itself";
@@ -81,7 +83,9 @@ impl Vetting<'_> {
     }
 
     fn needs_a_checksum(&self, file: &File) -> bool {
-        self.kind(&file.path) == FileKind::Tar && !self.is_waived(&file.path)
+        self.kind(&file.path) == FileKind::Tar
+            && !self.is_waived(&file.path)
+            && !self.accepted.contains(&file.path)
     }
 
     fn claims_in(&self, input: Input) -> Result<Vec<Claim<'_>>, CorpusError> {

@@ -56,6 +56,7 @@ impl Counts {
         })?;
         // A list may have been made after the shards were filtered.
         counts.into_iter().flatten().for_each(|(shard, count)| _ = self.0.entry(shard).or_insert(count));
+        self.0.retain(|shard, _| !corpus.accepted.contains(shard));
         Ok(self)
     }
 

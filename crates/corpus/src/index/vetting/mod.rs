@@ -18,7 +18,7 @@ mod token_indexes;
 mod unlisted_indexes;
 mod yaml;
 
-use std::num::NonZeroU32;
+use std::{collections::BTreeSet, num::NonZeroU32};
 
 pub use checksums::unlisted_checksums;
 use counts::Counts;
@@ -53,6 +53,8 @@ pub struct Vetting<'a> {
     /// These files are checked like the others, except that they may be held out.
     pub validation: &'a Filter,
     pub train_on: &'a Filter,
+    /// As in [`crate::IndexOptions`].
+    pub accepted: &'a BTreeSet<Vec<u8>>,
     pub meter: &'a ProgressMeter<'a>,
 }
 

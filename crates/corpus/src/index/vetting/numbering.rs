@@ -207,8 +207,13 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
     let mut in_use = sets(shards.into_iter()).filter(|set| set.iter().any(is_in_use));
     in_use.find_map(|set| {
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));
-        let is_missing =
-            |number: &u32| !present.contains(number) && !corpus.exclude.matches(&first.sibling(*number));
+        let last_accepted =
+            set.iter().filter(|it| corpus.accepted.contains(it.path)).map(|it| it.number).max();
+        let is_missing = |number: &u32| {
+            Some(*number) > last_accepted
+                && !present.contains(number)
+                && !corpus.exclude.matches(&first.sibling(*number))
+        };
         let gaps = possible_ranges(first, &present)
             .into_iter()
             .map(|range| Vec::from_iter(range.filter(is_missing)));

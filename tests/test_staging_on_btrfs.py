@@ -1,0 +1,37 @@
+"""A drop reaches the device, also where the staging folder's file system would copy on write."""
+
+import gzip
+import os
+
+import pytest
+
+from cluster import Cluster
+from faults.device import mounted
+from test_additions import samples
+from test_bad_files import tar_of
+from test_corpus_changes import change
+from test_corpus_lists import write
+
+pytestmark = pytest.mark.root
+
+
+def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path):
+    def is_on_the_device(name):
+        for path in filter(os.path.isfile, disk.rglob("*")):
+            with path.open("rb") as file:
+                os.fsync(file)
+        return entries[name][3000:3016] in image.read_bytes()
+
+    entries = {f"{it}.bin": os.urandom(20_000) for it in range(16)}
+    write(folder, {"a.tar.gz": gzip.compress(tar_of(entries))})
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    image.touch()
+    os.truncate(image, 200 << 20)
+    flags = ["--readers", 2, "--source", f"web={folder}", "--staging", disk / "staging"]
+    with mounted(image, disk, "mkfs.btrfs", "-q"), Cluster(None, tmp_path / "run", 1, *flags) as job:
+        job.epoch(0)
+        assert is_on_the_device("3.bin")
+        (tmp_path / "keys").write_text("web/a.tar.gz/3")
+        first = change(job, "drop", "--keys", tmp_path / "keys")
+        assert [len(samples(job, first + it)) for it in range(3)] == [15] * 3
+        assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
