@@ -6,8 +6,6 @@
 
 **Cause.** The list of files that only describe a shard is older than the check of those hashes.
 
-**Fix.** They are a doubt, which `--exclude` or `--train-on` settles. To leave them out unasked would give other slices to a job of 0.3.0 on new machines. A folder's one list, such as `SHA256SUMS`, stays a sample with a warning, like any other file beside shards.
+**An attempt failed.** A new job was refused until `--exclude` or `--train-on` named them. But on new machines with no manifest, a job of 0.3.0 looks new, and a tester of that fix found that no line resumed it: `--train-on` gave the same slices under another job's id, and so `StateMismatch`. It was undone. To leave them out unasked would give that job other slices.
 
-**Cost.** Such a job needs `--train-on` on machines that lack its manifest.
-
-**Test.** `test_a_shards_checksum_is_no_sample_unasked`, in `tests/test_corpus_checks.py`.
+**Test.** `test_a_shards_checksum_is_no_sample_unasked`, in `tests/test_corpus_checks.py`, is expected to fail.

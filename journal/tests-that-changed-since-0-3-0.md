@@ -84,7 +84,6 @@ Testers who had written none of the changes read them, but for the last two rows
 | `test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back` | It pauses its worker for 1 s, so that the whole slice is read back. | As strict. |
 | the fixture `long_job` | It waits until the first epoch's figures are saved. | As strict. |
 | `test_a_shard_is_held_to_the_checksum_beside_it` | `--exclude` no longer waives the check. | Was looser, since every passing case had that flag. The case without it is back. |
-| the same test's case of `0.tar.sha1` | It gives `--train-on` to count that file as a sample, which [is now refused otherwise](bug-checksum-files-were-samples.md). | Not read. A new test asserts the refusal. |
 | a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
 | seed 13442009424 | It takes another course. | It no longer shows anything. |
 | `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | As strict. It keeps its assertion, and has one more. |

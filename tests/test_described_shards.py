@@ -174,22 +174,23 @@ def test_a_brief_failure_of_a_web_server_does_not_hide_an_index(folder):
         assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
 
 
-def test_an_index_that_a_web_server_keeps_failing_for_can_be_excluded(folder):
-    write_numbers_as_mds(folder / "a", range(8))
+def test_a_file_that_a_web_server_keeps_failing_for_is_named_and_holds_nothing_up(folder):
+    write(folder, {"a.tar": shard("a")})
     with serving(folder) as server:
-        server.interfere = lambda it: it.path in ("/a/index.json", "/README.md") and (500, b"")
-        flags = ["--exclude", "index.json", "--exclude", "README.md"]
-        assert command("index", f"{server.url}/a/shard.00000.mds", *flags).stdout.startswith("8 ")
+        server.interfere = lambda it: it.path in ("/SHA256SUMS", "/README.md") and (500, b"")
+        done = command("index", f"{server.url}/a.tar")
+    assert done.stdout.startswith("8 ")
+    assert all(f"{it} for absent" in done.stderr for it in ("SHA256SUMS", "README.md")), done.stderr
 
 
-def test_a_longer_failure_for_an_index_is_waited_out_by_its_name(folder):
+def test_a_longer_failure_for_an_index_is_outlasted(folder):
     write_numbers_as_mds(folder / "a", range(8), hashes=["sha1"])
     path, failures = folder / "a/shard.00000.mds", [(500, b"")] * 8
     path.write_bytes(path.read_bytes()[:-1] + b"\1")
     with serving(folder) as server:
         server.interfere = lambda it: it.path == "/a/index.json" and failures and failures.pop()
         said = run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
-    assert all(it in said for it in ("waiting", f"{server.url}/a/index.json", "sha1")), said
+    assert ("sha1" in said, "for absent" in said) == (True, False), said
 
 
 def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):

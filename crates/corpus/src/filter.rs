@@ -85,10 +85,6 @@ impl Filter {
         self.is_a_search
     }
 
-    pub fn has_glob(&self, glob: &[u8]) -> bool {
-        self.patterns.iter().any(|it| it.pattern.as_bytes() == glob)
-    }
-
     pub fn matches(&self, path: &[u8]) -> bool {
         let mut is_match = false;
         for pattern in self.patterns.iter().filter(|pattern| pattern.globs.is_match(OsStr::from_bytes(path)))

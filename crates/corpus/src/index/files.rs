@@ -136,7 +136,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
     // Also for a job that has begun, since a new one would take its manifest for checked.
     let wrong_checksum = if is_unproven { vetting.find_wrong_checksum()? } else { None };
-    findings.doubt = wrong_checksum.or_else(|| vetting.find_checksum_among_samples()).or(findings.doubt);
+    findings.doubt = wrong_checksum.or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
         Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;

@@ -20,8 +20,6 @@ const MOST_BYTES: u64 = 64 << 20;
 /// What is looked for where the corpus names its files: in the first shard's folder, and after each shard's name.
 const LISTS: [&str; 2] = ["SHA256SUMS", "MD5SUMS"];
 const ENDINGS: [&str; 2] = [".sha256", ".md5"];
-/// Those that a listing does not leave out.
-const SAMPLE_ENDINGS: [&str; 2] = [".sha1", ".sha512"];
 
 /// What a checksum file says of one shard.
 struct Claim<'a> {
@@ -67,19 +65,6 @@ impl Vetting<'_> {
             .into_iter()
             .flatten()
             .next())
-    }
-
-    /// Earlier versions made samples of these, so to leave them out unasked would give a job other slices.
-    pub fn find_checksum_among_samples(&self) -> Option<Doubt> {
-        let is_of_a_shard = |path: &[u8]| {
-            let owner = SAMPLE_ENDINGS.iter().find_map(|it| path.strip_suffix(it.as_bytes()));
-            owner.is_some_and(|it| self.kind(it).is_shard())
-                && !self.is_waived(path)
-                && !self.accepted.contains(path)
-        };
-        let file = self.files.iter().find(|it| is_of_a_shard(&it.path))?;
-        let problem = "is the checksum of a tar shard, and would be a sample itself";
-        Some(Doubt::new(DoubtKind::NotData, self.source.name(&file.path), problem))
     }
 
     fn needs_a_checksum(&self, file: &File) -> bool {

@@ -9,12 +9,12 @@ use super::{
     counts::Counts,
     dataset_card,
     file_list::{Document, FileList, Role},
-    if_readable, is_web,
+    if_readable,
     other_configs::{Config, Configs},
     outer_lists::OuterList,
 };
 use crate::{
-    CorpusError,
+    CorpusError, Location,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, Sidecar, file_name, folder_of, is_countable},
     formats::{Excluded, Exclusions, Input},
@@ -194,6 +194,10 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
 /// Such a page is made on the fly, and cannot be read by ranges as a real list can.
 fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError> {
     Ok(is_web(source) && source.companion(b".nv-meta/no-such-list.json")?.is_some())
+}
+
+fn is_web(source: &dyn Source) -> bool {
+    matches!(source.location(), Location::Objects(url) if url.store.is_web())
 }
 
 /// For a text that cannot be parsed. Unrelated files have some of the lists' names too, and some web servers answer any

@@ -29,9 +29,9 @@ pub use outer_lists::OuterLists;
 pub use unlisted_indexes::{Clue, unlisted_indexes};
 
 use crate::{
-    CorpusError, Location, Selection,
+    CorpusError, Selection,
     doubt::Doubt,
-    file_kind::{FileKind, file_name},
+    file_kind::FileKind,
     filter::Filter,
     formats::{Exclusions, FormatError, Input},
     progress::ProgressMeter,
@@ -132,14 +132,7 @@ fn if_readable<T>(read: Result<T, FormatError>) -> Result<Option<T>, CorpusError
     }
 }
 
-/// A file that no listing shows, unless `--exclude` names it. A web server is then not asked, since it may never answer.
+/// A file that no listing shows, unless `--exclude` names it.
 fn heeded(source: &dyn Source, path: &[u8], exclude: &Filter) -> Result<Option<Companion>, CorpusError> {
-    if is_web(source) && exclude.has_glob(file_name(path)) && exclude.hides(path) {
-        return Ok(None);
-    }
     Ok(source.companion(path)?.filter(|_| !exclude.hides(path)))
-}
-
-fn is_web(source: &dyn Source) -> bool {
-    matches!(source.location(), Location::Objects(url) if url.store.is_web())
 }

@@ -3,7 +3,6 @@
 
 use std::path::PathBuf;
 
-use super::is_web;
 use crate::{
     CorpusError, Selection,
     file_kind::Sidecar,
@@ -20,7 +19,7 @@ const PATHS: [&str; 6] = [
     "testing_list.txt",
 ];
 /// A small server drops connections beyond a backlog of five, and each then takes a second.
-pub const LOOKS_AT_ONCE: usize = 4;
+const LOOKS_AT_ONCE: usize = 4;
 /// A larger README is no card.
 const MAX_CARD_BYTES: u64 = 64 << 20;
 
@@ -52,24 +51,16 @@ impl OuterLists {
         folders.retain(|(_, way_down)| !(way_down.is_empty() && corpus.is_a_whole_folder()));
         let real = folders.len();
         folders.extend(typed_paths.iter().flat_map(|path| corpus.folders_above_link(path)));
-        let mut lists = Self::default();
-        // A web server may never answer for one file, so it is not asked for those that the user does without.
-        let is_unasked =
-            |path: &&'static str| is_web(corpus) && selection.exclude.contains(kind_and_name(path).1);
-        let (unasked, paths): (Vec<_>, Vec<_>) = PATHS.into_iter().partition(is_unasked);
-        lists.excluded.extend(unasked.into_iter().map(|path| kind_and_name(path).1));
-        let places = folders
-            .iter()
-            .enumerate()
-            .flat_map(|folder| paths.iter().map(move |&path| (folder, path)))
-            .collect();
+        let places = folders.iter().enumerate().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
         let found = on_threads(LOOKS_AT_ONCE, places, |((place, (folder, way_down)), path)| {
             Ok::<_, CorpusError>(
                 folder.companion(path.as_bytes())?.map(|found| (found, way_down, path, place >= real)),
             )
         })?;
+        let mut lists = Self::default();
         for ((source, file), way_down, path, is_above_link) in found.into_iter().flatten() {
-            let (kind, name) = kind_and_name(path);
+            let (kind, _) = Sidecar::of(&file.path).expect("each of the paths is a record's");
+            let name = kind.name().unwrap_or(path);
             if selection.exclude.contains(name) {
                 lists.excluded.push(name);
             } else if kind != Sidecar::DatasetCard || file.stamp.bytes <= MAX_CARD_BYTES {
@@ -89,10 +80,4 @@ impl OuterLists {
     pub fn fingerprint(&self) -> u128 {
         self.heeded.iter().map(|list| list.file.fingerprint()).fold(0, u128::wrapping_add)
     }
-}
-
-/// The name is the one to give `--exclude`.
-fn kind_and_name(path: &'static str) -> (Sidecar, &'static str) {
-    let (kind, _) = Sidecar::of(path.as_bytes()).expect("each of the paths is a record's");
-    (kind, kind.name().unwrap_or(path))
 }

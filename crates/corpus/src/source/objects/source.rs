@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -37,6 +37,8 @@ const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
 const FAILURES_OF_AN_ABSENT_FILE: u32 = 4;
+/// They are few, since a server may fail for one path for ever, and each launch of a job asks again.
+const PAUSES_FOR_A_FAILING_FILE_MS: [u64; 8] = [50, 50, 100, 200, 300, 500, 800, 1000];
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
 const JUST_LISTED: &str = "it was just listed, and is now not found";
@@ -169,8 +171,8 @@ impl Objects {
     }
 
     /// For a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not be
-    /// waited out. So a file counts as absent if it fails again and again, as does a made-up name beside it, while a
-    /// known one is served.
+    /// waited out. So a file counts as absent if it fails again and again while a known one is served. Unless a made-up
+    /// name beside it fails too, that takes some seconds, and gets a warning.
     async fn look_for(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
         let (Some(client), Some(known)) = (&self.client.without_retries, self.known_object.get()) else {
             return self.head(path).await;
@@ -180,9 +182,9 @@ impl Objects {
         let name = object.filename().unwrap_or_default();
         let folder = object.as_ref().strip_suffix(name).unwrap_or_default();
         let made_up = Path::parse(format!("{folder}no-such-{name}")).expect("it is as plain as the file's");
-        let mut hasty_tries = 0..FAILURES_OF_AN_ABSENT_FILE;
+        let mut pauses = PAUSES_FOR_A_FAILING_FILE_MS.into_iter().map(Duration::from_millis);
         while failures < FAILURES_OF_AN_ABSENT_FILE {
-            let mut failure = match client.head(&object).await.map_err(Failure::from) {
+            let failure = match client.head(&object).await.map_err(Failure::from) {
                 Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
                 Err(Failure { status: Some(429), .. }) => return self.head(path).await,
                 Err(failure) if failure.is_outage() => failure,
@@ -192,12 +194,15 @@ impl Objects {
             served.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
             if client.head(&made_up).await.is_err_and(|it| Failure::from(it).is_outage()) {
                 failures += 1;
-            } else if hasty_tries.next().is_none() {
-                failure.cause = format!("{} for {}", failure.cause, self.name(path));
-                if !self.retrier.waits_out(&failure).await {
-                    return Err(failure.about(self.location.to_string(), self.store));
-                }
-                failures = 0;
+            } else if let Some(pause) = pauses.next() {
+                tokio::time::sleep(pause).await;
+            } else {
+                tracing::warn!(
+                    "taking {} for absent, since it keeps failing: {}",
+                    self.name(path),
+                    failure.cause
+                );
+                break;
             }
         }
         Ok(None)
