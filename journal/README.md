@@ -423,6 +423,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
 - [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
+- [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)

@@ -54,8 +54,8 @@ impl Master {
                 if self.council.objection_to_name(job.as_ref(), None).is_none() =>
             {
                 // An idle standby's settings are only those that it would found a job with.
-                let corpus = self.council.current().map(|record| record.payload.spec.corpus);
-                self.director.answer_waiting_sender(now, link, (name, problem), &selection, corpus, out)
+                let spec = self.council.current().map(|record| &record.payload.spec);
+                self.director.answer_waiting_sender(now, link, (name, problem), &selection, spec, out)
             }
             ToMaster::AskStatus => self.director.order(link, Order::Status(Box::new(self.status(now))), out),
             ToMaster::AskStanding => {

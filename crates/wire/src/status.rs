@@ -160,6 +160,9 @@ pub struct CorpusPaths {
     /// The name under which etcd keeps the job, and so those changes too. Empty if there is none.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub etcd_name: String,
+    /// If the job has had an addition, how many samples it began with. Only a sender that lacks the manifest is told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub samples_before_additions: Option<u64>,
 }
 
 impl CorpusPaths {

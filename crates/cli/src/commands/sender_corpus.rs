@@ -9,8 +9,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{Activity, CorpusError, Manifest};
-use reshuffle_program::{corpus::CorpusSpec, indexing};
+use reshuffle_corpus::{Activity, CorpusError, Manifest, take_back};
+use reshuffle_program::{corpus::CorpusSpec, indexing, pinning::LostManifest};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     control::{Order, ToMaster},
@@ -68,6 +68,10 @@ impl ManifestSearch {
                 Err(error) if is_a_mistake_in_the_flags(&error) => return Err(error.into()),
                 Err(error) => error.to_string(),
             };
+            let lost = wanted.filter(|_| rejected != wanted);
+            if let Some(manifest) = lost.and_then(|digest| self.recover(digest, &problem)) {
+                return Ok(manifest);
+            }
             if problem != logged {
                 tracing::warn!("waiting for the corpus: {problem}");
             }
@@ -106,6 +110,15 @@ impl ManifestSearch {
         // A node that shares the path, or an operator, may have put it in place.
         let is_sound = |it: &Manifest| it.digest() == digest && rejected != wanted;
         Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
+    }
+
+    /// Makes the manifest of a corpus that may have grown by the job's own additions.
+    fn recover(&self, digest: Digest, problem: &str) -> Option<Manifest> {
+        let (_, paths) = self.ask_the_masters(problem).filter(|it| it.0 == digest)?;
+        let (selection, samples) = (&self.corpus.selection, paths?.samples_before_additions?);
+        let lost = LostManifest { selection, samples, is_the_jobs: &|it| it.digest() == digest };
+        let found = lost.recover(&self.corpus).ok()??;
+        take_back(&self.path, digest, &[found.path().into()]).ok()?
     }
 
     /// Reports the problem for as long as an attempt takes, which may be a listing of the whole corpus. Returns what

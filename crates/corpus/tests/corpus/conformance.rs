@@ -209,6 +209,7 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
     let in_format = |format| IndexOptions {
         spent: Default::default(),
+        accepted: Default::default(),
         are_integers: Default::default(),
         sets_aside: false,
         unlisted: Default::default(),

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_wire::control::Order;
+use reshuffle_plan::JobSpec;
+use reshuffle_wire::{control::Order, status::CorpusPaths};
 
 use super::{Director, clipped};
 
@@ -41,15 +42,18 @@ impl Director {
         link: LinkId,
         (name, problem): (String, String),
         selection: &str,
-        corpus: Option<[u8; 32]>,
+        spec: Option<&JobSpec>,
         out: &mut Outbox,
     ) {
         if !self.log.corpus.contradicts(selection) {
             self.waiting_senders.note(now, clipped(name), clipped(problem));
         }
-        let paths = Some(self.log.corpus.clone());
-        let answer =
-            corpus.map_or(Order::Alive, |corpus| Order::OtherCorpus { corpus, line: String::new(), paths });
+        let answer = spec.map_or(Order::Alive, |spec| {
+            let added = spec.additions().iter().map(|it| it.samples).reduce(u64::saturating_add);
+            let samples_before_additions = added.map(|it| spec.sizes.all_samples().saturating_sub(it));
+            let paths = Some(CorpusPaths { samples_before_additions, ..self.log.corpus.clone() });
+            Order::OtherCorpus { corpus: spec.corpus, line: String::new(), paths }
+        });
         self.answer_and_close(now, link, answer, out);
     }
 }

@@ -19,7 +19,7 @@ const PATHS: [&str; 6] = [
     "testing_list.txt",
 ];
 /// A small server drops connections beyond a backlog of five, and each then takes a second.
-const LOOKS_AT_ONCE: usize = 4;
+pub const LOOKS_AT_ONCE: usize = 4;
 /// A larger README is no card.
 const MAX_CARD_BYTES: u64 = 64 << 20;
 
