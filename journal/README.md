@@ -425,6 +425,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
 - [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
+- [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
@@ -436,6 +438,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
+- [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
+- [`--replace` did not name a version](bug-replace-did-not-name-a-version.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -458,6 +462,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
 - [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
@@ -496,6 +502,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
 - [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
 - [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's ranks must fetch together](a-replicas-ranks-fetch-together.md), which is open
 - [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
 - [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
@@ -513,6 +520,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](bug-a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
+- [A repeated source blocked an eviction](bug-a-repeated-source-blocked-an-eviction.md)
 - [A late founding hid a forced record](bug-a-late-founding-hid-a-forced-record.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
@@ -604,6 +612,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [No warning came for rows that were alike until compressed](bug-no-warning-of-padded-rows.md)
 - [`plan` overstated `grid` on small disks](bug-plan-overstated-small-disks.md)
+- [`plan` overstated rounds and repeats](bug-plan-overstated-rounds-and-repeats.md)
+- [Many reads of repeats took the link](bug-many-reads-of-repeats-took-the-link.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
@@ -636,6 +646,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
 - [Small rounds of a mixture](small-rounds-of-a-mixture.md)
+- [Workers that return one by one](workers-that-return-one-by-one.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)
