@@ -421,6 +421,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
 - [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
+- [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
+- [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
+- [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
 - [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
