@@ -1,17 +1,26 @@
 """A job that has begun goes on, and takes additions, though its place has grown or fails a check."""
 
 import hashlib
+import shutil
 
 import pytest
 
 from cluster import set_flag
-from recipes import refusal
+from recipes import command, refusal
+from stored_manifests import STORED
 from test_additions import samples
 from test_corpus_changes import change
 from test_corpus_lists import write
 from test_described_shards import shard
 
 pytestmark = pytest.mark.usefixtures("folder")
+
+# What 0.3.0 indexed as stored/0.3.0-copies.manifest, with `--validation val`.
+WITH_COPIES = (
+    {"t.tar": shard("t")}
+    | dict.fromkeys(["val/a.tar", "val/a (1).tar"], shard("a"))
+    | {f"val/b-{it}.tar": shard(it) for it in ("0-of-1", "0-of-2", "1-of-2")}
+)
 
 
 def shards(*numbers):
@@ -54,3 +63,58 @@ def test_a_sender_with_no_manifest_serves_a_corpus_that_has_grown_by_an_addition
     job.restart("s0")
     assert len(samples(job, first + 5)) == 24
     assert manifest.exists()
+
+
+def splits(train, val=()):
+    parts = {"train": list(shards(*train)), "val": list(shards(*val))}
+    return {".nv-meta/split.yaml": {"split_parts": parts}}
+
+
+def test_only_the_new_shards_of_an_addition_are_held_to_a_list_of_splits(up, folder):
+    write(folder, shards(0, 1, 2))
+    job = up(1, "--readers", 2, "--source", f"web={folder}")
+    job.epoch(0)
+    write(folder, shards(3) | splits(train=[0], val=[1, 3]))
+    assert "shard-0003.tar is held out" in refusal("corpus", job.run, "add", f"web={folder}")
+    write(folder, splits(train=[0, 3], val=[1]))
+    assert len(samples(job, change(job, "add", f"web={folder}"))) == 32
+
+
+@pytest.mark.parametrize("name", ["web", "more"])
+def test_an_addition_leaves_out_the_jobs_validation_shard_that_a_list_holds_out(up, folder, name):
+    write(folder, shards(0, 1) | splits(train=[0], val=[1]))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--validation", "shard-0001.tar")
+    job.epoch(0)
+    write(folder, shards(2) | splits(train=[0, 2], val=[1]))
+    assert len(samples(job, change(job, "add", f"{name}={folder}"))) == 16
+
+
+@pytest.mark.parametrize(("new", "words"), [("a (2).tar", "is a copy of"), ("b-0-of-3.tar", "another set")])
+def test_only_a_new_copy_stops_an_addition_to_a_job_of_0_3_0(up, folder, tmp_path, new, words):
+    write(folder, WITH_COPIES)
+    manifest = shutil.copy(STORED / "0.3.0-copies.manifest", tmp_path)
+    job = up(1, "--readers", 2, "--manifest", manifest, "--validation", "val", corpus=folder)
+    job.epoch(0)
+    write(folder, {f"val/{new}": shard("a")})
+    assert words in refusal("corpus", job.run, "add", f"more={folder}")
+    (folder / "val" / new).unlink()
+    write(folder, {"c.tar": shard("c")})
+    assert len(samples(job, change(job, "add", f"more={folder}"))) == 16
+
+
+def test_a_listed_shard_that_the_job_began_without_stops_no_addition(up, folder):
+    write(folder, shards(0, 2) | splits(train=range(3)))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
+    job.epoch(0)
+    write(folder, shards(3) | splits(train=range(4)))
+    added = command("corpus", job.run, "add", f"web={folder}")
+    assert added.returncode == 0, added.stderr
+
+
+def test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks(up, folder, tmp_path):
+    write(folder, {"t.tar": shard("t"), "val/a.tar": shard("a")})
+    command("index", folder, "--validation", "val").check_returncode()
+    (cached,) = tmp_path.glob("cache/**/*.manifest")
+    shutil.copy(STORED / "0.3.0-copies.manifest", cached)
+    write(folder, WITH_COPIES)
+    assert len(samples(up(1, "--job", "j", "--validation", "val", corpus=folder), 1)) == 8

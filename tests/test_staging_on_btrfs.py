@@ -2,11 +2,13 @@
 
 import gzip
 import os
+import shutil
 
 import pytest
 
 from cluster import Cluster
 from faults.device import mounted
+from recipes import command
 from test_additions import samples
 from test_bad_files import tar_of
 from test_corpus_changes import change
@@ -15,7 +17,7 @@ from test_corpus_lists import write
 pytestmark = pytest.mark.root
 
 
-def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path):
+def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path, is_old=False):
     def is_on_the_device(name):
         for path in filter(os.path.isfile, disk.rglob("*")):
             with path.open("rb") as file:
@@ -28,10 +30,19 @@ def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_p
     image.touch()
     os.truncate(image, 200 << 20)
     flags = ["--readers", 2, "--source", f"web={folder}", "--staging", disk / "staging"]
-    with mounted(image, disk, "mkfs.btrfs", "-q"), Cluster(None, tmp_path / "run", 1, *flags) as job:
-        job.epoch(0)
-        assert is_on_the_device("3.bin")
-        (tmp_path / "keys").write_text("web/a.tar.gz/3")
-        first = change(job, "drop", "--keys", tmp_path / "keys")
-        assert [len(samples(job, first + it)) for it in range(3)] == [15] * 3
-        assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
+    with mounted(image, disk, "mkfs.btrfs", "-q"):
+        if is_old:
+            # A plain copy lacks the mark against copy on write, as the files of earlier releases do.
+            command("index", "--source", f"web={folder}", "--staging", tmp_path / "old").check_returncode()
+            shutil.copytree(tmp_path / "old", disk / "staging")
+        with Cluster(None, tmp_path / "run", 1, *flags) as job:
+            job.epoch(0)
+            assert is_on_the_device("3.bin")
+            (tmp_path / "keys").write_text("web/a.tar.gz/3")
+            first = change(job, "drop", "--keys", tmp_path / "keys")
+            assert [len(samples(job, first + it)) for it in range(3)] == [15] * 3
+            assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
+
+
+def test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy(folder, tmp_path):
+    test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path, is_old=True)

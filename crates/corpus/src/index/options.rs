@@ -29,8 +29,8 @@ pub struct IndexOptions {
     pub left_out: BTreeSet<Vec<u8>>,
     /// Files of which the job has dropped all samples. They count as there, though they may have been deleted.
     pub spent: BTreeSet<Vec<u8>>,
-    /// Files that the job has taken in, and that its own manifest judges. Neither what other files say of their
-    /// contents, nor a gap before one of them, stops an addition.
+    /// Files that the job has taken in, and that its own manifest judges. Neither what other files say of them,
+    /// nor copies among them, nor a gap before one of them, stops an addition.
     pub accepted: BTreeSet<Vec<u8>>,
     /// For each column of numbers in the rows that the job has from this place, whether they are integers.
     pub are_integers: BTreeMap<String, bool>,

@@ -27,6 +27,9 @@ pub fn find(corpus: &Vetting) -> Verdict {
             .push(file);
     }
     for files in namesakes.values().filter(|files| files.len() > 1) {
+        if files.iter().all(|file| corpus.accepted.contains(&file.path)) {
+            continue;
+        }
         let mut by_start = BTreeMap::new();
         for file in files {
             let start = if_readable(unpacked_start(corpus.input(file)))?.filter(|start| !start.is_empty());

@@ -243,7 +243,7 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
         let validation_folders = FxHashSet::from_iter(with_validation.map(|(file, _)| folder_of(&file.path)));
         let is_of_validation = list.shards.iter().all(|(file, _)| is_for_validation(file));
         let unwanted = list.shards.iter().filter(|(file, role)| match role {
-            _ if corpus.is_waived(&file.path) => false,
+            _ if corpus.is_waived(&file.path) || corpus.accepted.contains(&file.path) => false,
             Some(Role::Training | Role::Excluded) => false,
             Some(Role::HeldOut(_)) => !is_for_validation(file),
             Some(Role::LeftOut(_)) => true,

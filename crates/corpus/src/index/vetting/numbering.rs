@@ -166,7 +166,8 @@ pub fn find_doubled(corpus: &Vetting, shards: &[Shard]) -> Option<Doubt> {
     let shards =
         shards.iter().copied().filter(|shard| shard.total.is_some() && !corpus.is_waived(shard.path));
     let sets = grouped(shards, |shard| (corpus.validation.matches(shard.path), shard.stem()));
-    let (first, second) = sets.into_iter().find_map(|set| {
+    let has_a_new_one = |set: &Vec<Shard>| set.iter().any(|shard| !corpus.accepted.contains(shard.path));
+    let (first, second) = sets.into_iter().filter(has_a_new_one).find_map(|set| {
         let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
         let mut pairs = set.windows(2).map(|pair| (pair[0], pair[1]));
         pairs.find(|&(a, b)| a.total != b.total || (a.number == b.number && name(a) != name(b)))
