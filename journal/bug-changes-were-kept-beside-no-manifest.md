@@ -22,4 +22,6 @@ One that was started by hand now reads the change files once, and reads no sampl
 
 **What no node can tell.** If on all-new machines every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start, where the guide lets them make the manifest. One such sender is enough to serve an epoch. `test_new_machines_that_all_lack_the_manifests_share_miss_no_drop` is expected to fail.
 
+**Nor can the first upgraded master of a job of 0.3.0.** The workers' records do not say whether or where the job was pinned. So a blank master with a mistyped place sees what one does whose operator gives the job its first `--manifest`, as the upgrade asks, and that one must confirm changes. `test_a_drop_holds_though_the_first_upgraded_master_has_a_mistyped_manifest` is expected to fail.
+
 **Tests.** `test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it` and those after it.
