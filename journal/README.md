@@ -605,6 +605,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`plan` overstated `grid` on small disks](bug-plan-overstated-small-disks.md)
 - [`plan` overstated rounds and repeats](bug-plan-overstated-rounds-and-repeats.md)
 - [Many reads of repeats took the link](bug-many-reads-of-repeats-took-the-link.md)
+- [Uncoded repeats in rounds were not foretold](bug-uncoded-repeats-in-rounds-were-not-foretold.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)

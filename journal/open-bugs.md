@@ -45,5 +45,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_an_overlay_and_the_disk_below_it_count_their_room_once` | An overlay [does not name the disk below](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
 | `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` | Its figure of free room [lags until it commits](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
 | `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bug-plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
+| `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bug-uncoded-repeats-in-rounds-were-not-foretold.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |

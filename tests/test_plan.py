@@ -415,6 +415,11 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
     assert_plan_holds_for("--workers 8 --readers 16 --samples 104000 --sample-size 500 --disk 8125000")
 
 
+def test_plan_holds_for_an_uncoded_repeat_in_rounds():
+    job = "--workers 4 --readers 8 --scheme uncoded --rounds 2 --spare 0.25 --repeat a=3"
+    assert_plan_holds_for(f"{job} --source a=synthetic:samples=400,size=5000 --disk 1800kB")
+
+
 def test_plan_holds_for_short_rounds_under_multicast():
     assert_plan_holds_for(
         "--workers 8 --readers 8 --rounds 4 --transport multicast --repeat a=2 "

@@ -327,6 +327,14 @@ def test_plan_holds_on_small_disks_if_each_sample_is_discarded_at_once(up, tmp_p
     assert json.loads(plan.stdout)["link_bytes"] == pytest.approx(sent, rel=0.02)
 
 
+def test_an_uncoded_repeat_in_rounds_costs_no_more_than_the_job_says(up, tmp_path):
+    flags = ["--scheme", "uncoded", "--rounds", 4, "--spare", 0.25]
+    cluster, corpus = up_with_a_repeated_source(up, tmp_path, *flags)
+    train(cluster, corpus, range(3))
+    foretold = re.findall(r"a jump costs up to about ([\d.]+) passes", cluster.log.read_text())
+    assert max(passes(cluster, corpus, range(2))) <= 1.05 * max(map(float, foretold), default=1)
+
+
 def test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says(up, tmp_path):
     corpus, sources, draw = {}, [], random.Random(1)
     for name, samples, weight in [("a", 60, 1), ("b", 30, 0.7), ("c", 12, 7)]:

@@ -77,14 +77,17 @@ pub(crate) fn caveat(job: &Job, validation_bytes: u64) -> Option<Caveat> {
 }
 
 /// With rounds, what a jump or the first epoch costs in passes, headers aside. The first round fills the whole layout,
-/// and the others send their coded steps on top.
+/// and the others send their coded steps on top. Uncoded, a repeated sample is sent again for each round that reads it.
 pub(crate) fn jump_passes_in_rounds(job: &Job) -> Option<f64> {
     let (spec, rounds) = (&job.spec, f64::from(job.spec.rounds()));
-    if rounds == 1.0 || spec.scheme != SchemeKind::Grid || matches!(job.transport, Transport::Peers) {
+    if rounds == 1.0 || matches!(job.transport, Transport::Peers) {
         return None;
     }
     let epochs = one_thread().install(|| plan_epochs(job, 1, Effort::Quick)).ok()?;
     let passes = |bytes: u64| bytes as f64 / spec.sizes.bytes() as f64;
+    if spec.scheme != SchemeKind::Grid {
+        return Some(passes(epochs.first.payload_bytes.max(epochs.later[0].payload_bytes)));
+    }
     let filled = f64::min(1.0, (spec.spare + 0.5 / rounds) * passes(spec.epoch_bytes()));
     let jump = filled + passes(epochs.later[0].payload_bytes) * (1.0 - 1.0 / rounds);
     Some(jump.max(passes(epochs.first.payload_bytes)))
