@@ -8,6 +8,6 @@
 
 **Fix.** It is under `uncoded` too, and gives all that an epoch reads: 1.64 passes for those jobs.
 
-**What is left.** That is only an upper bound, as are `plan`'s bytes for such a job. To [follow its disks](bug-plan-overstated-rounds-and-repeats.md) as under `grid` was not tried.
+**What is left.** That is only an upper bound, as are `plan`'s bytes for such a job. To [follow its disks](bug-plan-overstated-rounds-and-repeats.md) as under `grid` was tried. Three jobs with no rounds then came within 2.5%, but two in rounds stayed 5 and 9% high. It is not in.
 
 **Tests.** `test_an_uncoded_repeat_in_rounds_costs_no_more_than_the_job_says`. `test_plan_holds_for_an_uncoded_repeat_in_rounds` is expected to fail.
