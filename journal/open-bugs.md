@@ -8,6 +8,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). |
 | `test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks` | [The state has only counts](bug-a-wrappers-count-on-other-ranks.md). |
+| `test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample` | [The dataset is never read](bug-a-wrappers-count-on-other-ranks.md). |
+| `test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors` | [The program throws the refusal away](trainers-open-bugs.md#a-prefetcher-that-swallows-errors). |
 | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bug-overfit-batches-gave-no-advice.md). |
 | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
@@ -18,10 +20,11 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
-| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](what-the-guards-leave-open.md). |
+| `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
 | the three that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_a_split_models_state_of_0_3_0_resumes_in_another_order`, `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
+| `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes` | A broadcast and a new epoch [each wait for other ranks](a-replicas-ranks-fetch-together.md). |
 | `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
@@ -41,10 +44,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_worker_keeps_its_room_after_a_snapshot` | A snapshot [holds any reserve too](bug-room-that-was-not-reserved.md). |
 | `test_senders_send_no_sample_of_an_owner_that_only_stands_still` | It [looks like one that is slow or dead](what-a-busy-machine-costs.md). |
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
+| `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bug-a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
-| `test_an_overlay_and_the_disk_below_it_count_their_room_once` | An overlay [does not name the disk below](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
-| `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` | Its figure of free room [lags until it commits](bug-eviction-misjudged-the-disks.md#subvolumes-and-overlays). |
 | `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bug-plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
 | `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bug-uncoded-repeats-in-rounds-were-not-foretold.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
-| `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. None has been tried. |
+| `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |

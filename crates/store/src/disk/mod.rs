@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod aio;
 mod bad_sectors;
+mod btrfs;
 mod folder;
 mod hints;
 #[cfg(target_os = "linux")]
@@ -36,3 +37,4 @@ pub use hints::free_bytes;
 pub(crate) use interface::{DEVICE_BLOCK_BYTES, read_padded};
 pub use interface::{Disk, File, READ_ERRORS_MAY_LAST};
 pub use memory::{MemoryDisk, Snapshot};
+pub use room::FileSystem;
