@@ -423,6 +423,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
 - [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
+- [On new disks, a job of 0.3.0 looks new](bug-an-old-job-on-new-disks-looks-new.md)
 - [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)

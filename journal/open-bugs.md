@@ -18,6 +18,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bug-faults-that-only-a-neighbour-shows.md). |
 | `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
+| `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bug-staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
+| `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bug-an-old-job-on-new-disks-looks-new.md). |
+| `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bug-old-shards-stopped-an-addition.md#what-is-left). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |

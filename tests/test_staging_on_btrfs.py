@@ -17,7 +17,7 @@ from test_corpus_lists import write
 pytestmark = pytest.mark.root
 
 
-def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path, is_old=False):
+def check_a_drop(folder, tmp_path, is_old):
     def is_on_the_device(name):
         for path in filter(os.path.isfile, disk.rglob("*")):
             with path.open("rb") as file:
@@ -44,5 +44,9 @@ def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_p
             assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
 
 
+def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path):
+    check_a_drop(folder, tmp_path, is_old=False)
+
+
 def test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy(folder, tmp_path):
-    test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path, is_old=True)
+    check_a_drop(folder, tmp_path, is_old=True)
