@@ -54,3 +54,29 @@ fn an_operator_hears_that_a_worker_is_back_once_that_worker_knows_or_is_given_up
         assert!(matches!(Vec::from_iter(stage.orders_to(OPERATOR))[..], [Order::Status(_)]));
     }
 }
+
+#[test]
+fn a_restored_job_waits_briefly_for_the_later_record_that_a_removed_worker_has_shown() {
+    for (answers, epoch) in [(true, 1), (false, 0)] {
+        let (mut job, members) = (common::Job::running(4, 1), [0, 1, 2]);
+        assert!(job.confirms(0, common::change(&[], &["w3"], false)));
+        job.run_for(1);
+        let (ledger, holder) = (job.ledgers[0].0.borrow().saved.clone(), job.workers[0].holder.clone());
+        assert!(job.releases(1));
+        job.route(&[0, 1, 2, 3], None);
+        job.restart(&[0, 1, 2, 3]);
+        job.workers.iter_mut().for_each(|worker| worker.asking = None);
+        job.ledgers[0].0.borrow_mut().saved = ledger;
+        members.iter().for_each(|&worker| job.workers[worker].holder = holder.clone());
+        job.restart_master(0);
+
+        job.route(&[3], Some(0));
+        assert!(job.run_until(1, |job| !job.workers[3].inbox.is_empty()));
+        job.workers[3].is_paused = true;
+        job.route(&members, Some(0));
+        job.run_for(1);
+        job.workers[3].is_paused = !answers;
+        job.run_for(2);
+        assert_eq!((job.status(0).leads, job.status(0).epoch), (true, Some(epoch)));
+    }
+}

@@ -691,3 +691,8 @@ fn a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slic
 fn a_master_that_learns_of_a_forced_removal_claims_no_term_without_a_quorum() {
     assert_eq!(run(13_445_008_141).err(), None);
 }
+
+#[test]
+fn a_restored_job_takes_the_later_record_that_a_removed_worker_has_shown() {
+    assert_eq!(run(13_197_001_588).err(), None);
+}

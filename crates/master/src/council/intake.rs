@@ -26,6 +26,8 @@ const MAX_COUNT: u64 = u64::MAX / 2;
 /// How far a worker's bare word can raise the term or the generation at one go.
 const MAX_STEP: u64 = 1 << 16;
 const FETCH_FROM_ANOTHER_AFTER: Duration = ms(500);
+/// In all, for each record that is adopted. So no guest can keep a master from leading.
+const AWAIT_GUESTS_FOR: Duration = ms(2000);
 
 #[derive(Default)]
 pub struct Intake {
@@ -43,9 +45,22 @@ pub struct Intake {
     doubt: Option<Doubt>,
     /// A worker has sent its copy of the last record that was taken.
     was_compared: bool,
+    /// The time of the last review, if a guest then had a later record that is yet to be fetched.
+    guest_was_ahead_at: Option<Time>,
+    waited_for_guests: Duration,
 }
 
 impl Intake {
+    /// If the ledgers and the members were all put back, only a guest may still have the job's last record.
+    pub fn awaits_a_guest(&self) -> bool {
+        self.guest_was_ahead_at.is_some() && self.waited_for_guests < AWAIT_GUESTS_FOR
+    }
+
+    fn note_guests(&mut self, now: Time, is_one_ahead: bool) {
+        self.waited_for_guests += now.saturating_sub(self.guest_was_ahead_at.unwrap_or(now));
+        self.guest_was_ahead_at = is_one_ahead.then_some(now);
+    }
+
     /// The masters that a doubted worker lists. If one has the same record in its ledger, that settles the doubt.
     pub fn masters_that_may_vouch(&self) -> &[String] {
         self.doubt.as_ref().map_or(&[], |doubt| &doubt.other_masters)
@@ -268,6 +283,9 @@ impl Council {
             self.remotes.entry(link).and_modify(|remote| remote.fetching_since = Some(now));
             self.send(link, ToHolder::Fetch, out);
         }
+        let guests = self.remotes.values().filter(|it| !it.is_examined && !it.takes_part());
+        let is_one_ahead = guests.filter_map(|it| it.summary.record.as_ref()).any(|it| self.is_ahead(it));
+        self.intake.note_guests(now, is_one_ahead);
     }
 
     /// The last step in examining a holder.

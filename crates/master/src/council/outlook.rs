@@ -103,6 +103,7 @@ impl Council {
         let matters = |remote: &Remote| remote.takes_part() || self.latest().is_none();
         self.config.launch.is_some_and(|own| own < self.numbering.highest().launch)
             || self.doubt().is_some()
+            || !self.is_leading() && self.intake.awaits_a_guest() && !self.has_warm_quorum()
             || !self.is_leading()
                 && self.remotes.values().any(|remote| !remote.is_examined && matters(remote))
     }
