@@ -136,11 +136,11 @@ fn two_masters_that_change_the_members_at_once_do_not_fork_a_job() {
 #[ignore = "takes minutes; `make model` runs it"]
 fn no_fault_that_a_job_must_survive_forks_it_in_a_deeper_search() {
     assert_no_fork(&[
-        Bounds { workers: 3, ballots: 3, interleaves: false, faults: 1 },
-        Bounds { workers: 2, ballots: 3, interleaves: false, faults: 4 },
+        Bounds { workers: 3, ballots: 3, interleaves: false, faults: 2 },
+        Bounds { workers: 2, ballots: 3, interleaves: false, faults: ANY },
         Bounds { workers: 2, ballots: 3, interleaves: true, faults: 3 },
-        Bounds { workers: 3, ballots: 2, interleaves: true, faults: 4 },
-        Bounds { workers: 4, ballots: 2, interleaves: false, faults: 3 },
+        Bounds { workers: 3, ballots: 2, interleaves: true, faults: 5 },
+        Bounds { workers: 4, ballots: 2, interleaves: false, faults: 5 },
     ]);
 }
 
