@@ -3,6 +3,10 @@
 ## The model
 
 86b5540b had lowered the bounds of the deep search. All five former bounds were run again, with today's 25 cases: no fork in 275 million states.
+The late quorum under etcd changed after that, so `make model` now has those bounds again, with one more fault in the third. On the final rules it found no fork in 130 cases and 355 million states, in 89 minutes of CPU.
+
+Three later rules lie outside the model, and change no quorum. [A repeated launch](bug-a-launch-was-repeated-without-a-ledger.md) and [a guest's record](bug-a-ballot-overtook-a-guests-record.md) only hold ballots back.
+[A worker that gives up a founding](bug-a-worker-kept-to-an-unfinished-founding.md) needs two runs, and the model has one. That rule rests on its argument and on the simulation.
 
 ## The simulation
 
@@ -109,9 +113,27 @@ No judge was changed for these. Each has a test in `crates/sim/tests/seeds.rs`. 
 **413195002658: a slice lacks a drop.** A partition leaves m1 with w0 and w2, and m0 with w1. The operator removes w0 and w2 at m0 with `--force`, though they run. m0 then commits a drop that had been waiting there.
 w0's trainer asks for epoch 0 again. m1 calls the roll, has two of its three voters, and confirms its own record, which lacks the drop. Nothing of the forced side has reached those three.
 This is [the split that `--force` can make](what-no-quorum-can-survive.md). The drop is still in the forced side's record, and the run stops before the sides meet. The judge of histories excuses such a fork, but the judge of changes excuses only forgetting.
+No fix is possible. Take the same run without the operator: m1, w0 and w2 hold the same bytes and get the same messages, and as a majority they are promised to go on. The seed stays listed.
 
 **513445001076: a worker serves an earlier release.** After w1's trainer was given serial 2, both ledgers are wiped, w2 is wiped, and w1's disk is put back to serial 1. That is past the fault model's first limit.
 m0 goes on from w1's old record, and the trainer asks for its epoch 0. Then w0, which had been removed, brings a later record, and m1 commits serial 2 again. w1 answers the waiting request with the slice of serial 1, which it holds over.
 The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. Why the judge's allowance for a fork does not apply here was not traced.
 
 **13445008141: a term is claimed without a quorum.** [That was the product's, and is fixed](bug-a-late-founding-hid-a-forced-record.md).
+
+### The last sweeps
+
+| code | `OFFSET` | of 100,000, these failed |
+|---|---|---|
+| with the fix of 13445008141 | 196000000 | 13196008529 |
+| with [repeats counted once](bug-a-repeated-source-blocked-an-eviction.md), and the judges of forgetting and of handovers changed | 197000000 | 13197001588, 2947000732, 200197000654, 308197001645 |
+
+So no 100,000 new seeds have yet passed.
+
+**13197001588** was the product's, and [is fixed](bug-a-ballot-overtook-a-guests-record.md).
+
+**2947000732 is open.** Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
+m1 takes the other two for foreign, says so, and also offers `keep --force`. The simulated operator gives that, and the real run is lost.
+A ledger's report could make an unfinished founding give way, as a worker's record does, also if the master made it itself. That was not tried.
+
+**308197001645 is open, and not traced.** After a restored ledger, an addition and three removals, the master waits for w2's slice for two minutes. w2 asks for epoch 1, and reports no progress on any goal. It fails before these fixes too.

@@ -18,3 +18,5 @@ The margin of four standard deviations now also covers how that number varies. T
 A cap at the source's size would have been simpler, but asks for 1.7 MB in the second row.
 
 **Test.** `an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more` holds the sum to the true slices of 30 jobs over 20 epochs: never under them, and under a quarter above.
+
+**Left.** `up` and `plan` make the same mistake in `JobSpec::least_disk`, as 0.3.0 did, and refuse the first row's disk. The forecast's disks count each reading too, so the two must change together. That was not tried.

@@ -54,6 +54,6 @@ A worker now also reports the id that an overlay on its disk would have. The mas
 ### Room that btrfs had yet to count
 
 The test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
-That sync would wait for all other programs' writes. So a worker whose data file has grown asks btrfs only for a commit.
+That sync would wait for all other programs' writes. So a worker whose data file has grown asks btrfs only for a commit. With that, none of 36 runs evicted.
 
 **Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free`. **Cost.** A commit for each growth of a data file on btrfs.

@@ -6,7 +6,7 @@
 |---|---|
 | A holder of the workers' key takes the name of a worker that is down, and votes in it | A replacement with a blank disk must do so with no operator, and sends the same messages under the same key. It takes a key for each worker, which is a new kind of credentials |
 | It makes up the record that a blank master believes after a launch or `keep --force` | Disks of 0.1.0 and 0.2.0, and those from before new credentials, have no seal that holds. Their true record is byte for byte one that the holder could write |
-| It forges datagrams | Whoever can open one with a shared key can seal one. Hashes that come over TLS keep the bytes right. To save the fetch too takes a signature on each datagram |
+| It forges datagrams | Whoever can open one with a shared key can seal one. Hashes that come over TLS keep the bytes right. To save the fetch too takes a signature on each datagram. By `openssl speed`, a busy core checks 9,300 of Ed25519's a second, which is 13 MB/s of 1,400-byte datagrams, against 1,480 MB/s for AES-GCM. It was not built |
 | Whoever may rename a folder above `--dir` is trusted | Trainers find their worker by that path, at any later time. To refuse such a folder would refuse Kubernetes' `emptyDir`, which has mode 777, and shared scratch disks |
 | Metrics on loopback are open to all users | Health probes and Prometheus call as other users, with no key |
 | Manifests keep dropped samples' keys and hashes | A job's id is the digest of just those, and each new machine checks it. Other jobs share the file, and have not dropped them |

@@ -364,6 +364,13 @@ fn an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn the_least_disk_counts_a_repeated_sample_once() {
+    let spec = job(12, 1, 0.5, &[(100, "1"), (300, "10")]);
+    assert!(spec.least_disk(4) <= spec.sizes.bytes());
+}
+
+#[test]
 fn an_ample_disk_needs_no_room_for_dropped_samples() {
     let mut spec = job(4, 1, 0.5, &[(40, "1"), (40, "1.0")]);
     spec.sizes = SizeProfile::of(80, |_| 10);
