@@ -117,7 +117,7 @@ No fix is possible. Take the same run without the operator: m1, w0 and w2 hold t
 
 **513445001076: a worker serves an earlier release.** After w1's trainer was given serial 2, both ledgers are wiped, w2 is wiped, and w1's disk is put back to serial 1. That is past the fault model's first limit.
 m0 goes on from w1's old record, and the trainer asks for its epoch 0. Then w0, which had been removed, brings a later record, and m1 commits serial 2 again. w1 answers the waiting request with the slice of serial 1, which it holds over.
-The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. Why the judge's allowance for a fork does not apply here was not traced.
+The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. [See below](#three-judges-that-changed).
 
 **13445008141: a term is claimed without a quorum.** [That was the product's, and is fixed](bug-a-late-founding-hid-a-forced-record.md).
 
@@ -137,3 +137,14 @@ m1 takes the other two for foreign, says so, and also offers `keep --force`. The
 A ledger's report could make an unfinished founding give way, as a worker's record does, also if the master made it itself. That was not tried.
 
 **308197001645 is open, and not traced.** After a restored ledger, an addition and three removals, the master waits for w2's slice for two minutes. w2 asks for epoch 1, and reports no progress on any goal. It fails before these fixes too.
+
+### Three judges that changed
+
+**Handovers.** In 513445001076 and 13196008529, the record and the worker's disk had both gone back. A trainer asked for the last release, and the next came while its slice was being prepared.
+No worker can do better. In a job that had never got further, it has the same disk and messages, and must serve that slice, since other workers' trainers may have theirs. That is [the first limit](what-no-quorum-can-survive.md).
+The judge too allowed that answer until the next release came. It now forgets the serial of a handover from before the disk was swapped, which is looser.
+It is stricter in every run: a slice between two releases must have been asked for while it was the last.
+
+**Evictions.** In 200197000654 the judge wanted 1,000 bytes of disk for a corpus of 900. It now counts a repeated sample once, which is looser.
+
+**Forgetting.** One fault on a worker's disk excused all that it forgot for the rest of the run. The excuse now ends once a process with a sound disk has saved a record. That is only stricter, and failed none of 100,000 seeds.

@@ -682,8 +682,13 @@ fn the_other_side_of_a_forced_split_hands_over_no_dropped_sample() {
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slice() {
+fn a_repeated_sample_takes_no_more_disk_in_an_eviction() {
+    assert_eq!(run(200_197_000_654).err(), None);
+}
+
+#[test]
+fn after_a_lost_disk_a_slice_that_was_asked_for_in_time_outlasts_the_next_release() {
+    assert_eq!(run(13_196_008_529).err(), None);
     assert_eq!(run(513_445_001_076).err(), None);
 }
 

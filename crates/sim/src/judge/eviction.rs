@@ -186,7 +186,10 @@ impl SilenceWatch {
         let corpus_bytes = spec.sizes.bytes() - self.corpus.bytes_of(&dropped);
         let share = if holds_all { corpus_bytes / u64::from(members.count()) } else { 0 };
         let needed = |name: &String| {
-            let in_hand = slices.bytes_in_hand(&Portion { epoch, checkpoint: None }, members, name)?;
+            let rounds = slices.rounds(&Portion { epoch, checkpoint: None }, members, name)?;
+            // A sample that is repeated is stored once.
+            let stored = rounds.iter().map(|it| Vec::from_iter(BTreeSet::from_iter(it.iter().copied())));
+            let in_hand = stored.map(|samples| self.corpus.bytes_of(&samples)).max().unwrap_or(0);
             Ok(share.max(in_hand + self.corpus.bytes_of(&validation_part(spec, members, name))))
         };
         members.names().iter().map(needed).collect()

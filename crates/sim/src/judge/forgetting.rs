@@ -48,8 +48,10 @@ pub struct Forgetting {
     /// The folder of each worker's last hello.
     folders: BTreeMap<Host, u64>,
     vouched: BTreeMap<u64, Vouched>,
-    /// The workers whose disks the simulation has ever swapped or harmed.
+    /// The workers whose disks the simulation has swapped or harmed, until an unharmed process has saved a record there.
     tampered_with: BTreeSet<Host>,
+    /// The workers whose present processes have had a sound disk throughout.
+    unharmed: BTreeSet<Host>,
     /// etcd goes by the first master's name.
     losses: Vec<(Host, Loss)>,
     /// The number that each converted record had before. Only those can be compared with other ballots'.
@@ -61,6 +63,11 @@ pub struct Forgetting {
 impl Forgetting {
     pub fn tamper_with(&mut self, worker: usize) {
         self.tampered_with.insert(Host::Worker(worker));
+        self.unharmed.remove(&Host::Worker(worker));
+    }
+
+    pub fn started_on_a_sound_disk(&mut self, worker: usize) {
+        self.unharmed.insert(Host::Worker(worker));
     }
 
     pub fn was_tampered_with(&self, worker: usize) -> bool {
@@ -100,7 +107,8 @@ impl Forgetting {
 
     /// A launch has a history of its own, in which no earlier loss counts.
     pub fn launched(&mut self) {
-        *self = Self { tampered_with: std::mem::take(&mut self.tampered_with), ..Self::default() };
+        let Self { tampered_with, unharmed, .. } = std::mem::take(self);
+        *self = Self { tampered_with, unharmed, ..Self::default() };
     }
 
     pub fn has_lost_a_folder(&self) -> bool {
@@ -136,6 +144,9 @@ impl Forgetting {
             }
             (ToMaster::Vote(FromHolder::Saved(ballot)), Some(folder)) => {
                 self.vouched.entry(folder).or_default().1 = Some(*ballot);
+                if self.unharmed.contains(&worker) {
+                    self.tampered_with.remove(&worker);
+                }
             }
             _ => {}
         }

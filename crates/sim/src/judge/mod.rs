@@ -118,7 +118,12 @@ impl Judge {
         self.launch_of.extend(launch.map(|id| (host, id)));
         match host {
             Host::Master(_) => self.launches.extend(launch.map(|id| (host, LaunchWatch::new(id)))),
-            Host::Worker(worker) => self.workers[worker].restart(scenario),
+            Host::Worker(worker) => {
+                self.workers[worker].restart(scenario);
+                if self.workers[worker].disk.faults == 0 {
+                    self.forgetting.started_on_a_sound_disk(worker);
+                }
+            }
             _ => {}
         }
     }

@@ -59,6 +59,8 @@ pub struct WorkerWatch {
     /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
     last_given: Option<Release>,
     origin_of_last_given: Option<BallotNumber>,
+    /// The disk has been swapped since that handover, and need hold no trace of it.
+    has_lost_last_given: bool,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -90,6 +92,8 @@ struct Knowledge {
     knows_its_readers: bool,
     /// The release that it has handed over, for as long as trainers must be able to read it.
     handed_over: Option<Release>,
+    /// Each release that a trainer asked for while it was the last, from the last handover on.
+    asked_in_time: Vec<Release>,
     /// The record that made each release. Another line may have made one that is just the same.
     origins: Vec<(Release, BallotNumber)>,
     /// After a fork: the last record and its ancestors.
@@ -146,6 +150,7 @@ impl WorkerWatch {
             leases,
             last_given: None,
             origin_of_last_given: None,
+            has_lost_last_given: false,
             discarded,
             durable_term: Term(0),
             course: CourseWatch::default(),
@@ -161,6 +166,7 @@ impl WorkerWatch {
 
     pub fn disk_swapped(&mut self) {
         (self.durable_term, self.course) = Default::default();
+        self.has_lost_last_given = true;
     }
 
     pub fn lost_master(&mut self) {
@@ -528,10 +534,11 @@ impl WorkerWatch {
             .as_ref()
             .zip(self.origin_of_last_given)
             .is_none_or(|(line, origin)| line.contains(&origin));
-        let given = self.last_given.as_ref().filter(|_| is_in_line);
+        let given = self.last_given.as_ref().filter(|_| is_in_line && !self.has_lost_last_given);
         // Requests that were taken back can bring several releases before trainers are given any.
         let is_between = given.is_none_or(|given| given.serial < release.serial)
-            && known.release.as_ref().is_some_and(|last| release.serial < last.serial);
+            && known.release.as_ref().is_some_and(|last| release.serial < last.serial)
+            && known.asked_in_time.contains(&release);
         ensure!(
             is_between || [&known.release, &self.last_given].into_iter().flatten().any(|it| *it == release),
             "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
@@ -570,7 +577,9 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
                 let origin = self.process.origins.iter().rfind(|it| Some(&it.0) == self.last_given.as_ref());
-                self.origin_of_last_given = origin.map(|it| it.1);
+                (self.origin_of_last_given, self.has_lost_last_given) = (origin.map(|it| it.1), false);
+                let asked = &mut self.process.asked_in_time;
+                asked.drain(..asked.iter().rposition(|it| Some(it) == self.last_given.as_ref()).unwrap_or(0));
             }
             (
                 Response::Listed(_) | Response::Located(_) | Response::Refused(Refusal::Dropped),
@@ -847,6 +856,12 @@ impl Knowledge {
 
     /// Trainers have left a slice once all have asked for another.
     fn follow_the_ranks(&mut self, ranks: u16) {
+        let mut wishes = self.asks.values().chain(self.waiting.values().map(|(_, wish)| wish));
+        if let Some(last) = self.release.as_ref().filter(|&last| self.asked_in_time.last() != Some(last))
+            && wishes.any(|wish| self.is_met_by(wish, last))
+        {
+            self.asked_in_time.push(last.clone());
+        }
         let is_left = |release: &Release| self.all_ranks(ranks, |wish| !self.is_met_by(wish, release));
         let given_up =
             self.release.iter().chain(self.held_over.iter().map(|it| &it.0)).filter(|it| is_left(it));
