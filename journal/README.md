@@ -421,7 +421,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A shard's checksum file was a sample](bug-checksum-files-were-samples.md)
 - [Indexing again forgot a wrong checksum](bug-indexing-again-forgot-a-wrong-checksum.md)
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
+- [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
+- [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
+- [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
+- [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)
 - [`--new-job` let `--replace` skip its checks](bug-new-job-skipped-the-checks-of-replace.md)
 - [`--replace` on a machine with no manifest stopped a launch for a line that was then refused](bug-replace-without-a-manifest.md)
@@ -433,6 +438,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A launcher in a script's file started a job on each machine](bug-a-script-hid-the-launcher.md)
 - [A machine that indexed during a launch kept dropped samples](bug-a-machine-that-indexed-late-kept-dropped-samples.md)
 - [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
+- [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
+- [`--replace` did not name a version](bug-replace-did-not-name-a-version.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -455,6 +462,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` and a first `--job` passed over the job's folder](bug-a-folder-in-use-was-passed-over.md)
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
+- [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
 - [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)
 - [A job's own changes made its corpus look like another](bug-a-jobs-own-changes-made-it-another.md)
@@ -493,6 +502,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
 - [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
 - [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)
+- [A replica's ranks must fetch together](a-replicas-ranks-fetch-together.md), which is open
 - [A replica's random generators drifted apart](bug-a-replicas-generators-drifted-apart.md)
 - [Each validation of a split model leaked a process group](bug-each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](bug-a-late-rank-and-an-empty-rest.md)
@@ -603,6 +613,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages printed signatures, and left paths unquoted](bug-signatures-and-paths-in-messages.md)
 - [No warning came for rows that were alike until compressed](bug-no-warning-of-padded-rows.md)
 - [`plan` overstated `grid` on small disks](bug-plan-overstated-small-disks.md)
+- [`plan` overstated rounds and repeats](bug-plan-overstated-rounds-and-repeats.md)
+- [Many reads of repeats took the link](bug-many-reads-of-repeats-took-the-link.md)
+- [Uncoded repeats in rounds were not foretold](bug-uncoded-repeats-in-rounds-were-not-foretold.md)
 - [A skipping stream hung behind unequal prefetchers](bug-skipping-hung-behind-prefetchers.md)
 - [`slice` guessed from a master's notes](bug-slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](bug-slice-misstated-the-epoch-in-training.md)
@@ -635,6 +648,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Resumes that cannot be told apart](resumes-that-cannot-be-told-apart.md)
 - [`status` left out some bytes between peers](bug-peer-bytes-were-left-out.md)
 - [Small rounds of a mixture](small-rounds-of-a-mixture.md)
+- [Workers that return one by one](workers-that-return-one-by-one.md)
 - [Tests that changed since 0.3.0](tests-that-changed-since-0-3-0.md)
 - [Tests that hid something, or failed now and then](tests-that-hid-something.md)
 - [Trainers' open bugs that have no page of their own](trainers-open-bugs.md)

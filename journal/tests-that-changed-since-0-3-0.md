@@ -61,7 +61,7 @@ A developer who had written none of these read them.
 | test | how it changed | verdict |
 |---|---|---|
 | `test_a_sender_falls_silent_and_says_what_it_waits_for` | Three requests for each range, in place of 200 in all. | As strict as its promise, which is silence after the refusal. It now asks for that, and retries would make eleven. |
-| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core. | **Looser, and left so.** Under load the excuse is usual, and has no cap. It is for [a cost that stays](what-a-busy-machine-costs.md), which has its own expected failure. Four runs at a load of about 100 fetched nothing, and cost 0.35. |
+| tiny rows under multicast | Fetched bytes are excused once a thread has waited 0.1 s for a core. | **Looser, within a cap.** Under load the excuse is usual. It had no cap, and now covers at most a tenth of uncoded in each epoch. It is for [a cost that stays](what-a-busy-machine-costs.md), which has its own expected failure. Four runs at a load of about 100 fetched nothing, and cost 0.35. |
 | `a_release_writes_neither_old_events_nor_unchanged_members` | Its figures lack the members' digest. A real release writes about 35 bytes more, which is over its limit. | Not part of this reading. |
 | the tests of the index's allowance | Their keys are in capitals, which are not packed. | As strict: capitals weigh what the old keys did. Packed keys now have such a test too. |
 | `test_new_job_writes_nothing_beside…` | It allowed any `manifest.reached-*`. | Was looser. It allows one new one, and every earlier file must keep its bytes. |
@@ -84,7 +84,6 @@ Testers who had written none of the changes read them, but for the last two rows
 | `test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back` | It pauses its worker for 1 s, so that the whole slice is read back. | As strict. |
 | the fixture `long_job` | It waits until the first epoch's figures are saved. | As strict. |
 | `test_a_shard_is_held_to_the_checksum_beside_it` | `--exclude` no longer waives the check. | Was looser, since every passing case had that flag. The case without it is back. |
-| the same test's case of `0.tar.sha1` | It gives `--train-on` to count that file as a sample, which [is now refused otherwise](bug-checksum-files-were-samples.md). | Not read. A new test asserts the refusal. |
 | a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
 | seed 13442009424 | It takes another course. | It no longer shows anything. |
 | `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | As strict. It keeps its assertion, and has one more. |
