@@ -128,7 +128,7 @@ The judge remembers the handover of serial 2 from before the disk went back. w1 
 | with the fix of 13445008141 | 196000000 | 13196008529 |
 | with [repeats counted once](bug-a-repeated-source-blocked-an-eviction.md), and the judges of forgetting and of handovers changed | 197000000 | 13197001588, 2947000732, 200197000654, 308197001645 |
 
-So no 100,000 new seeds have yet passed.
+So no 100,000 new seeds have yet passed. With the fix of 13197001588, 15,000 more from eleven ranges did, at the offset 198000000.
 
 **13197001588** was the product's, and [is fixed](bug-a-ballot-overtook-a-guests-record.md).
 
@@ -136,7 +136,8 @@ So no 100,000 new seeds have yet passed.
 m1 takes the other two for foreign, says so, and also offers `keep --force`. The simulated operator gives that, and the real run is lost.
 A ledger's report could make an unfinished founding give way, as a worker's record does, also if the master made it itself. That was not tried.
 
-**308197001645 is open, and not traced.** After a restored ledger, an addition and three removals, the master waits for w2's slice for two minutes. w2 asks for epoch 1, and reports no progress on any goal. It fails before these fixes too.
+**308197001645 is open, and not traced.** In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
+w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, and the master waits for its slice. It fails before these fixes too.
 
 ### Three judges that changed
 
