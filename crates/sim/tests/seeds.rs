@@ -682,12 +682,34 @@ fn the_other_side_of_a_forced_split_hands_over_no_dropped_sample() {
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slice() {
+fn a_repeated_sample_takes_no_more_disk_in_an_eviction() {
+    assert_eq!(run(200_197_000_654).err(), None);
+}
+
+#[test]
+fn after_a_lost_disk_a_slice_that_was_asked_for_in_time_outlasts_the_next_release() {
+    assert_eq!(run(13_196_008_529).err(), None);
     assert_eq!(run(513_445_001_076).err(), None);
 }
 
 #[test]
 fn a_master_that_learns_of_a_forced_removal_claims_no_term_without_a_quorum() {
     assert_eq!(run(13_445_008_141).err(), None);
+}
+
+#[test]
+fn a_restored_job_takes_the_later_record_that_a_removed_worker_has_shown() {
+    assert_eq!(run(13_197_001_588).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won() {
+    assert_eq!(run(2_947_000_732).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_job_goes_on_after_an_old_record_and_several_changes_of_members() {
+    assert_eq!(run(308_197_001_645).err(), None);
 }

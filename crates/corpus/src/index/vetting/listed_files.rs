@@ -9,12 +9,12 @@ use super::{
     counts::Counts,
     dataset_card,
     file_list::{Document, FileList, Role},
-    if_readable, is_web,
+    if_readable,
     other_configs::{Config, Configs},
     outer_lists::OuterList,
 };
 use crate::{
-    CorpusError,
+    CorpusError, Location,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, Sidecar, file_name, folder_of, is_countable},
     formats::{Excluded, Exclusions, Input},
@@ -196,6 +196,10 @@ fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError> {
     Ok(is_web(source) && source.companion(b".nv-meta/no-such-list.json")?.is_some())
 }
 
+fn is_web(source: &dyn Source) -> bool {
+    matches!(source.location(), Location::Objects(url) if url.store.is_web())
+}
+
 /// For a text that cannot be parsed. Unrelated files have some of the lists' names too, and some web servers answer any
 /// path with a page of their own.
 fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
@@ -239,7 +243,7 @@ pub fn find_unwanted(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
         let validation_folders = FxHashSet::from_iter(with_validation.map(|(file, _)| folder_of(&file.path)));
         let is_of_validation = list.shards.iter().all(|(file, _)| is_for_validation(file));
         let unwanted = list.shards.iter().filter(|(file, role)| match role {
-            _ if corpus.is_waived(&file.path) => false,
+            _ if corpus.is_waived(&file.path) || corpus.accepted.contains(&file.path) => false,
             Some(Role::Training | Role::Excluded) => false,
             Some(Role::HeldOut(_)) => !is_for_validation(file),
             Some(Role::LeftOut(_)) => true,

@@ -166,7 +166,8 @@ pub fn find_doubled(corpus: &Vetting, shards: &[Shard]) -> Option<Doubt> {
     let shards =
         shards.iter().copied().filter(|shard| shard.total.is_some() && !corpus.is_waived(shard.path));
     let sets = grouped(shards, |shard| (corpus.validation.matches(shard.path), shard.stem()));
-    let (first, second) = sets.into_iter().find_map(|set| {
+    let has_a_new_one = |set: &Vec<Shard>| set.iter().any(|shard| !corpus.accepted.contains(shard.path));
+    let (first, second) = sets.into_iter().filter(has_a_new_one).find_map(|set| {
         let name = |shard: Shard<'_>| split_compression(shard.path).0.to_vec();
         let mut pairs = set.windows(2).map(|pair| (pair[0], pair[1]));
         pairs.find(|&(a, b)| a.total != b.total || (a.number == b.number && name(a) != name(b)))
@@ -207,8 +208,13 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
     let mut in_use = sets(shards.into_iter()).filter(|set| set.iter().any(is_in_use));
     in_use.find_map(|set| {
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));
-        let is_missing =
-            |number: &u32| !present.contains(number) && !corpus.exclude.matches(&first.sibling(*number));
+        let last_accepted =
+            set.iter().filter(|it| corpus.accepted.contains(it.path)).map(|it| it.number).max();
+        let is_missing = |number: &u32| {
+            Some(*number) > last_accepted
+                && !present.contains(number)
+                && !corpus.exclude.matches(&first.sibling(*number))
+        };
         let gaps = possible_ranges(first, &present)
             .into_iter()
             .map(|range| Vec::from_iter(range.filter(is_missing)));
