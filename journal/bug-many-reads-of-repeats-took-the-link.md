@@ -10,13 +10,12 @@
 |---|---|---|---|
 | all | 1.82 | 38 s | 55 s |
 | four | 1.83 | 38 s | 55 s |
-| **one** | 1.14 | 18 s | 35 s |
+| one | 1.14 | 18 s | 35 s |
 | none while the stream moves | 1.00 | 14 s | 30 s |
 
-**Fix.** While the stream moves, one in 32 of them is fetched, the longest awaited first. If it stands still, all are, as before.
+**A fix that was undone.** While the stream moved, only one in 32 of them was fetched. A tester of that fix found that it starved loaders. A loader asks for one sample at a time, so a whole machine got one repeat in 1.5 s.
+With 32 loaders a machine behind a stream of ten minutes, 213 batches came in 100 s, where 384 had come in 68 s. By that rate, a batch with 13 repeats takes longer than NCCL's default timeout. A stall is worse than the bytes.
 
-**Cost.** Behind a long stream, one of many such reads may wait for about a minute.
+**It is open.** The last row has the promised bytes, but a read then waits for the whole first pass, and reads time out after ten minutes. A fix must copy repeats between workers while the stream still runs.
 
-**What is left.** The last row has the promised bytes, but a read then waits for the whole first pass, and reads time out after ten minutes. So the fetches stay, and cost 14% on this narrow link.
-
-**Tests.** `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream`, `reads_take_turns_until_the_stream_stands_still`.
+**Tests.** `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` is expected to fail. `test_many_loaders_get_their_repeats_long_before_an_early_starts_stream_ends` shows the stall.

@@ -89,3 +89,4 @@ Testers who had written none of the changes read them, but for the last two rows
 | `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | As strict. It keeps its assertion, and has one more. |
 | `test_split_models.py` | It patches a function by its new name. | As strict. |
 | `test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop` | It was an expected failure that asked for an epoch without the mount. It now asks for none until the share is mounted, and then for one without the dropped sample. | As strict on samples. It accepts a wait. |
+| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | Its fix [starved loaders, and was undone](bug-many-reads-of-repeats-took-the-link.md), with its unit test. | Unchanged, but an expected failure. |

@@ -318,6 +318,29 @@ def test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream(up, tmp_
     assert passes(cluster, corpus, range(1))[0] < 1.2
 
 
+def test_many_loaders_get_their_repeats_long_before_an_early_starts_stream_ends(up):
+    sources = [
+        "--source",
+        "a=synthetic:samples=60000,size=2500",
+        "--source",
+        "b=synthetic:samples=1280,size=2500,seed=1",
+    ]
+    flags = ["--repeat=b=30", "--readers", 32, "--transport", "peers", "--rate", "8Mbit", "--spare", 0]
+    parts = up(4, *sources, *flags, corpus=None).epoch(0, early_start=True)
+    deadline = time.monotonic() + 90
+
+    def load_in_threads(part):
+        def load(batch):
+            for position in range(16 * batch, 16 * batch + 16):
+                assert len(part[position]) == 2500
+                assert time.monotonic() < deadline
+
+        with ThreadPoolExecutor(32) as threads:
+            list(threads.map(load, range(96)))
+
+    in_parallel(load_in_threads, parts.values())
+
+
 def test_plan_holds_on_small_disks_if_each_sample_is_discarded_at_once(up, tmp_path):
     corpus = write_corpus(tmp_path / "many", 1600, 5000)
     flags = ["--readers", 16, "--rounds", 2, "--disk", 1_250_000, "--transport", "relay"]

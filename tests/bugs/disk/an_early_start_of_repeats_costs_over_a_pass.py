@@ -1,8 +1,8 @@
-"""Under `peers`, an early start with a `--repeat` over 1 costs about 1.14 passes, with no fault, if 32
+"""Under `peers`, an early start with a `--repeat` over 1 costs about 1.8 passes, with no fault, if 32
 threads of each machine read at once.
 
 That is as many reads as 8 ranks with 4 loader processes make. S18: an early start has the same link
-bytes; S55; CHANGELOG.md: it "costs one pass". Cause: every 1.5 s, each worker fetches one in 32
+bytes; S55; CHANGELOG.md: it "costs one pass". Cause: every 1.5 s, each worker fetches all
 of its awaited repeats from the sender, whatever the link's rate. See
 journal/bug-many-reads-of-repeats-took-the-link.md. Control: no early start.
 """

@@ -9,10 +9,8 @@
 //! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
-//! | `awaited_repeats` | which repeats to fetch while an early start has yet to copy them |
 //! | this one | when the stream has truly ended |
 
-mod awaited_repeats;
 mod backoff;
 mod fetch;
 mod gaps;
@@ -32,10 +30,7 @@ use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
 pub use self::vouchers::Vouchers;
-use self::{
-    awaited_repeats::AwaitedRepeats, fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher,
-    peers::PeerTransport, upstream::Upstream,
-};
+use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, upstream::Probe};
 use super::{
     cache::{Mark, SampleCache},
@@ -45,6 +40,9 @@ use super::{
 /// Far longer than workers lie apart at the end of a stream.
 const HELD_UP_FOR: Duration = Duration::from_secs(5);
 
+/// Fetches that are so far apart cost the stream next to nothing.
+const REPEAT_WAIT: Duration = Duration::from_millis(1500);
+
 pub struct Receiver {
     pub transport: Upstream,
     pub peers: PeerTransport,
@@ -53,7 +51,7 @@ pub struct Receiver {
     stream: StreamPhase,
     gaps: GapFinder,
     held_up_since: Option<Time>,
-    awaited_repeats: AwaitedRepeats,
+    repeat_awaited_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,7 +81,7 @@ impl Receiver {
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
             held_up_since: None,
-            awaited_repeats: AwaitedRepeats::default(),
+            repeat_awaited_since: None,
         }
     }
 
@@ -147,10 +145,11 @@ impl Receiver {
 
     /// While the stream still runs, only those repeats are fetched that reads have `awaited` for a while.
     pub fn fetch_awaited_repeats(&mut self, now: Time, awaited: &[SampleId], cache: &mut SampleCache) {
-        let plan = cache.plan();
-        let repeats = awaited.iter().copied().filter(|&it| plan.is_left_to_the_repeats(it.into()));
-        for sample in self.awaited_repeats.take_due(now, repeats.collect(), plan.awaited_records()) {
-            cache.pin_a_repeat(sample);
+        let repeats =
+            Vec::from_iter(awaited.iter().filter(|&&it| cache.plan().is_left_to_the_repeats(it.into())));
+        self.repeat_awaited_since = repeats.first().map(|_| self.repeat_awaited_since.unwrap_or(now));
+        if self.repeat_awaited_since.take_if(|since| now >= *since + REPEAT_WAIT).is_some() {
+            repeats.into_iter().for_each(|&sample| cache.pin_a_repeat(sample));
         }
     }
 
