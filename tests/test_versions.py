@@ -1,6 +1,8 @@
 """What another release wrote or says gets one clear line, and is never taken for damage."""
 
 import json
+import re
+import select
 import signal
 import socket
 import struct
@@ -12,6 +14,7 @@ import pytest
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, await_end, free_port, set_flag, wait_until
 from etcd_server import Etcd
+from launches import train
 
 # A message of version 99, whose rest no present release can decode.
 FROM_THE_FUTURE = struct.pack("<I", 5) + bytes([0, 99, 0xC1, 0xC1, 0xC1])
@@ -90,6 +93,26 @@ def test_replace_says_that_the_earlier_launch_has_another_version(site):
 
         wait_until(has_said_so, "it says what it waits for")
     assert "version 99" in new.log.read_text()
+
+
+def test_in_a_free_folder_replace_waits_for_a_launch_of_another_version_until_it_ends(site, corpus):
+    old = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in enumerate("abc")]
+    train(old, 0, corpus)
+    (address,) = json.loads(next(old[0].dir.glob("*/launch.json")).read_text())["masters"]
+    for machine in reversed(old):
+        machine.cut_power()
+    site.new_port()
+    with socket.create_server(host_and_port(address)) as master:
+        new = site.launch("cd", "--replace", command=["echo", "has begun"])
+
+        def has_decided():
+            if select.select([master], [], [], 0.1)[0]:
+                answer_from_the_future(master)
+            return re.search("version 99|has begun", new[0].log.read_text())
+
+        wait_until(has_decided, "it names the version, or begins")
+        assert "has begun" not in new[0].log.read_text()
+    assert [machine.exit_code() for machine in new] == [0, 0]
 
 
 def test_status_says_that_a_master_has_another_version():

@@ -59,6 +59,7 @@ impl Earlier {
         let is_silent = !replies.iter().all(|reply| matches!(reply, Reply::Gone));
         let shares_etcd = last.has_etcd && args.has_etcd() && last.etcd_job.as_deref() == args.etcd_job();
         let is_locked = replies.iter().any(|reply| matches!(reply, Reply::Locked));
+        let other_version = replies.iter().find_map(Reply::other_version);
         let leads = || {
             args.etcd_of(last.job.id)
                 .is_ok_and(|it| it.at_any_member(Etcd::leading_launch) == Ok(Some(last.id)))
@@ -78,6 +79,9 @@ impl Earlier {
                 Some(format!("{awaited}, which has other credentials; stop it there, or give --replace"))
             }
             _ if !self.may_go_on || shares_etcd => None,
+            _ if other_version.is_some() => {
+                other_version.map(|it| format!("{awaited}; stop it yourself, since --replace cannot: {it}"))
+            }
             _ if args.replace => {
                 if let Some(operator) = operator()? {
                     Signals::kept_from_threads(|| end_once_in_reach(last.clone(), operator));

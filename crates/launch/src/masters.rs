@@ -1,7 +1,11 @@
 //! Asking the masters of a launch about it. A worker's credentials are enough for that, and a master's answer,
 //! unlike the head's, is backed by credentials that only trusted machines have.
 
-use std::{io::ErrorKind, net::SocketAddr, time::Duration};
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use reshuffle_plan::JobId;
 use reshuffle_shell::{
@@ -30,6 +34,8 @@ pub enum Reply {
     Gone,
     /// What listens there has other credentials. It may be of any job.
     Locked,
+    /// What listens there has these credentials and another version, so it can be neither asked nor stopped.
+    OtherVersion(OtherVersion),
     Unknown,
 }
 
@@ -40,6 +46,10 @@ impl Reply {
 
     pub fn report(&self) -> Option<&LaunchReport> {
         if let Self::Report(report) = self { Some(report) } else { None }
+    }
+
+    pub fn other_version(&self) -> Option<OtherVersion> {
+        if let Self::OtherVersion(other) = self { Some(*other) } else { None }
     }
 }
 
@@ -79,9 +89,14 @@ fn call_within(
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reply::Gone,
         Err(error) if error.kind() == ErrorKind::WouldBlock => Reply::Mute,
         Err(error) if SecurityError::within(&error).is_some() => Reply::Locked,
-        _ => Reply::Unknown,
+        Err(error) => other_version_in(error).map_or(Reply::Unknown, Reply::OtherVersion),
+        Ok(_) => Reply::Unknown,
     });
     replies.collect()
+}
+
+fn other_version_in(error: io::Error) -> Option<OtherVersion> {
+    if let Ok(DecodeError::OtherVersion(other)) = error.downcast() { Some(other) } else { None }
 }
 
 /// The pause between two questions: the one that is `wanted`, or a longer one in a large launch.
@@ -139,9 +154,6 @@ impl LastLaunch {
     pub fn ask_to_end_if(&self, security: &Security, when: EndWhen) -> Option<OtherVersion> {
         let request = ToMaster::EndLaunch { launch: self.id, when };
         let answers = operator::ask_all(&self.master_addresses(), &request, security, ASK_WITHIN);
-        answers.into_iter().find_map(|answer| match answer.err()?.downcast() {
-            Ok(DecodeError::OtherVersion(other)) => Some(other),
-            _ => None,
-        })
+        answers.into_iter().find_map(|answer| other_version_in(answer.err()?))
     }
 }
