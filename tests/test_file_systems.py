@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import assert_whole, wait_until, write_corpus
+from cluster import assert_whole, output_of, set_flag, wait_until, write_corpus
 from faults.device import Device, mounted
 
 pytestmark = pytest.mark.root
@@ -165,6 +165,64 @@ def test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs(cle
     fill_btrfs(disk)
     for epoch in 2, 3, 4:
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_a_master_saves_its_record_on_a_full_btrfs(cleanup, up, tmp_path, corpus):
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    cluster = up(3)
+    cluster.epoch(0)
+    cluster.kill("m0")
+    set_flag(cluster, "m0", "--dir", disk / "master")
+    cluster.restart("m0")
+    cluster.epoch(1)
+    fill_btrfs(disk)
+    for epoch in 2, 3, 4:
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+def assert_is_released(cluster, epochs):
+    for epoch in epochs:
+        workers = [cluster.connect(name) for name in ("w0", "w1", "w2")]
+        for worker in workers:
+            with contextlib.suppress(reshuffle.Timeout):
+                worker.epoch(epoch, 0)
+        try:
+            for worker in workers:
+                worker.epoch(epoch, 15)
+        except reshuffle.Timeout as timeout:
+            raise AssertionError(timeout) from None
+
+
+@pytest.mark.parametrize("name", ["w0", "m0"])
+def test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs(cleanup, up, tmp_path, name):
+    """A copy has that layout: a worker's header has no block, and a master's record is copied on write."""
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    write_even_corpus(tmp_path / "even", 300, 20_000)
+    cluster = up(3, "--spare", 0, corpus=tmp_path / "even")
+    cluster.epoch(0)
+    cluster.kill(name)
+    if name == "w0":
+        subprocess.run(["chattr", "+C", disk], check=True)
+        cluster.nodes[name]["socket"] = disk / name / "worker.sock"
+    argv = cluster.nodes[name]["argv"]
+    shutil.copytree(argv[argv.index("--dir") + 1], disk / name, ignore=shutil.ignore_patterns("*.sock"))
+    set_flag(cluster, name, "--dir", disk / name)
+    fill_btrfs(disk)
+    cluster.restart(name)
+    assert_is_released(cluster, range(1, 4))
+
+
+def test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 32, "mkfs.ext4", "-q", "-m0", "-b4096")
+    write_even_corpus(tmp_path / "even", 300, 20_000)
+    cluster = up(3, "--spare", 0, "--readers", 6, corpus=tmp_path / "even")
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    cluster.epoch(1)
+    take_every_free_block(disk)
+    (tmp_path / "keys").write_text("77\n")
+    output_of("corpus", cluster.run, "drop", "--keys", tmp_path / "keys", "--on-disks-only")
+    assert_is_released(cluster, range(2, 30))
 
 
 def assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent):

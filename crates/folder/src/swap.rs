@@ -50,9 +50,20 @@ pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let file = no_follow().write(true).create(true).truncate(false).mode(0o644).open(path)?;
     // In a volume that all can write to, somebody else may have made it since the claim.
     refuse_intruder(path)?;
+    #[cfg(target_os = "linux")]
+    if file.metadata()?.len() == 0 {
+        forbid_copy_on_write(&file);
+    }
     file.write_all_at(bytes, 0)?;
     if file.metadata()?.len() > bytes.len() as u64 {
         file.set_len(bytes.len() as u64)?;
     }
     Ok(file)
+}
+
+/// btrfs otherwise needs free blocks for every write. It heeds this only for an empty file.
+#[cfg(target_os = "linux")]
+fn forbid_copy_on_write(file: &File) {
+    use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+    _ = ioctl_getflags(file).and_then(|flags| ioctl_setflags(file, flags | IFlags::NOCOW));
 }
