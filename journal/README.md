@@ -440,6 +440,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine that rejoined ended the whole launch](bug-a-rejoiner-ended-the-launch.md)
 - [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
 - [`--replace` did not name a version](bug-replace-did-not-name-a-version.md)
+- [`--replace` started beside a launch of another version](bug-replace-started-beside-another-version.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -463,6 +464,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
 - [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [On a full btrfs a master could not save its record](bug-a-master-could-not-save-on-a-full-btrfs.md)
+- [A drop stops a job with no spare on a full disk](bug-a-drop-stops-a-job-on-a-full-disk.md)
 - [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
 - [A worker never restarted on a full XFS disk](bug-a-full-xfs-kept-a-worker-down.md)
 - [One odd answer to a HEAD left a shard out](bug-a-head-overruled-the-listing.md)

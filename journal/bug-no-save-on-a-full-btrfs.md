@@ -13,5 +13,8 @@ The workers then cut their data files, which [freed nothing](bug-a-cut-freed-not
 The 32 KiB to grow into are set aside block by block, or a shorter record would cut off room that could not be had again. With no block free, headers of 1, 8, 2, 9, 1 and 5 blocks were saved in turn.
 
 **What is left.** The two header files of an earlier release each need a free block once, which a cut of its data file [may not bring](bug-a-cut-freed-nothing-on-btrfs.md).
+So an upgrade on a disk that is already full stops a job that 0.3.0 was training, as a tester of this fix saw with a spare of 0 and of 1. With no block, no write to a header can succeed, and to go on without one is to count a failed save as a vote again.
+[A master's record](bug-a-master-could-not-save-on-a-full-btrfs.md) that an earlier release made is still copied on write. It could be made anew while there is room, which has not been tried.
+`test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` is expected to fail for both.
 
 **Test.** `test_a_worker_with_nothing_to_give_back_saves_its_record_on_a_full_btrfs` in `test_file_systems.py`.

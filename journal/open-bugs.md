@@ -45,6 +45,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_senders_send_no_sample_of_an_owner_that_only_stands_still` | It [looks like one that is slow or dead](what-a-busy-machine-costs.md). |
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bug-a-cut-freed-nothing-on-btrfs.md). |
+| `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bug-no-save-on-a-full-btrfs.md). |
+| `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bug-a-drop-stops-a-job-on-a-full-disk.md). |
+| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bug-many-reads-of-repeats-took-the-link.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
 | `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bug-plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
 | `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bug-uncoded-repeats-in-rounds-were-not-foretold.md). |

@@ -434,6 +434,16 @@ def test_plan_holds_for_a_fractional_repeat(flags):
     )
 
 
+def test_plan_holds_for_a_mixture_whose_repeats_stay_under_a_pass():
+    counts = {"a": 4000, "b": 1500, "c": 4001}
+    sources = " ".join(
+        f"--source {name}=synthetic:samples={n},size=4000,seed={n}" for name, n in counts.items()
+    )
+    assert_plan_holds_for(
+        f"--workers 8 --readers 8 --spare 0.1 --transport relay {sources} --repeat a=1.2 --repeat b=3"
+    )
+
+
 def test_plan_holds_for_the_first_epoch_of_a_repeated_source():
     job = "--workers 8 --readers 16 --source a=synthetic:samples=2000,size=8000 --repeat a=3 --spare 0.5"
     assert ask(f"plan {job}")["first_epoch"]["payload_bytes"] == pytest.approx(2000 * 8000, rel=0.02)
