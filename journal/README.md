@@ -423,6 +423,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [MDS shards in three of Streaming's codecs are refused](bug-mds-shards-in-other-codecs.md)
 - [On btrfs, dropped samples of staged copies stayed on the device](bug-staged-samples-stayed-on-btrfs.md)
 - [A job's old shards stopped an addition](bug-old-shards-stopped-an-addition.md)
+- [On new disks, a job of 0.3.0 looks new](bug-an-old-job-on-new-disks-looks-new.md)
 - [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
 - [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
@@ -524,6 +525,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A wiped worker could not see its trainers](bug-a-wiped-worker-could-not-see-its-trainers.md)
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
 - [A repeated source blocked an eviction](bug-a-repeated-source-blocked-an-eviction.md)
+- [A ballot overtook the fetch of a guest's record](bug-a-ballot-overtook-a-guests-record.md)
 - [A late founding hid a forced record](bug-a-late-founding-hid-a-forced-record.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
