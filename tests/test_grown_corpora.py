@@ -12,6 +12,7 @@ from test_additions import samples
 from test_corpus_changes import change
 from test_corpus_lists import write
 from test_described_shards import shard
+from web_store import serving
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -49,6 +50,46 @@ def test_only_a_gap_after_the_jobs_own_shards_stops_an_addition(up, folder):
     assert "shard-0005.tar is missing" in refusal("corpus", job.run, "add", f"web={folder}")
     write(folder, shards(5))
     assert len(samples(job, change(job, "add", f"web={folder}"))) == 48
+
+
+@pytest.mark.parametrize("own", [range(6, 12), (0, 1, 10, 11)], ids=["below", "between"])
+def test_a_gap_among_new_shards_with_lower_numbers_stops_an_addition(up, folder, own):
+    write(folder, shards(*own))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
+    job.epoch(0)
+    write(folder, shards(*set(range(12)) - {*own, 3, 5}))
+    for late in 3, 5:
+        assert f"shard-000{late}.tar is missing" in refusal("corpus", job.run, "add", f"web={folder}")
+        write(folder, shards(late))
+    assert len(samples(job, change(job, "add", f"web={folder}"))) == 96
+
+
+@pytest.mark.parametrize("without", [0, 2], ids=["the job's first", "the first new one"])
+def test_a_new_shard_in_a_range_is_held_to_its_checksum_though_another_has_none(up, folder, without):
+    def write_sum(number, data):
+        write(folder, {f"shard-{number:04}.tar.sha256": hashlib.sha256(data).hexdigest().encode()})
+
+    write(folder, shards(*range(4)))
+    for number in {0, 1, 2} - {without}:
+        write_sum(number, shard(f"{number}-"))
+    write_sum(3, b"other bytes")
+    with serving(folder) as server:
+        job = up(1, "--readers", 2, "--source", f"web={server.url}/shard-{{0000..0001}}.tar")
+        job.epoch(0)
+        write_sum(1, b"stale bytes")
+        more = f"more={server.url}/shard-{{0000..0003}}.tar"
+        assert "shard-0003.tar does not have" in refusal("corpus", job.run, "add", more)
+        write_sum(3, shard("3-"))
+        assert len(samples(job, change(job, "add", more))) == 32
+
+
+def test_a_shard_that_fills_part_of_the_jobs_own_gap_is_added(up, folder):
+    write(folder, shards(0, 1, 4, 5))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
+    job.epoch(0)
+    write(folder, shards(2))
+    added = command("corpus", job.run, "add", f"web={folder}")
+    assert added.returncode == 0, added.stderr
 
 
 def test_a_sender_with_no_manifest_serves_a_corpus_that_has_grown_by_an_addition(up, folder, tmp_path):

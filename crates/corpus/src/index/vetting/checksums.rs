@@ -1,7 +1,10 @@
 //! Holds each plain tar shard to the checksum files that name it. That takes a pass of its own, since readers skip
 //! padding. They count even if they are excluded, since that is how they are kept from being samples.
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use regex::bytes::Regex;
 
@@ -45,7 +48,10 @@ pub fn unlisted_checksums(source: &dyn Source, first_shard: Option<&[u8]>) -> Re
 impl Vetting<'_> {
     pub fn find_wrong_checksum(&self) -> Verdict {
         let shards = || self.files.iter().filter(|it| self.needs_a_checksum(it));
-        let Some(first) = shards().next() else { return Ok(None) };
+        let is_new = |shard: &&File| !self.accepted.contains(&shard.path);
+        let (Some(first), Some(first_new)) = (shards().next(), shards().find(is_new)) else {
+            return Ok(None);
+        };
         let threads = self.source.useful_concurrency();
         let mut claims =
             on_threads(threads, self.records.iter().collect(), |list| self.claims_in(self.input(list)))?;
@@ -54,13 +60,20 @@ impl Vetting<'_> {
                 Some((source, list)) => self.claims_in(Input::new(&*source, &list, self.meter)),
                 None => Ok(Vec::new()),
             };
-            claims.extend(on_threads(threads, first_guesses(&first.path), look_for)?);
-            let ending = claims.iter().flatten().find_map(|it| it.list.strip_prefix(&first.path[..]));
-            let others = shards().skip(1).filter_map(|it| Some([&it.path, ending?].concat())).collect();
+            let probed = [&first.path[..], &first_new.path[..]];
+            let mut seen = BTreeSet::new();
+            let guesses = probed.into_iter().flat_map(first_guesses).filter(|it| seen.insert(it.clone()));
+            claims.extend(on_threads(threads, Vec::from_iter(guesses), look_for)?);
+            let ending_of = |path| claims.iter().flatten().find_map(|it| it.list.strip_prefix(path));
+            let endings = BTreeSet::from_iter(probed.into_iter().filter_map(ending_of));
+            let others = shards().filter(is_new).skip(1);
+            let others = others.flat_map(|it| endings.iter().map(|&end| [&it.path, end].concat())).collect();
             claims.extend(on_threads(threads, others, look_for)?);
         }
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        claims.into_iter().flatten().for_each(|it| by_shard.entry(&it.shard.path).or_default().push(it));
+        for claim in claims.into_iter().flatten().filter(|it| is_new(&it.shard)) {
+            by_shard.entry(&claim.shard.path).or_default().push(claim);
+        }
         Ok(on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?
             .into_iter()
             .flatten()
@@ -68,9 +81,7 @@ impl Vetting<'_> {
     }
 
     fn needs_a_checksum(&self, file: &File) -> bool {
-        self.kind(&file.path) == FileKind::Tar
-            && !self.is_waived(&file.path)
-            && !self.accepted.contains(&file.path)
+        self.kind(&file.path) == FileKind::Tar && !self.is_waived(&file.path)
     }
 
     fn claims_in(&self, input: Input) -> Result<Vec<Claim<'_>>, CorpusError> {

@@ -210,10 +210,15 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));
         let last_accepted =
             set.iter().filter(|it| corpus.accepted.contains(it.path)).map(|it| it.number).max();
+        let borders_on_a_new_shard = |number: u32| {
+            let (below, above) = set.split_at(set.partition_point(|it| it.number < number));
+            let neighbours = [below.iter().copied().rfind(is_in_use), above.iter().copied().find(is_in_use)];
+            neighbours.iter().flatten().any(|it| !corpus.accepted.contains(it.path))
+        };
         let is_missing = |number: &u32| {
-            Some(*number) > last_accepted
-                && !present.contains(number)
+            !present.contains(number)
                 && !corpus.exclude.matches(&first.sibling(*number))
+                && (Some(*number) > last_accepted || borders_on_a_new_shard(*number))
         };
         let gaps = possible_ranges(first, &present)
             .into_iter()
