@@ -143,8 +143,8 @@ w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, 
 
 **Handovers.** In 513445001076 and 13196008529, the record and the worker's disk had both gone back. A trainer asked for the last release, and the next came while its slice was being prepared.
 No worker can do better. In a job that had never got further, it has the same disk and messages, and must serve that slice, since other workers' trainers may have theirs. That is [the first limit](what-no-quorum-can-survive.md).
-The judge too allowed that answer until the next release came. It now forgets the serial of a handover from before the disk was swapped, which is looser.
-It is stricter in every run: a slice between two releases must have been asked for while it was the last.
+The judge too allowed that answer until the next release came. Both seeds pass if it forgets a handover from before the disk was swapped. That is looser, so it was taken out again, and they stay a known issue.
+The judge is now stricter in every run: a slice between two releases must have been asked for while it was the last.
 
 **Evictions.** In 200197000654 the judge wanted 1,000 bytes of disk for a corpus of 900. It now counts a repeated sample once, which is looser.
 

@@ -90,4 +90,4 @@ Testers who had written none of the changes read them, but for the last two rows
 | `test_split_models.py` | It patches a function by its new name. | As strict. |
 | `test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop` | It was an expected failure that asked for an epoch without the mount. It now asks for none until the share is mounted, and then for one without the dropped sample. | As strict on samples. It accepts a wait. |
 | `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | Its fix [starved loaders, and was undone](bug-many-reads-of-repeats-took-the-link.md), with its unit test. | Unchanged, but an expected failure. |
-| the simulation's judges of handovers, evictions and forgetting | [Two were wrong, and one excused too much](a-sweep-after-the-new-evictions.md#three-judges-that-changed). | Not read. Two allow more than before. |
+| the simulation's judges of handovers, evictions and forgetting | [One was wrong, and two excused too much](a-sweep-after-the-new-evictions.md#three-judges-that-changed). | Those two are stricter. That of evictions allows more, and rightly: a worker stores a repeated sample once. |

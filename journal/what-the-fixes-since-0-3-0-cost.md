@@ -29,4 +29,14 @@ After the fixes to rounds and mixtures, with the stores in memory:
 
 The barrier's median is just above the range of 0.3.0, by 0.6 ms an epoch over its median.
 
+Shortly before 0.4.0, likewise, on a machine that was less quiet:
+
+| job | 0.3.0 | 6443c3fd | gain, both |
+|---|---|---|---|
+| The data path | 2.47 s (2.27 to 3.38) | 2.31 s (2.26 to 2.40) | 5.944 |
+| The barrier | 3.42 s (3.29 to 3.42) | 3.43 s (3.32 to 3.54) | 5.622 |
+| The scaled job | 14.6 s (13.6 to 17.1) | 15.2 s (13.7 to 15.3) | 6.306 |
+
+The ranges overlap in each.
+
 Multicast, peers, rounds, indexing and the loaders were not timed.

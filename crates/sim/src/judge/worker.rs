@@ -59,8 +59,6 @@ pub struct WorkerWatch {
     /// The last slice that trainers were given, by whichever process. No earlier one may outlast a restart.
     last_given: Option<Release>,
     origin_of_last_given: Option<BallotNumber>,
-    /// The disk has been swapped since that handover, and need hold no trace of it.
-    has_lost_last_given: bool,
     /// The positions that trainers have discarded under each, whichever process heard it.
     discarded: BTreeSet<(Lease, u32)>,
     /// The newest term that any later process on this disk must know of.
@@ -150,7 +148,6 @@ impl WorkerWatch {
             leases,
             last_given: None,
             origin_of_last_given: None,
-            has_lost_last_given: false,
             discarded,
             durable_term: Term(0),
             course: CourseWatch::default(),
@@ -166,7 +163,6 @@ impl WorkerWatch {
 
     pub fn disk_swapped(&mut self) {
         (self.durable_term, self.course) = Default::default();
-        self.has_lost_last_given = true;
     }
 
     pub fn lost_master(&mut self) {
@@ -534,7 +530,7 @@ impl WorkerWatch {
             .as_ref()
             .zip(self.origin_of_last_given)
             .is_none_or(|(line, origin)| line.contains(&origin));
-        let given = self.last_given.as_ref().filter(|_| is_in_line && !self.has_lost_last_given);
+        let given = self.last_given.as_ref().filter(|_| is_in_line);
         // Requests that were taken back can bring several releases before trainers are given any.
         let is_between = given.is_none_or(|given| given.serial < release.serial)
             && known.release.as_ref().is_some_and(|last| release.serial < last.serial)
@@ -577,7 +573,7 @@ impl WorkerWatch {
                 self.process.handed_over = self.process.served.0.clone();
                 self.last_given = self.process.served.0.clone();
                 let origin = self.process.origins.iter().rfind(|it| Some(&it.0) == self.last_given.as_ref());
-                (self.origin_of_last_given, self.has_lost_last_given) = (origin.map(|it| it.1), false);
+                self.origin_of_last_given = origin.map(|it| it.1);
                 let asked = &mut self.process.asked_in_time;
                 asked.drain(..asked.iter().rposition(|it| Some(it) == self.last_given.as_ref()).unwrap_or(0));
             }
