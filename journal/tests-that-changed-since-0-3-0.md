@@ -7,7 +7,7 @@ A developer who had written none of these changes read each one to an existing t
 | Test | How | Now |
 |---|---|---|
 | `test_a_mixture_in_rounds_…` | No longer asks that a resume on as many new machines skips earlier rounds. With no process group it does not: a cost in bytes that the changelog has, and no test had. | **Open.** That check is a test of its own, expected to fail. Another holds a process group to it. |
-| `test_the_known_issues_tell_of_every_open_bug_…` | Every issue had to name a test. Those under "With no test yet" need not. | **Open**, until that section is empty. |
+| `test_the_known_issues_tell_of_every_open_bug_…` | Every issue had to name a test. Those under "With no test yet" need not. | That section is gone, and every issue must name one again. |
 | `lives/life.py` | Draws another transport only once the job has had a change, since nothing tells new machines its scheme before. | **Left so.** The test is newer than 0.3.0. |
 | `loop_judge.py`, `stop_and_resume.py`, `test_accelerate.program` | Called `set_epoch` after every resume, so resumes without it went unjudged, though most states allow them. | Call it only where the loader would raise. |
 | `needs_operator` of the fault run | Under etcd, a master's lost record excused a missing eviction, though that folder is no ledger. | Strict again. |
@@ -77,7 +77,7 @@ A developer who had written none of these read them.
 
 ## Since d9f2ff1b
 
-Testers who had written none of the changes read them, but for the last two rows. Those that are not named here were as strict or stricter.
+Testers who had written none of the changes read them. Those that are not named here were as strict or stricter.
 
 | test | how it changed | verdict |
 |---|---|---|
