@@ -528,6 +528,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md)
 - [A repeated source blocked an eviction](bug-a-repeated-source-blocked-an-eviction.md)
 - [A ballot overtook the fetch of a guest's record](bug-a-ballot-overtook-a-guests-record.md)
+- [A standby voted over a record that it knew](bug-a-standby-voted-over-a-record-that-it-knew.md)
 - [A late founding hid a forced record](bug-a-late-founding-hid-a-forced-record.md)
 - [Added images had no labels](bug-added-images-had-no-labels.md)
 - [Errors advised deleting a sound manifest, and flags that were refused too](bug-advice-to-delete-a-sound-manifest.md)
