@@ -130,6 +130,7 @@ impl JobSpec {
         let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
         let (mut count, mut bytes, mut variance) = (0.0, 0.0, 0.0);
         let (own_readers, mut most_samples) = (f64::from(grid.readers.div_ceil(workers)), 0.0);
+        let own_share = own_readers / f64::from(grid.readers);
         for (lot, steps) in grid.most_steps_by_lot(&self.sizes) {
             let (steps, samples) = (steps.div_ceil(grid.rounds.into()) as f64, lot.end - lot.start);
             let (drawn, passes) = (steps * own_readers, steps / samples.div_ceil(grid.readers.into()) as f64);
@@ -139,13 +140,13 @@ impl JobSpec {
                     / (lot.end - lot.start) as f64;
                 (mean, square) = (mean + share * size, square + share * size * size);
             }
-            let (held, variance_of_held) = match passes > 1.0 {
-                true => distinct_samples(samples as f64, own_readers / f64::from(grid.readers), passes),
-                false => (drawn, 0.0),
+            let held = match passes > 1.0 {
+                true => ample_distinct_samples(samples as f64, own_share, passes).min(drawn),
+                false => drawn,
             };
             most_samples += drawn.min(samples as f64);
             (count, bytes) = (count + held, bytes + held * mean);
-            variance += held * f64::max(square - mean * mean, 0.0) + variance_of_held * mean * mean;
+            variance += held * f64::max(square - mean * mean, 0.0);
         }
         let likely = (bytes - bytes / f64::max(count, 1.0) + 4.0 * f64::sqrt(variance)).round() as u64;
         let heaviest = self.sizes.largest().saturating_mul(most_samples as u64).min(self.sizes.bytes());
@@ -307,8 +308,10 @@ impl FromStr for SchemeKind {
     }
 }
 
-/// The mean and the variance of how many different samples a worker has, if each pass gives it this share of them afresh.
-fn distinct_samples(samples: f64, share: f64, passes: f64) -> (f64, f64) {
+/// The most different samples that a worker has in all but freak epochs, if each pass gives it this share of them afresh.
+fn ample_distinct_samples(samples: f64, share: f64, passes: f64) -> f64 {
+    // The deviation is that of independent samples. Those of a braid move together, which about doubles it.
+    const DEVIATIONS: f64 = 10.0;
     let of_whole_passes = |samples: f64, passes: f64| {
         let (never, in_no_other) = ((1.0 - share).powf(passes), (1.0 - share).powf(passes - 1.0));
         // The last term is there since a pass gives it a fixed number.
@@ -316,5 +319,5 @@ fn distinct_samples(samples: f64, share: f64, passes: f64) -> (f64, f64) {
     };
     let fewer = of_whole_passes(samples * (1.0 - passes.fract()), passes.floor());
     let more = of_whole_passes(samples * passes.fract(), passes.ceil());
-    (fewer.0 + more.0, fewer.1 + more.1)
+    (fewer.0 + more.0 + DEVIATIONS * f64::sqrt(fewer.1 + more.1)).min(samples)
 }

@@ -370,6 +370,27 @@ fn the_least_disk_counts_a_repeated_sample_once() {
     assert!(spec.least_disk(4) <= spec.sizes.bytes());
 }
 
+/// The samples of a braid move together, so a worker's count varies more than that of independent ones.
+#[test]
+fn an_ample_disk_holds_a_repeated_source_whose_samples_move_together() {
+    for (readers, workers, repeat) in [(6, 3, "3"), (12, 3, "1.5"), (4, 2, "3")] {
+        let mut spec = job(readers, 1, 0.25, &[(6000, repeat)]);
+        spec.sizes = SizeProfile::of(6000, |_| 1000);
+        let (grid, ample) = (Grid::new(&spec), spec.ample_disk(workers));
+        assert!(ample < spec.sizes.bytes());
+        for number in 0..200 {
+            let mut held = vec![[false; 6000]; workers as usize];
+            for it in epoch(&grid, number) {
+                held[(it.reader / (readers / workers)) as usize][it.sample.0 as usize] = true;
+            }
+            for samples in held {
+                let bytes = 1000 * samples.iter().filter(|&&has| has).count() as u64;
+                assert!(bytes <= ample, "{ample} for {bytes} bytes in epoch {number} of {readers} readers");
+            }
+        }
+    }
+}
+
 #[test]
 fn an_ample_disk_needs_no_room_for_dropped_samples() {
     let mut spec = job(4, 1, 0.5, &[(40, "1"), (40, "1.0")]);
