@@ -26,6 +26,6 @@ A cap at the source's size would have been simpler, but asks for 1.7 MB in the s
 A tester of the fixes found that an eviction could now overfill disks. With 6 readers, `--repeat 3`, `--spare 0.25` and a `--disk` of 4,310,000 bytes, the master evicted one of four workers, and epoch 3 needed 4,322,000.
 The margin was four standard deviations of samples that move independently, but those of a braid move together. In 170 jobs of 2 to 48 readers, over 60 epochs each, the true deviation was up to 2.3 times that one, and the fullest slice lay 6.0 of them over the mean.
 Each lot's count now has a margin of ten, which is four true ones in the worst of those jobs. That is measured, not proved. The count is capped by the lot's size and by the number of readings, so the sum is never over the one that counted every reading.
-Cost: that job needs 3% more disk before it evicts.
+Cost: that job needs 3% more disk before it evicts. Small sources pay more: the second row of the table above now waits, though its slices fit, since the master asks for 1.48 MB. `members remove` goes on.
 
 **Test.** `an_ample_disk_holds_a_repeated_source_whose_samples_move_together`. With the first margin it fails: 4,308,097 bytes for a slice of 4,343,000.
