@@ -134,7 +134,8 @@ So no 100,000 new seeds have yet passed. With the fix of 13197001588, 15,000 mor
 
 **2947000732 is open.** Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
 m1 takes the other two for foreign, says so, and also offers `keep --force`. The simulated operator gives that, and the real run is lost.
-A ledger's report could make an unfinished founding give way, as a worker's record does, also if the master made it itself. That was not tried.
+We let a ledger's report make an unfinished founding give way, as a worker's record does, also if the master made it itself: `gives_way_to` in `admits_run` and `is_ahead`.
+That seed then passed, but 2 of 4,000 others never released an epoch again: 2947000423 and 13449001811. Both pass without the change, so it was undone. They were not traced.
 
 **308197001645 is open, and not traced.** In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
 w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, and the master waits for its slice. It fails before these fixes too.
@@ -143,8 +144,8 @@ w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, 
 
 **Handovers.** In 513445001076 and 13196008529, the record and the worker's disk had both gone back. A trainer asked for the last release, and the next came while its slice was being prepared.
 No worker can do better. In a job that had never got further, it has the same disk and messages, and must serve that slice, since other workers' trainers may have theirs. That is [the first limit](what-no-quorum-can-survive.md).
-The judge too allowed that answer until the next release came. It now forgets the serial of a handover from before the disk was swapped, which is looser.
-It is stricter in every run: a slice between two releases must have been asked for while it was the last.
+The judge too allowed that answer until the next release came. Both seeds pass if it forgets a handover from before the disk was swapped. That is looser, so it was taken out again, and they stay a known issue.
+The judge is now stricter in every run: a slice between two releases must have been asked for while it was the last.
 
 **Evictions.** In 200197000654 the judge wanted 1,000 bytes of disk for a corpus of 900. It now counts a repeated sample once, which is looser.
 
