@@ -1,5 +1,5 @@
 //! How far a pinned job with readers has come on any machines, so that no addition changes an epoch that others have
-//! released. It is one number in `MANIFEST.reached-ID`, the only file there that is ever replaced.
+//! released. It is one number in `MANIFEST.reached-ID`. No other kind of file there is ever replaced.
 
 use std::{thread, time::Duration};
 
@@ -30,6 +30,12 @@ impl Reached {
         Self { manifest: manifest.clone(), extension: format!("reached-{:.16}", id.to_hex()) }
     }
 
+    /// The note of a master whose `--manifest` is not the record's. [`Self::read`] counts it, since the manifest may have
+    /// moved. [`Self::exists`] does not, since the place may be mistyped.
+    pub fn away_from_home(&self) -> Self {
+        Self { manifest: self.manifest.clone(), extension: format!("{}-away", self.extension) }
+    }
+
     /// Whether a path has no manifest but one that a node has made, and no job's note. So it is where a share is not mounted.
     pub fn is_bare(manifest: &ManifestPlace) -> bool {
         manifest.through_links().iter().all(|place| {
@@ -50,7 +56,8 @@ impl Reached {
 
     /// The epoch after the highest that is known to have been released.
     pub fn read(&self) -> Result<Epoch> {
-        self.manifest.through_links().iter().try_fold(0, |most, it| Ok(self.read_at(it)?.max(most)))
+        let (places, away) = (self.manifest.through_links(), self.away_from_home());
+        places.iter().try_fold(0, |most, it| Ok(self.read_at(it)?.max(away.read_at(it)?).max(most)))
     }
 
     fn read_at(&self, manifest: &ManifestPlace) -> Result<Epoch> {

@@ -97,7 +97,7 @@ pub struct SenderConfig {
 /// Is told the settings before any read by them, and with each new goal, which names the serial of its release.
 pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 /// Is told the job's name and settings whenever a master gives them, before any read by them.
-pub type OnWelcome = Box<dyn Fn(Option<&JobName>, &JobSpec)>;
+pub type OnWelcome = Box<dyn FnMut(Option<&JobName>, &JobSpec)>;
 
 pub struct Sender {
     voucher_secret: [u8; 32],

@@ -92,7 +92,7 @@ impl ChangingCorpus {
     }
 
     /// Returns what to call so that no sample is read while the job lacks such changes.
-    pub fn guard_against(self: Arc<Self>, missed: MissedChanges) -> OnWelcome {
+    pub fn guard_against(self: Arc<Self>, mut missed: MissedChanges) -> OnWelcome {
         Box::new(move |job, spec| {
             let objection = missed.objection_to(job, spec);
             self.has_changed.fetch_or(objection.is_some(), Ordering::AcqRel);
@@ -187,6 +187,10 @@ impl Corpus for ChangingCorpus {
 impl RemoteCorpus for ChangingCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let state = self.state();
+        if let Some(line) = &state.objection {
+            let refusal = |_| Err(ReadError::new(Recovery::Operator, line.as_str()));
+            return done(samples.iter().map(refusal).collect());
+        }
         let corpus = match samples.iter().all(|&sample| self.is_in_the_first(sample)) {
             true => Some(&self.first),
             false => samples.iter().all(|&sample| state.is_open(sample)).then_some(&state.corpus),

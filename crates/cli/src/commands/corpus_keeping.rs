@@ -1,7 +1,7 @@
 //! Whether machines that are all new would find a change of the corpus. It is confirmed only if they would.
 
 use std::{
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -60,7 +60,7 @@ pub fn rule_out_a_stray_master(status: &Status, spec: &JobSpec) -> Result<()> {
     let Some((home, place)) = home.zip(own_place(status)) else { return Ok(()) };
     let note = Reached::of(&place, status.job.as_ref(), spec);
     ensure!(
-        note.exists()?,
+        is_one_file(home, &status.corpus.pinned) || note.exists()?,
         "the master has --manifest {place}, while new machines would look for the job's changes beside {home}; restart \
          it with that, and repeat this. If the manifest has moved, bring the files beside it along, or write 0 into {}",
         note.file()
@@ -81,6 +81,10 @@ pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
         note.file()
     );
     Ok(())
+}
+
+fn is_one_file(path: &str, other: &str) -> bool {
+    fs::canonicalize(path).is_ok_and(|path| fs::canonicalize(other).is_ok_and(|other| path == other))
 }
 
 fn is_a_file_here(place: &ManifestPlace) -> bool {

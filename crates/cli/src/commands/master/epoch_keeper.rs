@@ -16,6 +16,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 pub struct EpochKeeper {
     paths: CorpusPaths,
     notes: Sender<Note>,
+    /// For this master's `--manifest`, if the record has another. Either place may be out of reach.
+    notes_away: Sender<Note>,
     /// The serial of the last release that it has seen, and whether the job had a name then.
     seen: (u64, bool),
     /// The job has had no name under this master, so what was noted of it then counts.
@@ -42,9 +44,18 @@ impl Note {
 
 impl EpochKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
-        let (notes, to_write) = mpsc::channel();
-        thread::spawn(move || write_all(&to_write));
-        Self { paths, notes, seen: (0, false), was_unnamed: false }
+        let start_a_writer = || {
+            let (notes, to_write) = mpsc::channel();
+            thread::spawn(move || write_all(&to_write));
+            notes
+        };
+        Self {
+            paths,
+            notes: start_a_writer(),
+            notes_away: start_a_writer(),
+            seen: (0, false),
+            was_unnamed: false,
+        }
     }
 
     pub fn follow(&mut self, job: &Decisions, may_be_first: bool) {
@@ -55,8 +66,16 @@ impl EpochKeeper {
             && copy_mark_of(&self.paths).is_none()
             && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
         {
-            let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
-            let own = Reached::of(&place, name, &job.spec);
+            let former_at = |place: &ManifestPlace| {
+                (self.was_unnamed && name.is_some()).then(|| Reached::of(place, None, &job.spec))
+            };
+            if job.home.0.as_ref() != Some(&self.paths.pinned)
+                && let Some(given) = ManifestPlace::pinned_in(&self.paths)
+            {
+                let own = Reached::of(&given, name, &job.spec).away_from_home();
+                _ = self.notes_away.send(Note { own, former: former_at(&given), epoch, used_place: None });
+            }
+            let (own, former) = (Reached::of(&place, name, &job.spec), former_at(&place));
             _ = self.notes.send(Note { own, former, epoch, used_place: (!may_be_first).then_some(place) });
         }
     }

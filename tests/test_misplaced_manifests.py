@@ -1,0 +1,130 @@
+"""Nodes that are started by hand, whose `--manifest` has moved, is spelled otherwise, or is out of reach."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from cluster import Nodes, wait_until
+from test_confirmed_changes import GONE, NEWS, by_hand, drop, founded_by_hand, keys_in, master_flags, up_in
+from test_confirmed_changes import pinned as pinned
+from test_corpus_lists import write
+from test_grown_corpora import shards
+from web_store import serving
+
+pytestmark = pytest.mark.usefixtures("folder", "corpus")
+
+OURS = ["--job", "ours", "--transport", "peers"]
+
+
+def start_master(nodes: Nodes, manifest: Path | None) -> None:
+    given = ["--corpus", nodes.folder / "corpus", "--manifest", manifest] if manifest else []
+    nodes.start("master", "m0", *master_flags(nodes), *given)
+
+
+def start_sender(nodes: Nodes, manifest: Path) -> None:
+    given = ["--corpus", nodes.folder / "corpus", "--manifest", manifest]
+    nodes.start("sender", "s0", "--master", nodes.address, *given)
+
+
+def start_worker(nodes: Nodes) -> None:
+    nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+
+
+def found_without_the_share(nodes: Nodes) -> None:
+    start_master(nodes, nodes.folder / "unmounted/job")
+    start_worker(nodes)
+    wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+
+
+def keys_if_any(nodes: Nodes, seconds: float) -> list[str]:
+    try:
+        return list(nodes.epoch(1, seconds)["w0"].keys)
+    except TimeoutError:
+        return []
+
+
+@pytest.mark.parametrize("is_copied_alone", [False, True])
+def test_an_addition_changes_no_epoch_that_was_released_after_a_move(tmp_path, pinned, is_copied_alone):
+    new = tmp_path / "moved/job"
+    with founded_by_hand(tmp_path, pinned[-1], pinned[-1]) as nodes:
+        if is_copied_alone:
+            keys_in(nodes, 0)
+            new.parent.mkdir()
+            shutil.copy(pinned[-1], new)
+        nodes.stop("m0", "s0")
+        if not is_copied_alone:
+            (tmp_path / "kept").rename(new.parent)
+        start_master(nodes, new)
+        start_sender(nodes, new)
+        released = keys_in(nodes, 5)
+        wait_until(lambda: "6\n" in map(Path.read_text, new.parent.glob("*-away")), "the note")
+    with up_in(tmp_path, "new", *OURS, *pinned[:-1], new) as job:
+        job.epoch(1)
+        job.command("corpus", "add", NEWS)
+        assert keys_in(job, 5) == released
+
+
+def test_a_drop_is_confirmed_through_a_linked_folder_before_the_first_epoch(tmp_path, pinned):
+    (tmp_path / "share").symlink_to("kept")
+    with founded_by_hand(tmp_path, pinned[-1], pinned[-1]) as nodes:
+        start_master(nodes, tmp_path / "share/job")
+        wait_until(lambda: nodes.status()["leads"], "it leads")
+        assert drop(tmp_path, nodes.address, GONE).returncode == 0
+    with up_in(tmp_path, "new", *OURS, *pinned) as job:
+        assert GONE not in keys_in(job, 0)
+
+
+def test_a_sender_that_has_heard_of_a_drop_sends_nothing_for_a_master_that_lacks_it(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        assert drop(tmp_path, nodes.address, GONE).returncode == 0
+        nodes.stop("m0", "w0", wiped=True)
+        found_without_the_share(nodes)
+        assert not keys_if_any(nodes, 3)
+        wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
+        start_master(nodes, pinned[-1])
+        keys = keys_in(nodes, 1)
+        assert (len(keys), GONE in keys) == (100, False)
+
+
+def test_a_sender_that_has_run_through_a_drop_on_other_machines_does_not_send_its_sample(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("m0", "w0", wiped=True)
+        with up_in(tmp_path, "other", *OURS, *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        found_without_the_share(nodes)
+        assert GONE not in keys_if_any(nodes, 30)
+
+
+@pytest.mark.parametrize("name", [None, "mistyped"])
+def test_old_disks_miss_no_drop_under_a_master_that_lacks_the_jobs_manifest(tmp_path, pinned, name):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("s0", "w0")
+        nodes.stop("m0", wiped=not name)
+        with up_in(tmp_path, "other", *OURS, *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        start_master(nodes, name and tmp_path / "kept" / name)
+        start_sender(nodes, pinned[-1])
+        start_worker(nodes)
+        assert GONE not in keys_if_any(nodes, 30)
+
+
+def test_a_sender_reads_nothing_ahead_from_a_store_for_a_master_that_lacks_a_drop(tmp_path, pinned, folder):
+    write(folder, shards(0, 1))
+    with serving(folder) as server, closing(Nodes(tmp_path)) as nodes:
+        corpus = ["--corpus", f"{server.url}/shard-{{0000..0001}}.tar", "--manifest"]
+
+        def found(manifest):
+            nodes.start("master", "m0", *master_flags(nodes), *corpus, tmp_path / manifest)
+            nodes.start("sender", "s0", "--master", nodes.address, *corpus, tmp_path / "kept/web")
+            start_worker(nodes)
+            wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+
+        found("kept/web")
+        assert drop(tmp_path, nodes.address, min(keys_in(nodes, 0))).returncode == 0
+        nodes.stop("s0")
+        nodes.stop("m0", "w0", wiped=True)
+        found("unmounted/web")
+        assert not keys_if_any(nodes, 3)
+        wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
