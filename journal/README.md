@@ -426,6 +426,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [On new disks, a job of 0.3.0 looks new](bug-an-old-job-on-new-disks-looks-new.md)
 - [A new sender of a grown corpus stalled its job](bug-a-new-sender-of-a-grown-corpus-stalled.md)
 - [Changes were kept beside no manifest](bug-changes-were-kept-beside-no-manifest.md)
+- [A moved manifest had no note of epochs](bug-a-moved-manifest-had-no-note-of-epochs.md)
+- [Old shards exempted new ones from checks](bug-old-shards-exempted-new-ones.md)
 - [A job that 0.3.0 had started over was refused on new machines](bug-a-job-that-0-3-0-started-over.md)
 - [A dropped key stays dropped, and stays in the manifest](a-dropped-key-stays-dropped.md)
 - [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md)

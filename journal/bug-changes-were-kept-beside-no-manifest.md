@@ -14,7 +14,7 @@ Whether the manifest was there first is no test, since it is after one restart w
 Under `run` and `up` the line is believed, since it is the one that new machines get. A record of 0.3.0 takes the place of its first upgraded master. The place lies behind the old fields, as the frontier does, so old records and seals stay valid.
 
 **A master that founds the job on new machines, without the mount,** sees just what it does at a first start. To make no missing folders would not do, since a mount point exists. But new disks are empty, so no epoch begins without a sender.
-One that was started by hand now reads the change files once, and reads no sample while its master lacks one of their changes. `status` says why. It does not pass the changes on, since that master would keep the next one on its own disk. A master looks at the files whenever a sender comes, so a twin's change holds nothing up.
+One that was started by hand now reads the change files, and reads no sample while its master lacks one of their changes. `status` says why. It does not pass the changes on, since that master would keep the next one on its own disk. A master looks at the files whenever a sender comes, so a twin's change holds nothing up.
 
 **A replacement master without the mount** has the record's very path, and a command on its machine confirmed a drop there. So a master that takes over a job which has run begins no notes beside a manifest that a node has made, and the command confirms nothing where there are none. Its error names a file by which an operator says that the place is right.
 

@@ -110,7 +110,7 @@ def test_old_disks_miss_no_drop_under_a_master_that_lacks_the_jobs_manifest(tmp_
         assert GONE not in keys_if_any(nodes, 30)
 
 
-def test_a_sender_reads_nothing_ahead_from_a_store_for_a_master_that_lacks_a_drop(tmp_path, pinned, folder):
+def test_a_sender_sends_nothing_from_a_store_for_a_master_that_lacks_a_drop(tmp_path, pinned, folder):
     write(folder, shards(0, 1))
     with serving(folder) as server, closing(Nodes(tmp_path)) as nodes:
         corpus = ["--corpus", f"{server.url}/shard-{{0000..0001}}.tar", "--manifest"]
@@ -128,3 +128,34 @@ def test_a_sender_reads_nothing_ahead_from_a_store_for_a_master_that_lacks_a_dro
         found("unmounted/web")
         assert not keys_if_any(nodes, 3)
         wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
+
+
+def drop_beside_an_unmounted_share(tmp_path: Path, addition: str, has_a_neighbour: bool) -> int:
+    manifest = tmp_path / "share/job"
+    with by_hand(tmp_path, manifest) as nodes:
+        if addition != NEWS:
+            (tmp_path / "corpus/class0/new.bin").write_text("new")
+        nodes.command("corpus", "add", addition).check_returncode()
+        keys_in(nodes, 1)
+        nodes.stop("m0", wiped=True)
+        nodes.stop("s0")
+        manifest.parent.rename(tmp_path / "unmounted")
+        shutil.rmtree(tmp_path / "cache", ignore_errors=True)
+        if has_a_neighbour:
+            with up_in(tmp_path, "other", "--job", "other", "--readers", 4, "--manifest", manifest) as other:
+                keys_in(other, 0)
+                wait_until(lambda: [*manifest.parent.glob("job.reached-" + 16 * "?")], "its note")
+        start_sender(nodes, manifest)
+        start_master(nodes, manifest)
+        keys_in(nodes, 2)
+        own = (tmp_path / "unmounted/job").stat().st_size
+        wait_until(lambda: manifest.exists() and manifest.stat().st_size == own, "the manifest is made again")
+        return drop(tmp_path, nodes.address, GONE).returncode
+
+
+def test_no_drop_is_confirmed_beside_a_grown_corpus_manifest_that_a_sender_made_again(tmp_path, pinned):
+    assert drop_beside_an_unmounted_share(tmp_path, f"more={tmp_path}/corpus", has_a_neighbour=False) == 1
+
+
+def test_no_drop_is_confirmed_in_a_mount_point_that_another_job_has_used(tmp_path, pinned):
+    assert drop_beside_an_unmounted_share(tmp_path, NEWS, has_a_neighbour=True) == 1

@@ -97,6 +97,11 @@ pub fn index_as_found(
         .inspect_err(|_| note_as_chosen(path))
 }
 
+/// A node has put this manifest in the place of one that nobody had chosen.
+pub fn note_as_found(path: &Path, digest: [u8; 32]) {
+    _ = overwrite(&path.with_added_extension("as-found"), &digest);
+}
+
 /// Somebody has now asked for the manifest at this path, whoever made it.
 pub fn note_as_chosen(path: &Path) {
     _ = fs::remove_file(path.with_added_extension("as-found"));

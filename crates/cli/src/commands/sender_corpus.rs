@@ -118,7 +118,12 @@ impl ManifestSearch {
         let (selection, samples) = (&self.corpus.selection, paths?.samples_before_additions?);
         let lost = LostManifest { selection, samples, is_the_jobs: &|it| it.digest() == digest };
         let found = lost.recover(&self.corpus).ok()??;
-        take_back(&self.path, digest, &[found.path().into()]).ok()?
+        let was_found = Manifest::open(&self.path).is_ok() && !indexing::is_chosen(&self.path);
+        let manifest = take_back(&self.path, digest, &[found.path().into()]).ok()??;
+        if was_found {
+            indexing::note_as_found(&self.path, digest);
+        }
+        Some(manifest)
     }
 
     /// Reports the problem for as long as an attempt takes, which may be a listing of the whole corpus. Returns what

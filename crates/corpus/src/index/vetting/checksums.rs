@@ -56,6 +56,8 @@ impl Vetting<'_> {
             };
             claims.extend(on_threads(threads, first_guesses(&first.path), look_for)?);
             let ending = claims.iter().flatten().find_map(|it| it.list.strip_prefix(&first.path[..]));
+            let of_the_job = if ending.is_none() { self.ending_of_the_jobs_lists()? } else { None };
+            let ending = ending.or(of_the_job.as_deref());
             let others = shards().skip(1).filter_map(|it| Some([&it.path, ending?].concat())).collect();
             claims.extend(on_threads(threads, others, look_for)?);
         }
@@ -65,6 +67,21 @@ impl Vetting<'_> {
             .into_iter()
             .flatten()
             .next())
+    }
+
+    /// What follows the name of the first shard that the job already has in that of its checksum's file.
+    fn ending_of_the_jobs_lists(&self) -> Result<Option<Vec<u8>>, CorpusError> {
+        let is_the_jobs =
+            |it: &&File| self.kind(&it.path) == FileKind::Tar && self.accepted.contains(&it.path);
+        let Some(shard) = self.files.iter().find(is_the_jobs) else { return Ok(None) };
+        for path in first_guesses(&shard.path) {
+            if let Some(ending) = path.strip_prefix(&shard.path[..])
+                && self.source.companion(&path)?.is_some()
+            {
+                return Ok(Some(ending.into()));
+            }
+        }
+        Ok(None)
     }
 
     fn needs_a_checksum(&self, file: &File) -> bool {

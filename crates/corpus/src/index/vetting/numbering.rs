@@ -210,8 +210,13 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
         let (first, present) = (set[0], BTreeSet::from_iter(set.iter().map(|shard| shard.number)));
         let last_accepted =
             set.iter().filter(|it| corpus.accepted.contains(it.path)).map(|it| it.number).max();
+        let first_accepted =
+            set.iter().filter(|it| corpus.accepted.contains(it.path)).map(|it| it.number).min();
+        let new_below =
+            set.iter().filter(|it| Some(it.number) < first_accepted && corpus.file(it.path).is_some());
+        let new_below = BTreeSet::from_iter(new_below.map(|it| it.number));
         let is_missing = |number: &u32| {
-            Some(*number) > last_accepted
+            (Some(*number) > last_accepted || (new_below.first()..new_below.last()).contains(&Some(number)))
                 && !present.contains(number)
                 && !corpus.exclude.matches(&first.sibling(*number))
         };
