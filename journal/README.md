@@ -442,6 +442,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An error of `run` on a machine that had rejoined ended the launch](bug-a-rejoiners-own-error-ended-the-launch.md)
 - [`--replace` did not name a version](bug-replace-did-not-name-a-version.md)
 - [`--replace` started beside a launch of another version](bug-replace-started-beside-another-version.md)
+- [`--replace` misses a paused launch of 0.3.0](bug-replace-misses-a-paused-launch-of-0-3-0.md)
+- [`--replace` waits for another version's job](bug-replace-waits-for-another-versions-job.md)
 - [A machine that was cut off from the store held its launch up for ever](bug-a-machine-without-the-store-held-a-launch.md)
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
@@ -465,6 +467,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One folder outvoted a job's confirmed changes](bug-a-folder-outvoted-confirmed-changes.md)
 - [A full disk kept a worker's record stale](bug-a-full-disk-kept-a-record-stale.md)
 - [On a full btrfs no worker could save its record](bug-no-save-on-a-full-btrfs.md)
+- [A master does not restart on a full btrfs](bug-no-restart-on-a-full-btrfs.md)
 - [On a full btrfs a master could not save its record](bug-a-master-could-not-save-on-a-full-btrfs.md)
 - [A drop stops a job with no spare on a full disk](bug-a-drop-stops-a-job-on-a-full-disk.md)
 - [On btrfs, cutting the data file freed nothing](bug-a-cut-freed-nothing-on-btrfs.md)
@@ -503,6 +506,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new head's slow clock deleted the job on its survivor](bug-a-slow-clock-deleted-a-job.md)
 - [A snapshot of etcd with an earlier job stopped `run`](bug-a-snapshot-of-etcd-stopped-run.md)
 - [A split model resumed with other turns](bug-a-split-model-resumed-with-other-turns.md)
+- [A regrouped resume loses its store](bug-a-regrouped-resume-loses-its-store.md)
 - [A split model's first batches counted as no training](bug-a-first-round-counted-as-no-training.md)
 - [`dropped_keys` omitted a sample](bug-dropped-keys-omitted-a-sample.md)
 - [`dp_rank` was ignored before the process group](bug-dp-rank-was-ignored.md)

@@ -52,6 +52,10 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bug-a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bug-no-save-on-a-full-btrfs.md). |
+| `test_replace_tells_of_a_launch_of_another_version_whose_master_wakes` | [The answer that names the version is discarded](bug-replace-misses-a-paused-launch-of-0-3-0.md). No fix was tried. |
+| `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` | [The store's host waits for no other replica](bug-a-regrouped-resume-loses-its-store.md). No fix was tried. |
+| `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bug-replace-waits-for-another-versions-job.md). No fix was tried. |
+| `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bug-no-restart-on-a-full-btrfs.md). No fix was tried. |
 | `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bug-a-drop-stops-a-job-on-a-full-disk.md). |
 | `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bug-many-reads-of-repeats-took-the-link.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import shutil
 import subprocess
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 import reshuffle
 from cluster import assert_whole, output_of, set_flag, wait_until, write_corpus
 from faults.device import Device, mounted
+from launches import finish, train
 
 pytestmark = pytest.mark.root
 
@@ -178,6 +180,20 @@ def test_a_master_saves_its_record_on_a_full_btrfs(cleanup, up, tmp_path, corpus
     fill_btrfs(disk)
     for epoch in 2, 3, 4:
         assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_a_launch_begins_again_on_a_full_btrfs(cleanup, site, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 200, "mkfs.btrfs", "-q")
+    corpus = write_even_corpus(tmp_path / "corpus", 300, 20_000)
+    train(first := site.launch([disk.name, "b"]), 0, corpus)
+    finish(first)
+    fill_btrfs(disk)
+    fill_btrfs(disk)  # the ended launch may free room late
+    head, _ = machines = site.launch([disk.name, "b"])
+    for machine in machines:
+        machine.tell(1)
+    assert select.select([head.process.stdout], [], [], 25)[0], head.log.read_text()
+    assert sorted(key for it in machines for key, _ in it.answer()["samples"]) == sorted(corpus)
 
 
 def assert_is_released(cluster, epochs):

@@ -2,6 +2,8 @@
 
 import json
 import os
+import subprocess
+import sys
 import time
 from functools import partial
 from itertools import chain, islice
@@ -13,7 +15,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, run_group, write_corpus
+from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
 from reshuffle.torch._group import from_all_ranks, wait_until
@@ -79,6 +81,60 @@ def test_a_split_model_resumes_on_its_machines_in_another_order(up, tmp_path, or
     keys = sorted(write_corpus(tmp_path / "even", 192, 200))
     check = partial(resume_in_other_orders, keys, [sorted(order), order, order, sorted(order)])
     run_group(tmp_path, check, [sockets_of(up(len(order), corpus=tmp_path / "even"))] * 2 * len(order))
+
+
+RANK_THAT_ENDS_ALONE = """
+import json, pathlib, sys, time, torch.distributed as dist
+from torch.utils.data import DataLoader
+from reshuffle.torch import Dataset, EpochLoader
+out, socket, delay = pathlib.Path(sys.argv[1]), sys.argv[2], float(sys.argv[3])
+resumes = (out / "state").exists()
+dist.init_process_group("gloo")
+rank = dist.get_rank()
+def collate(keys):
+    time.sleep(delay)
+    return keys
+dataset = Dataset(socket, tail="pad", transform=lambda key, _: key, timeout=60)
+loader, keys = EpochLoader(DataLoader(dataset, 4, collate_fn=collate), dp_rank=rank // 2), []
+if resumes:
+    loader.load_state_dict(json.loads((out / "state").read_text()))
+loader.set_epoch(0)
+for number, batch in enumerate(loader, 1):
+    keys += batch
+    loader.commit(number)
+    if number == 3 and not resumes:
+        break
+if not resumes:
+    state = loader.state_dict()
+    if rank == 0:
+        (out / "state").write_text(json.dumps(state))
+    dist.barrier()
+if rank % 2 == 0:
+    (out / f"keys-{resumes}-{rank}").write_text(json.dumps(keys))
+dist.destroy_process_group()
+"""
+
+
+def test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first(up, tmp_path):
+    """Rank 0 hosts the store, and the replicas never meet, as in a pass that computes embeddings."""
+
+    def launch(order, delay):
+        group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port()), "WORLD_SIZE": "6"}
+        argv = ["timeout", "70", sys.executable, "-c", RANK_THAT_ENDS_ALONE, tmp_path]
+        ranks = [
+            subprocess.Popen(
+                [*argv, job.socket(f"w{machine}"), str(delay * (rank == 5))],
+                env=os.environ | group | {"RANK": str(rank), "GLOO_SOCKET_IFNAME": "lo"},
+            )
+            for rank, machine in enumerate(order)
+        ]
+        return [it.wait() for it in ranks]
+
+    keys = sorted(write_corpus(tmp_path / "even", 48, 200))
+    job = up(6, corpus=tmp_path / "even")
+    launch("012345", 0)
+    assert launch("012435", 8) == [0] * 6
+    assert sorted(key for it in tmp_path.glob("keys-*") for key in json.loads(it.read_text())) == keys
 
 
 def regroup_twice_in_a_round(keys, rank, socket):

@@ -1,5 +1,6 @@
 """What another release wrote or says gets one clear line, and is never taken for damage."""
 
+import contextlib
 import json
 import re
 import select
@@ -7,6 +8,7 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -113,6 +115,42 @@ def test_in_a_free_folder_replace_waits_for_a_launch_of_another_version_until_it
         wait_until(has_decided, "it names the version, or begins")
         assert "has begun" not in new[0].log.read_text()
     assert [machine.exit_code() for machine in new] == [0, 0]
+
+
+def listen_in_place_of_a_launch(site, corpus):
+    """Takes the port of a launch that has lost power. Its machine "c" remembers it."""
+    old = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in enumerate("abc")]
+    train(old, 0, corpus)
+    (address,) = json.loads(next(old[0].dir.glob("*/launch.json")).read_text())["masters"]
+    for machine in reversed(old):
+        machine.cut_power()
+    site.new_port()
+    return socket.create_server(host_and_port(address))
+
+
+def answer_until_logged(master, machine, text):
+    deadline, answers = time.monotonic() + 20, 0
+    while text not in machine.log.read_text() and time.monotonic() < deadline:
+        if select.select([master], [], [], 0.1)[0]:
+            with contextlib.suppress(ConnectionError):  # that caller has given up
+                answers += answer_from_the_future(master)
+    assert text in machine.log.read_text(), f"after {answers} answers"
+
+
+def test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port(site, corpus):
+    """The other job's answer names no job, so it is the same as the earlier launch's would be."""
+    with listen_in_place_of_a_launch(site, corpus) as other_job:
+        head, _ = site.launch("cd", "--replace", command=["echo", "has begun"])
+        answer_until_logged(other_job, head, "has begun")
+
+
+def test_replace_tells_of_a_launch_of_another_version_whose_master_wakes(site, corpus):
+    with listen_in_place_of_a_launch(site, corpus) as master:
+        head, _ = site.launch("cd", "--replace", command=["sh", "-c", "echo has begun; cat"])
+        head.await_line("has begun")  # so far, the master has been as silent as a paused one
+        while select.select([master], [], [], 0)[0]:
+            master.accept()[0].close()
+        answer_until_logged(master, head, "version 99")
 
 
 def test_status_says_that_a_master_has_another_version():
