@@ -54,6 +54,9 @@ A worker now also reports the id that an overlay on its disk would have. The mas
 ### Room that btrfs had yet to count
 
 The test on btrfs still evicted in 12 of 72 runs. btrfs gave up to 11 MB as free that workers had taken 5 s before. After a sync of the whole file system, which it makes by itself every 30 s, none of 72 did.
-That sync would wait for all other programs' writes: 0.55 s beside a neighbour's 400 MB, in two runs, where the file's own took under 0.01 s. So a worker whose data file has grown asks btrfs only for a commit. With that, none of 36 runs evicted.
+That sync would wait for all other programs' writes: 0.55 s beside a neighbour's 400 MB, in two runs, where the file's own took under 0.01 s. So we had a worker whose data file has grown ask btrfs only for a commit, and wait for it. The test then passed in 36 of 36 runs. With that, none of 36 runs evicted.
 
-**Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free`. **Cost.** A commit for each growth of a data file on btrfs.
+That was undone. Beside a neighbour that fills the disk now and then, a job of five workers stood still for over 10 s with most of the disk free: in 4 of 4 runs with a commit for each step of a growth, and in 5 of 5 with one for the whole.
+With no commit it did so in none of 6, of about 100 fills each.
+
+**Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` is expected to fail at times.

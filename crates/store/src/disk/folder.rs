@@ -211,9 +211,6 @@ impl Disk for FolderDisk {
                 // Some was given up. If it is gone, the writes that need it say so.
                 _ = self.allocate(handle, 0..len);
             }
-            if file == File::Data && len > old_len {
-                room::count_what_was_taken(handle);
-            }
             Ok(())
         })
     }

@@ -1,4 +1,4 @@
-//! Tells which of a machine's files draw on the same free room, and keeps the count of that room up to date.
+//! Tells which of a machine's files draw on the same free room.
 
 use std::{
     fs::{self, File},
@@ -54,30 +54,7 @@ fn describe(file: &File) -> Option<Description> {
     Some(Description { kind: found.f_type as u32, blocks: found.f_blocks, first_word_of_id })
 }
 
-/// btrfs may count room that was just taken as free until its next commit, so this makes one. Unlike a sync of the file
-/// system, a commit leaves other programs' cached writes alone.
-#[cfg(target_os = "linux")]
-pub fn count_what_was_taken(file: &File) {
-    use std::os::fd::AsRawFd;
-
-    const START_SYNC: libc::Ioctl = libc::_IOR::<u64>(0x94, 24);
-    const WAIT_SYNC: libc::Ioctl = libc::_IOW::<u64>(0x94, 22);
-
-    if describe(file).is_some_and(|it| it.kind == BTRFS) {
-        let mut transaction = 0_u64;
-        // SAFETY: the descriptor is open, and both calls take a pointer to a `u64`.
-        unsafe {
-            if libc::ioctl(file.as_raw_fd(), START_SYNC, &mut transaction) == 0 {
-                libc::ioctl(file.as_raw_fd(), WAIT_SYNC, &transaction);
-            }
-        }
-    }
-}
-
 #[cfg(not(target_os = "linux"))]
 fn describe(_: &File) -> Option<Description> {
     None
 }
-
-#[cfg(not(target_os = "linux"))]
-pub fn count_what_was_taken(_: &File) {}
