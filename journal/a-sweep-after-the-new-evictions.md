@@ -150,3 +150,5 @@ The judge is now stricter in every run: a slice between two releases must have b
 **Evictions.** In 200197000654 the judge wanted 1,000 bytes of disk for a corpus of 900. It now counts a repeated sample once, which is looser.
 
 **Forgetting.** One fault on a worker's disk excused all that it forgot for the rest of the run. The excuse now ends once a process with a sound disk has saved a record. That is only stricter, and failed none of 100,000 seeds.
+
+With the judges as they now stand, 100,000 further seeds at the offset of 199 million all passed, at 8ad04688. An eviction's margin for repeated sources was widened after that.
