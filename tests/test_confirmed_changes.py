@@ -446,6 +446,7 @@ def test_a_master_keeps_changes_at_another_place_only_if_the_manifest_has_moved(
         nodes.start("master", "m0", *master_flags(nodes), *corpus)
         nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
         keys_in(nodes, next(epochs))
+        wait_until((tmp_path / "kept" / name).exists, "the master has made its manifest")
 
     epochs = itertools.count(1)
     with serving(tmp_path / "kept") as server:

@@ -148,8 +148,11 @@ def drop_beside_an_unmounted_share(tmp_path: Path, addition: str, has_a_neighbou
         start_sender(nodes, manifest)
         start_master(nodes, manifest)
         keys_in(nodes, 2)
-        own = (tmp_path / "unmounted/job").stat().st_size
-        wait_until(lambda: manifest.exists() and manifest.stat().st_size == own, "the manifest is made again")
+        own, digest = (tmp_path / "unmounted/job.as-found").read_bytes(), tmp_path / "share/job.as-found"
+        wait_until(
+            lambda: has_a_neighbour or (digest.exists() and digest.read_bytes() == own),
+            "the manifest is made again",
+        )
         return drop(tmp_path, nodes.address, GONE).returncode
 
 
