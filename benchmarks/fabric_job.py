@@ -101,6 +101,7 @@ class Job:
         fabrics.run(f"reshuffle credentials {CREDENTIALS}")
         RUN.mkdir(exist_ok=True)
         corpus = f"synthetic:samples={options.samples},size={options.sample_size},sigma={options.sigma}"
+        fabrics.run(f"reshuffle index {corpus} --manifest {RUN / 'manifest'}")
         corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
         master_flags = ["--workers", options.workers, *master_flags]
         self.add(

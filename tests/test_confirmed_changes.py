@@ -49,6 +49,17 @@ def keys_on(machines: list[Machine], epoch: int) -> set[str]:
     return {key for machine in machines for key, _ in machine.answer()["samples"]}
 
 
+def own_manifest(tmp_path: Path, name: str) -> list[object]:
+    """Flags for one launch. Later ones without them find its additions only on disks, as 0.4.0 allowed."""
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / f"manifest-of-{name}/job")
+    return ["--manifest", tmp_path / f"manifest-of-{name}/job"]
+
+
+def await_no_manifest(nodes: Nodes) -> None:
+    assert nodes.processes["m0"].exit_code() == 2
+    assert "there is no manifest at" in (nodes.folder / "m0.log").read_text().splitlines()[-1]
+
+
 def end(machines: list[Machine]) -> None:
     for machine in machines:
         machine.tell("exit 0")
@@ -303,7 +314,7 @@ def test_a_spare_that_was_tried_alone_takes_no_change_away(
     tmp_path: Path, site: Site, name: list[str]
 ) -> None:
     flags = ["--readers", 4, *name]
-    machines = site.launch("ab", *flags)
+    machines = site.launch("ab", *flags, *own_manifest(tmp_path, "ab"))
     keys_on(machines, 0)
     output_of("corpus", tmp_path / "a", "add", NEWS)
     assert drop(tmp_path, tmp_path / "a", GONE).returncode == 0
@@ -317,7 +328,7 @@ def test_a_spare_that_was_tried_alone_takes_no_change_away(
 def test_of_two_confirmed_additions_neither_is_overwritten(tmp_path: Path, site: Site) -> None:
     flags = ["--readers", 4, "--job", "ours"]
     for host, samples in [("a", 8), ("b", 4)]:
-        keys_on(machines := site.launch(host, *flags), 0)
+        keys_on(machines := site.launch(host, *flags, *own_manifest(tmp_path, host)), 0)
         output_of("corpus", tmp_path / host, "add", f"news=synthetic:samples={samples},size=40")
         end(machines)
     machines = site.launch("ab", *flags)
@@ -389,10 +400,11 @@ def test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it(tmp
         assert subprocess.run(line, cwd=tmp_path, check=False).returncode == 0
 
 
-@pytest.mark.parametrize(("name", "code"), [("job", 0), ("mistyped", 1)])
-def test_a_master_with_no_corpus_confirms_a_drop_only_beside_a_manifest(
+@pytest.mark.parametrize(("name", "code"), [("job", 0), ("copy", 1)])
+def test_a_master_with_no_corpus_confirms_a_drop_only_beside_the_jobs_manifest(
     tmp_path, pinned, monkeypatch, name, code
 ):
+    shutil.copy(pinned[-1], tmp_path / "kept/copy")
     with serving(tmp_path / "kept") as server, by_hand(tmp_path, f"{server.url}/job") as nodes:
         nodes.stop("m0", wiped=True)
         with monkeypatch.context() as new_machine:
@@ -406,6 +418,7 @@ def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_pat
     with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "peers") as job:
         assert drop(tmp_path, job.run, GONE).returncode == 0
     share = tmp_path / "share"
+    output_of("index", tmp_path / "corpus", "--manifest", share / "job")  # left in the mount point
     with founded_by_hand(tmp_path, share / "job", pinned[-1]) as nodes:
         with pytest.raises(TimeoutError), reshuffle.connect(tmp_path / "w0/worker.sock") as worker:
             worker.epoch(0, timeout=2)
@@ -419,11 +432,22 @@ def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_pat
         assert (len(keys), GONE in keys) == (100, False)
 
 
-def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, pinned):
+@pytest.mark.parametrize("is_served", [False, True])
+def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, pinned, is_served):
     with up_in(tmp_path, "first", "--job", "ours", *pinned, "--transport", "peers") as job:
         assert drop(tmp_path, job.run, GONE).returncode == 0
-    with by_hand(tmp_path, tmp_path / "unmounted/job") as nodes:
-        assert GONE not in keys_in(nodes, 1)
+    (bare := tmp_path / "unmounted").mkdir()
+    with serving(bare) as server, closing(Nodes(tmp_path)) as nodes:
+        corpus = ["--corpus", tmp_path / "corpus", "--manifest"]
+        missing = f"{server.url}/job" if is_served else bare / "job"
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus, missing)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        nodes.start("master", "m0", *master_flags(nodes), *corpus, missing)
+        await_no_manifest(nodes)
+        nodes.start("master", "m0", *master_flags(nodes), *corpus, pinned[-1])
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        keys = keys_in(nodes, 1)
+        assert (len(keys), GONE in keys, [*bare.iterdir()]) == (100, False, [])
 
 
 def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
@@ -446,9 +470,9 @@ def test_a_master_keeps_changes_at_another_place_only_if_the_manifest_has_moved(
         nodes.start("master", "m0", *master_flags(nodes), *corpus)
         nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
         keys_in(nodes, next(epochs))
-        wait_until((tmp_path / "kept" / name).exists, "the master has made its manifest")
 
     epochs = itertools.count(1)
+    shutil.copy(pinned[-1], tmp_path / "kept/mistyped")
     with serving(tmp_path / "kept") as server:
         root = server.url if is_served else tmp_path / "kept"
         with by_hand(tmp_path, f"{root}/job") as nodes:
@@ -477,16 +501,15 @@ def test_a_master_with_no_manifest_notes_epochs_where_the_record_says(tmp_path, 
 
 def test_a_replacement_master_that_lacks_the_share_confirms_no_change_on_its_own_machine(tmp_path, pinned):
     corpus = ["--corpus", tmp_path / "corpus", *pinned[2:]]
-    shutil.rmtree(tmp_path / "kept")
     with by_hand(tmp_path, pinned[-1]) as nodes:
         assert drop(tmp_path, nodes.address, GONE_TOO).returncode == 0
         nodes.stop("m0", wiped=True)
         nodes.stop("s0")
         (tmp_path / "kept").rename(tmp_path / "unmounted")
+        output_of("index", tmp_path / "corpus", *pinned[2:])  # as a node of 0.4.0 would have
         nodes.start("sender", "s0", "--master", nodes.address, *corpus)
         nodes.start("master", "m0", *master_flags(nodes), *corpus)
         keys_in(nodes, 1)
-        wait_until(pinned[-1].exists, "a node has made a manifest")
         assert drop(tmp_path, nodes.address, GONE).returncode == 1
         advice = refusal("corpus", nodes.address, "add", NEWS)
         Path(advice.split()[-1]).write_text("0")
@@ -501,7 +524,8 @@ def test_a_change_that_this_machine_sees_late_is_confirmed(tmp_path, pinned):
         with subprocess.Popen(line, cwd=late.parent) as command:
             wait_until((tmp_path / "kept/job.made-1").exists, "the master has written it")
             time.sleep(1)
-            (late / "job.change-1").hardlink_to(tmp_path / "kept/job.change-1")
+            for file in tmp_path / "kept/job.change-1", *tmp_path.glob("kept/job.reached-" + 16 * "?"):
+                (late / file.name).hardlink_to(file)
         assert command.returncode == 0
 
 
@@ -524,14 +548,15 @@ def noted_epochs(tmp_path):
     return [it.read_text() for it in tmp_path.glob("kept/job.reached-" + 16 * "?")]
 
 
-def test_a_master_with_a_corpus_and_a_mistyped_manifest_confirms_no_drop(tmp_path, pinned):
+@pytest.mark.parametrize("has_a_corpus", [False, True])
+@pytest.mark.parametrize("wiped", [False, True])
+def test_a_master_with_a_mistyped_manifest_exits(tmp_path, pinned, wiped, has_a_corpus):
     with by_hand(tmp_path, pinned[-1]) as nodes:
-        nodes.stop("m0", wiped=True)
-        corpus = ["--corpus", tmp_path / "corpus", "--manifest", tmp_path / "kept/mistyped"]
-        nodes.start("master", "m0", *master_flags(nodes), *corpus)
-        keys_in(nodes, 1)
-        wait_until(corpus[-1].exists, "the master has made a manifest")
-        assert drop(tmp_path, nodes.address, GONE).returncode != 0
+        nodes.stop("m0", wiped=wiped)
+        corpus = ["--corpus", tmp_path / "corpus"] * has_a_corpus
+        nodes.start("master", "m0", *master_flags(nodes), *corpus, "--manifest", tmp_path / "kept/mistyped")
+        await_no_manifest(nodes)
+        assert not [*tmp_path.glob("kept/mistyped*")]
 
 
 def master_flags(nodes):
@@ -684,13 +709,12 @@ def test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch(tm
 
     end(launch("ab", 0)[0])
     machines, _ = launch("a", 1)
-    output_of("corpus", tmp_path / "a", "add", NEWS, "--on-disks-only")
+    assert "with --manifest" in refusal("corpus", tmp_path / "a", "add", NEWS, "--on-disks-only")
     end(machines)
     machines, released = launch("b", 5)
     end(machines)
     machines, again = launch("ab", 5)
-    assert again == released
-    assert len(keys_on(machines, 6)) == len(released) + 8
+    assert again == released == keys_on(machines, 6)
 
 
 def test_a_link_keeps_its_changes_when_it_is_pointed_at_a_copy(tmp_path: Path, pinned: list[object]) -> None:

@@ -24,11 +24,15 @@ def succeed(*arguments):
 
 def run_and_drop(site, corpus, hosts, *flags, add=False):
     """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
+    if add and "--etcd" not in flags:
+        # Later launches leave this out, and so find the addition only on the disks, as 0.4.0 allowed.
+        succeed("index", site.folder / "corpus", "--manifest", site.folder / "once/job")
+        flags = (*flags, "--manifest", site.folder / "once/job")
     train(machines := site.launch(hosts, *flags), 0, corpus)
     change = ["corpus", f"127.0.0.1:{site.port}"]
     if add:
         write_later(site.folder / "corpus/added", b"added")
-        succeed(*change, "add", "--on-disks-only", f"more={site.folder}/corpus")
+        succeed(*change, "add", f"more={site.folder}/corpus")
     (site.folder / "keys").write_text(gone := min(corpus))
     succeed(*change, "drop", "--on-disks-only", "--keys", site.folder / "keys")
     left = {key: corpus[key] for key in corpus if key != gone} | ({"more/added": b"added"} if add else {})

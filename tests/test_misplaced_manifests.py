@@ -6,8 +6,19 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Nodes, wait_until
-from test_confirmed_changes import GONE, NEWS, by_hand, drop, founded_by_hand, keys_in, master_flags, up_in
+from cluster import Nodes, output_of, wait_until
+from test_confirmed_changes import (
+    GONE,
+    NEWS,
+    await_no_manifest,
+    by_hand,
+    drop,
+    founded_by_hand,
+    keys_in,
+    master_flags,
+    noted_epochs,
+    up_in,
+)
 from test_confirmed_changes import pinned as pinned
 from test_corpus_lists import write
 from test_grown_corpora import shards
@@ -32,8 +43,8 @@ def start_worker(nodes: Nodes) -> None:
     nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
 
 
-def found_without_the_share(nodes: Nodes) -> None:
-    start_master(nodes, nodes.folder / "unmounted/job")
+def found_without_a_manifest(nodes: Nodes) -> None:
+    nodes.start("master", "m0", *master_flags(nodes), "--corpus", nodes.folder / "corpus")
     start_worker(nodes)
     wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
 
@@ -80,7 +91,7 @@ def test_a_sender_that_has_heard_of_a_drop_sends_nothing_for_a_master_that_lacks
     with by_hand(tmp_path, pinned[-1]) as nodes:
         assert drop(tmp_path, nodes.address, GONE).returncode == 0
         nodes.stop("m0", "w0", wiped=True)
-        found_without_the_share(nodes)
+        found_without_a_manifest(nodes)
         assert not keys_if_any(nodes, 3)
         wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
         start_master(nodes, pinned[-1])
@@ -93,8 +104,12 @@ def test_a_sender_that_has_run_through_a_drop_on_other_machines_does_not_send_it
         nodes.stop("m0", "w0", wiped=True)
         with up_in(tmp_path, "other", *OURS, *pinned) as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
-        found_without_the_share(nodes)
-        assert GONE not in keys_if_any(nodes, 30)
+        start_master(nodes, tmp_path / "unmounted/job")
+        await_no_manifest(nodes)
+        start_master(nodes, pinned[-1])
+        start_worker(nodes)
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        assert GONE not in keys_in(nodes, 1)
 
 
 @pytest.mark.parametrize("name", [None, "mistyped"])
@@ -105,9 +120,66 @@ def test_old_disks_miss_no_drop_under_a_master_that_lacks_the_jobs_manifest(tmp_
         with up_in(tmp_path, "other", *OURS, *pinned) as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
         start_master(nodes, name and tmp_path / "kept" / name)
+        if name:
+            await_no_manifest(nodes)
+            start_master(nodes, None)
         start_sender(nodes, pinned[-1])
         start_worker(nodes)
-        assert GONE not in keys_if_any(nodes, 30)
+        assert GONE not in keys_in(nodes, 1)
+
+
+@pytest.mark.parametrize("master", ["with its record", "blank, with no manifest", "blank, and keeps trying"])
+def test_a_master_waits_for_a_share_that_is_mounted_late(tmp_path, pinned, master):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("s0", "w0")
+        nodes.stop("m0", wiped="blank" in master)
+        with up_in(tmp_path, "other", *OURS, *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        share = (tmp_path / "kept").rename(tmp_path / "unmounted")
+        (tmp_path / "kept").mkdir()
+        given = ["--corpus", tmp_path / "corpus", *pinned[2:]] * ("no manifest" not in master)
+        nodes.start("master", "m0", *master_flags(nodes), *given, *["--keep-trying"] * ("trying" in master))
+        start_sender(nodes, pinned[-1])
+        start_worker(nodes)
+        nodes.await_log("m0", "there is no manifest at")
+        if "trying" not in master:
+            wait_until(lambda: "there is no manifest at" in nodes.command("status").stdout, "status says why")
+        assert not keys_if_any(nodes, 1)
+        share.rename(tmp_path / "kept")  # fails unless the mount point is still empty
+        keys = keys_in(nodes, 1)
+        assert (len(keys), GONE in keys) == (100, False)
+
+
+def test_a_sender_that_lacks_the_share_finds_a_grown_corpus_manifest_and_writes_none_there(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        (tmp_path / "corpus/class0/new.bin").write_text("new")
+        nodes.command("corpus", "add", f"more={tmp_path}/corpus").check_returncode()
+        nodes.stop("s0")
+        nodes.stop("w0", wiped=True)
+        shutil.rmtree(tmp_path / "cache", ignore_errors=True)
+        start_sender(nodes, tmp_path / "unmounted/job")
+        start_worker(nodes)
+        assert len(keys_in(nodes, 1)) == 102
+        assert not (tmp_path / "unmounted").exists()
+
+
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_a_job_that_takes_another_order_confirms_changes_only_at_its_own_place(tmp_path, pinned, is_mounted):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        wait_until(lambda: noted_epochs(tmp_path) == ["1\n"], "the note")
+        nodes.stop("m0", "w0")
+        if not is_mounted:
+            (tmp_path / "kept").rename(tmp_path / "unmounted")
+            output_of("index", tmp_path / "corpus", *pinned[2:])
+        given = ["--corpus", tmp_path / "corpus", *pinned[2:], "--order-seed", 1]
+        nodes.start("master", "m0", *master_flags(nodes), *given)
+        start_worker(nodes)
+        wait_until(lambda: nodes.status()["spec"]["grid"]["order_seed"] == 1, "it has the other order")
+        if is_mounted:
+            wait_until(lambda: sorted(noted_epochs(tmp_path)) == ["0\n", "1\n"], "each order has a note")
+            nodes.start("master", "m0", *master_flags(nodes), *given)
+        keys_in(nodes, 0)
+        assert drop(tmp_path, nodes.address, GONE).returncode == (0 if is_mounted else 1)
 
 
 def test_a_sender_sends_nothing_from_a_store_for_a_master_that_lacks_a_drop(tmp_path, pinned, folder):
@@ -116,6 +188,7 @@ def test_a_sender_sends_nothing_from_a_store_for_a_master_that_lacks_a_drop(tmp_
         corpus = ["--corpus", f"{server.url}/shard-{{0000..0001}}.tar", "--manifest"]
 
         def found(manifest):
+            output_of("index", *corpus[1:], tmp_path / manifest)
             nodes.start("master", "m0", *master_flags(nodes), *corpus, tmp_path / manifest)
             nodes.start("sender", "s0", "--master", nodes.address, *corpus, tmp_path / "kept/web")
             start_worker(nodes)
@@ -130,35 +203,22 @@ def test_a_sender_sends_nothing_from_a_store_for_a_master_that_lacks_a_drop(tmp_
         wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
 
 
-def drop_beside_an_unmounted_share(tmp_path: Path, addition: str, has_a_neighbour: bool) -> int:
-    manifest = tmp_path / "share/job"
+def test_no_drop_is_confirmed_in_a_mount_point_that_another_job_has_used(tmp_path, pinned):
+    manifest = pinned[-1]
     with by_hand(tmp_path, manifest) as nodes:
-        if addition != NEWS:
-            (tmp_path / "corpus/class0/new.bin").write_text("new")
-        nodes.command("corpus", "add", addition).check_returncode()
+        nodes.command("corpus", "add", NEWS).check_returncode()
         keys_in(nodes, 1)
         nodes.stop("m0", wiped=True)
         nodes.stop("s0")
         manifest.parent.rename(tmp_path / "unmounted")
         shutil.rmtree(tmp_path / "cache", ignore_errors=True)
-        if has_a_neighbour:
-            with up_in(tmp_path, "other", "--job", "other", "--readers", 4, "--manifest", manifest) as other:
-                keys_in(other, 0)
-                wait_until(lambda: [*manifest.parent.glob("job.reached-" + 16 * "?")], "its note")
+        output_of("index", tmp_path / "corpus", "--manifest", manifest)
+        with up_in(tmp_path, "other", "--job", "other", *pinned) as other:
+            keys_in(other, 0)
+            wait_until(lambda: noted_epochs(tmp_path), "its note")
         start_sender(nodes, manifest)
         start_master(nodes, manifest)
         keys_in(nodes, 2)
-        own, digest = (tmp_path / "unmounted/job.as-found").read_bytes(), tmp_path / "share/job.as-found"
-        wait_until(
-            lambda: has_a_neighbour or (digest.exists() and digest.read_bytes() == own),
-            "the manifest is made again",
-        )
-        return drop(tmp_path, nodes.address, GONE).returncode
-
-
-def test_no_drop_is_confirmed_beside_a_grown_corpus_manifest_that_a_sender_made_again(tmp_path, pinned):
-    assert drop_beside_an_unmounted_share(tmp_path, f"more={tmp_path}/corpus", has_a_neighbour=False) == 1
-
-
-def test_no_drop_is_confirmed_in_a_mount_point_that_another_job_has_used(tmp_path, pinned):
-    assert drop_beside_an_unmounted_share(tmp_path, NEWS, has_a_neighbour=True) == 1
+        assert drop(tmp_path, nodes.address, GONE).returncode == 1
+        # The place may be right after all, so an addition on new machines must still learn of that epoch.
+        assert [it.read_text() for it in tmp_path.glob("kept/*-away")] == ["3\n"]

@@ -163,11 +163,10 @@ def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
         (public / name).symlink_to(precious)
         give_away(public / name)
     job = ("--corpus", tmp_path / "corpus", "--workers", 2)
-    master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0")
     for command in [
         ("report", up(1).run, "--output", public / "page.html"),
         ("plan", *job, "--svg", public / "chart.svg"),
-        (*master, "--manifest", public / "manifest"),
+        ("index", tmp_path / "corpus", "--manifest", public / "manifest"),
     ]:
         done = reshuffle(*command)
         assert (done.returncode, "belongs to another user" in done.stderr) == (2, True), done.stderr

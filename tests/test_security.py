@@ -180,7 +180,7 @@ def test_insecure_dials_beyond_loopback(up):
 
 
 def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path, ours):
-    job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
+    job = ("--corpus", tmp_path / "corpus", "--workers", 2)
     posted = tmp_path / "m0/master.address"
     with running("master", "--dir", tmp_path / "m0", *job, "--listen", "0.0.0.0:0", "--credentials", ours):
         port = wait_until(lambda: posted.exists() and re.search(r":(\d+)", posted.read_text()), "it listens")[
@@ -329,7 +329,7 @@ def test_an_error_quotes_no_secret(folder, monkeypatch, location, variables):
 def test_etcds_password_goes_only_over_tls_if_there_are_certificates(corpus, tmp_path, ours, monkeypatch):
     monkeypatch.setenv("ETCDCTL_CACERT", str(ours / "master/ca.pem"))
     monkeypatch.setenv("ETCDCTL_USER", f"root:{SECRET}")
-    job = ("--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--workers", 2)
+    job = ("--corpus", tmp_path / "corpus", "--workers", 2)
     master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0")
     with socket.create_server(("127.0.0.1", 0)) as etcd:
         address = f"127.0.0.1:{etcd.getsockname()[1]}"

@@ -11,6 +11,7 @@ import pytest
 from cluster import Nodes, run_reshuffle
 from stored_changes import job_in
 from stored_state import EPOCH, keys_of, unpack
+from test_confirmed_changes import await_no_manifest
 
 
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
@@ -25,13 +26,16 @@ def test_a_job_has_its_stored_changes_on_its_own_machine_and_on_a_new_one(
 
 
 def fate_of_a_drop(folder: Path, manifest: str) -> str:
-    """Replaces the master of 0.3.0's job by hand, with that `--manifest`."""
+    """Replaces the master of 0.3.0's job by hand, with that `--manifest` at first."""
     unpack("0.3.0-changes", folder)
     (folder / "keys").write_text(gone := "class0/0.bin")
     with closing(Nodes(folder)) as nodes:
         job, corpus = ["--job", "pinned"], ["--corpus", folder / "corpus", "--manifest"]
         settings = ["--dir", "m0", "--listen", nodes.address, "--workers", 2, "--readers", 4]
-        nodes.start("master", "m0", *job, *settings, *corpus, folder / manifest)
+        if manifest != "kept/job":
+            nodes.start("master", "m0", *job, *settings, *corpus, folder / manifest)
+            await_no_manifest(nodes)
+        nodes.start("master", "m0", *job, *settings, *corpus, folder / "kept/job")
         job += ["--master", nodes.address]
         nodes.start("sender", "s0", *job, *corpus, folder / "kept/job")
         nodes.start("relay", "r0", *job)
@@ -50,4 +54,4 @@ def test_a_drop_holds_if_the_upgrade_replaces_the_master(tmp_path: Path) -> None
 
 
 def test_a_drop_holds_though_the_first_upgraded_master_has_a_mistyped_manifest(tmp_path: Path) -> None:
-    assert fate_of_a_drop(tmp_path, "mistyped/job") != "lost"
+    assert fate_of_a_drop(tmp_path, "mistyped/job") == "kept"

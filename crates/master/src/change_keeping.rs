@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     home::Home,
     record::{Decisions, JobName},
@@ -16,9 +16,11 @@ const PAUSE_BETWEEN_LOOKS: Duration = ms(1000);
 /// A ballot that must know the files goes by a look that has ended no longer ago.
 const LOOK_HOLDS_FOR: Duration = ms(3000);
 
-/// To look a job up in the change files.
+/// A request to look a job up in the change files.
 #[derive(Clone)]
 pub struct Errand {
+    /// The manifest beside which they lie: this master's `--manifest`, or else the record's.
+    pub place: String,
     pub name: Option<JobName>,
     pub spec: JobSpec,
     /// The files must first be given the changes that they lack.
@@ -42,8 +44,10 @@ pub struct ChangeKeeping {
     failure: Option<(Time, String)>,
     /// This master's `--manifest`, or its lack of one, overrules the record's.
     moves_the_home: bool,
-    /// It has found a record that had no home or no release.
+    /// This master has found a record that had no home or no release.
     has_found_no_past: bool,
+    /// The name and order of the first record that this master has built on.
+    found: Option<(Option<JobName>, JobId)>,
 }
 
 impl ChangeKeeping {
@@ -76,7 +80,15 @@ impl Master {
         self.keeping.moves_the_home || self.keeping.has_found_no_past
     }
 
+    /// The job's name and order before this master gave it others, if it did. Earlier masters' notes are under those.
+    pub fn job_as_found(&self) -> Option<&(Option<JobName>, JobId)> {
+        self.keeping.found.as_ref()
+    }
+
     pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {
+        if let Some(record) = self.council.latest().filter(|_| self.keeping.found.is_none()) {
+            self.keeping.found = Some((record.payload.name.clone(), record.payload.spec.order_id()));
+        }
         self.keeping.has_found_no_past |=
             self.council.latest().is_some() && (decided.home.is_absent() || decided.release.is_none());
         if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
@@ -88,7 +100,7 @@ impl Master {
 
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
     pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
-        let spec = self.spec().filter(|_| self.has_change_files())?;
+        let (spec, place) = self.spec().zip(self.place_of_changes())?;
         let (keeping, is_recent) = (&self.keeping, |at: Time| now < at + PAUSE_BETWEEN_LOOKS);
         let writes = self.is_settled() && !self.are_changes_kept();
         let has_just_looked =
@@ -98,10 +110,10 @@ impl Master {
             return None;
         }
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
-        let home = self.council.latest().and_then(|record| record.payload.home.0.as_ref());
-        let may_be_astray = home != Some(&self.config.corpus.pinned);
+        let may_be_astray = self.recorded_home() != Some(place);
         let is_recorded = self.council.current().is_some();
         Some(Errand {
+            place: place.into(),
             name,
             spec,
             writes,
@@ -149,7 +161,7 @@ impl Master {
     pub(crate) fn knows_the_changes(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh =
             |(at, errand): &(Time, Errand)| now < *at + LOOK_HOLDS_FOR && self.is_of_the_job(errand);
-        let knows = !self.has_change_files()
+        let knows = self.place_of_changes().is_none()
             || self.council.is_leading()
             || quorum == Quorum::Warm
             || quorum != Quorum::ByWord && self.config.launch.is_some()
@@ -162,17 +174,30 @@ impl Master {
     /// Completes "waits for ...", if the job cannot go on until the files can be read.
     pub(crate) fn awaited_change_files(&self) -> Option<String> {
         let cause = self.keeping.failure().unwrap_or("their store has yet to answer");
-        self.keeping
-            .is_awaited
-            .then(|| format!("the change files beside {}: {cause}", self.config.corpus.pinned))
+        let place = self.place_of_changes().filter(|_| self.keeping.is_awaited)?;
+        Some(format!("the change files beside {place}: {cause}"))
     }
 
+    /// Where this master reads the job's changes. With no `--manifest` it reads them at the record's place, unless
+    /// `run` or `up` has said that the job has none any more.
+    fn place_of_changes(&self) -> Option<&str> {
+        self.spec()?.grid.as_ref()?;
+        let own = Some(self.config.corpus.pinned.as_str()).filter(|it| !it.is_empty());
+        own.or(self.recorded_home().filter(|_| !self.keeping.moves_the_home))
+    }
+
+    fn recorded_home(&self) -> Option<&str> {
+        self.council.latest()?.payload.home.0.as_deref()
+    }
+
+    /// Whether this master writes the job's changes beside a `--manifest` of its own.
     pub(crate) fn has_change_files(&self) -> bool {
         !self.config.corpus.pinned.is_empty() && self.spec().is_some_and(|it| it.grid.is_some())
     }
 
     fn is_of_the_job(&self, errand: &Errand) -> bool {
         errand.name.as_ref() == self.recorded_name()
+            && self.place_of_changes() == Some(&errand.place)
             && self.spec().is_some_and(|it| it.is_same_job(&errand.spec))
     }
 

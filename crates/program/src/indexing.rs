@@ -1,7 +1,6 @@
 //! Indexing and staging, with progress for whoever is watching.
 
 use std::{
-    fs,
     io::{IsTerminal, stderr},
     path::Path,
     sync::Mutex,
@@ -13,7 +12,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{
     Activity, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience,
 };
-use reshuffle_folder::{create_parents, overwrite};
 
 use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
 
@@ -63,7 +61,6 @@ pub fn index_again(
     options: &IndexOptions,
 ) -> Result<Manifest, CorpusError> {
     index(location, path, &IndexOptions { sets_aside: true, ..options.clone() })
-        .inspect(|_| note_as_chosen(path))
 }
 
 /// Indexes for a launch, where an earlier one may have left its manifest at `earlier`.
@@ -81,42 +78,10 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
-/// Indexes, and notes that a node has made this manifest, of the corpus as it found it. So nobody has chosen it.
-///
-/// An empty note comes first and stands for any manifest, since the node may be killed as soon as one is there.
-pub fn index_as_found(
-    location: &Location,
-    path: &Path,
-    options: &IndexOptions,
-) -> Result<Manifest, CorpusError> {
-    // Without the note a master refuses that manifest, which harms no data.
-    let note = |digest: &[u8]| overwrite(&path.with_added_extension("as-found"), digest);
-    _ = create_parents(path).and_then(|()| note(&[]));
-    index(location, path, options)
-        .inspect(|made| _ = note(&made.digest()))
-        .inspect_err(|_| note_as_chosen(path))
-}
-
-/// A node has put this manifest in the place of one that nobody had chosen.
-pub fn note_as_found(path: &Path, digest: [u8; 32]) {
-    _ = overwrite(&path.with_added_extension("as-found"), &digest);
-}
-
-/// Somebody has now asked for the manifest at this path, whoever made it.
-pub fn note_as_chosen(path: &Path) {
-    _ = fs::remove_file(path.with_added_extension("as-found"));
-}
-
-/// Whether there is a sound manifest at this path that somebody may have chosen.
-pub fn is_chosen(path: &Path) -> bool {
-    let found = reshuffle_folder::read_input(&path.with_added_extension("as-found"));
-    Manifest::open(path).is_ok_and(|manifest| !found.is_ok_and(|it| it.is_empty() || it == manifest.digest()))
-}
-
 /// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
 /// It may only return to where it was, and only until another job has changes there.
 pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
-    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && is_chosen(given));
+    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest);
     let Some(other) = other else { return Ok(()) };
     let own = match other.predecessor(digest) {
         Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),

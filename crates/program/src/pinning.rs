@@ -11,7 +11,7 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, create_parents, open_input};
@@ -20,7 +20,7 @@ use reshuffle_wire::status::CorpusPaths;
 use crate::{
     corpus::CorpusSpec,
     host::{self, path_text},
-    indexing::{index_the_oldest, with_progress},
+    indexing::{index_the_oldest, outlasting_outages, with_progress},
 };
 
 /// The value of `--manifest`.
@@ -59,6 +59,30 @@ impl ManifestPlace {
                     Ok(if has_readers { shared.publish_marked(&make()?) } else { shared.publish(&make()?) }?)
                 }
             },
+        }
+    }
+
+    /// Fails if it is shown that no manifest is there. A store that does not answer, or denies it, shows nothing.
+    pub fn rule_out_absence(&self) -> Result<()> {
+        let exists = match self {
+            Self::Path(path) => path.try_exists().ok(),
+            Self::Url(shared) => shared.exists().ok(),
+        };
+        ensure!(
+            exists != Some(false),
+            "there is no manifest at {self}; mount its share, or give the master the right --manifest"
+        );
+        Ok(())
+    }
+
+    /// The manifest, or `None` if nobody has written it. Waits while its store is down.
+    pub fn find(&self) -> Result<Option<Manifest>, CorpusError> {
+        match self {
+            Self::Path(path) if matches!(path.try_exists(), Ok(false)) => Ok(None),
+            Self::Path(path) => Manifest::open(path).map(Some),
+            Self::Url(shared) => {
+                outlasting_outages(|| false, || with_progress(|_| shared.fetch_before_writing()))
+            }
         }
     }
 
@@ -206,7 +230,7 @@ fn read_start(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// What follows this path in each name of its folder that begins with it.
-pub(crate) fn endings_of(start: &Path) -> io::Result<Vec<String>> {
+fn endings_of(start: &Path) -> io::Result<Vec<String>> {
     let start = path::absolute(start)?;
     let (Some(folder), Some(name)) = (start.parent(), start.file_name()) else { return Ok(Vec::new()) };
     let ending = |entry: fs::DirEntry| {

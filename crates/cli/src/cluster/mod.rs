@@ -124,7 +124,6 @@ impl Cluster {
             folder.path.display()
         );
         let corpus = &folder.with_staging(&corpus.selecting_as(&manifest));
-        indexing::note_as_chosen(&folder.manifest());
         indexing::stage_all(corpus, &manifest)?;
         check_disk(&job.spec(&manifest), nodes)?;
         let may_found = may_take_over || folder.recorded_scheme().is_none();

@@ -23,7 +23,7 @@ use reshuffle_program::{
     readers::weight_of_source,
 };
 use reshuffle_wire::{
-    control::ToMaster,
+    control::{LaunchId, ToMaster},
     status::{Presence, Status},
 };
 
@@ -66,7 +66,8 @@ pub struct Args {
     /// The manifest that the job began with [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
-    /// Accept a change that only the job's own disks keep, so that machines which are all new would lack it
+    /// Accept a change that only the job's own disks keep, so that machines which are all new would lack it. Under
+    /// `run`, only a drop
     #[arg(long)]
     on_disks_only: bool,
     /// Print only {"from_epoch": T}, the first epoch that has the change
@@ -261,13 +262,13 @@ impl Args {
         let placed = rule_out_a_stray_master(&job.status, spec)
             .and_then(|()| rule_out_a_missing_mount(&job.status, spec));
         match placed.map_err(|error| format!("{error:#}")) {
-            Err(line) if self.on_disks_only => logging::warning(&line),
+            Err(line) if self.accepts_disks_only(&job.status) => logging::warning(&line),
             outcome => outcome?,
         }
         let Some(need) = need_for_a_place(&job.status, spec) else { return Ok(()) };
         let risk = "only the job's own disks keep its changes, so machines that are all new would train without this one";
-        if !self.on_disks_only {
-            return Err(format!("{risk}; {need}, or accept that with --on-disks-only"));
+        if !self.accepts_disks_only(&job.status) {
+            return Err(format!("{risk}; {need}{}", self.waiver(&job.status)));
         }
         logging::warning(&format!(
             "{risk}, and a checkpoint from before now cannot tell; save a new one, and before the job moves, {need}"
@@ -275,13 +276,32 @@ impl Args {
         Ok(())
     }
 
+    /// A later launch may go on without the disks that have an addition. When one of those returned, the addition
+    /// would change the epochs that were released meanwhile.
+    fn may_be_on_disks_only(&self, status: &Status) -> bool {
+        matches!(self.change, Change::Drop) || status.launch == LaunchId::default()
+    }
+
+    fn accepts_disks_only(&self, status: &Status) -> bool {
+        self.on_disks_only && self.may_be_on_disks_only(status)
+    }
+
+    /// Ends an error about a change that only the disks would keep.
+    fn waiver(&self, status: &Status) -> &'static str {
+        match self.may_be_on_disks_only(status) {
+            true => ", or accept that with --on-disks-only",
+            false => ". Under `run`, --on-disks-only does not apply to an addition",
+        }
+    }
+
     /// Returns once the ballot has passed.
     fn put(&self, change: CorpusChange) -> Result<GridSpec> {
         let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
-        if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.on_disks_only) {
+        if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.accepts_disks_only(&status)) {
             bail!(Unconfirmed(format!(
                 "the master has written it beside {place}, but this machine does not see it there; give the masters a \
-                 --manifest that all machines share, or accept that with --on-disks-only"
+                 --manifest that all machines share{}",
+                self.waiver(&status)
             )));
         }
         status.spec.and_then(|spec| spec.grid).context("the master has lost the job; repeat this")

@@ -68,14 +68,15 @@ pub fn rule_out_a_stray_master(status: &Status, spec: &JobSpec) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the job has run, but has left no trace beside a manifest that a node has made.
+/// Fails if the job has run, but its own note is not beside the manifest. A copy of `up`'s folder may have noted nothing.
 pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
-    let Some(place) = own_place(status).filter(|it| status.epoch.is_some() && is_a_file_here(it)) else {
+    let has_noted = status.epoch.is_some() && !kept_changes::is_or_was_a_copy(&status.corpus);
+    let Some(place) = own_place(status).filter(|it| has_noted && is_a_file_here(it)) else {
         return Ok(());
     };
     let note = Reached::of(&place, status.job.as_ref(), spec);
     ensure!(
-        !lasts(|| Reached::is_bare(&place) && !note.exists().unwrap_or(false)),
+        !lasts(|| !note.exists().unwrap_or(false)),
         "the job's earlier epochs are not noted beside {place}; mount that share here and on the master's machine, and \
          repeat this. If it is the right place, write 0 into {}",
         note.file()

@@ -1,6 +1,11 @@
 //! What the four node commands have in common.
 
-use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::{Location, Sharing};
@@ -8,7 +13,7 @@ use reshuffle_node::{Identity, Machine};
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
     flags::{self, JobNameFlag, MetricsFlag},
-    host, indexing, logging,
+    host, logging,
     pinning::ManifestPlace,
     security::SecurityFlags,
     sharing::SendersFlag,
@@ -64,7 +69,8 @@ pub struct CorpusFlags {
     selection: SelectionFlags,
     #[command(flatten)]
     pub senders: SendersFlag,
-    /// Where the corpus's manifest is, or is to be made: a path or a URL [default: where `reshuffle index` puts it]
+    /// The corpus's manifest, which `reshuffle index --manifest` has made: a path or a URL [default: one that the node
+    /// makes in the user's cache]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
     /// That --manifest is the job's own copy: of this one, or of none that the user gave. `run` and `up` give this
@@ -104,24 +110,22 @@ impl CorpusFlags {
         Ok(self.selection.of(&self.location()?.context("give --corpus")?))
     }
 
-    /// Also returns the path of its manifest.
+    /// Also returns the path of its manifest, where there may be no file. A manifest at a URL is fetched, never written.
     pub fn resolve(&self, sharing: Option<Sharing>) -> Result<(CorpusSpec, PathBuf)> {
         let corpus = CorpusSpec { sharing, ..self.spec()? };
-        let usual = corpus.default_manifest_path();
         let manifest = match &self.manifest {
-            None => usual,
+            None => corpus.default_manifest_path(),
             Some(ManifestPlace::Path(path)) => std::path::absolute(path)?,
-            Some(url) => {
-                let open = || {
-                    url.open(&corpus, false, || {
-                        indexing::index(&corpus.location, &usual, &corpus.index_options())
-                    })
-                };
-                indexing::outlasting_outages(|| false, open)?.path().into()
-            }
+            Some(place @ ManifestPlace::Url(shared)) => place.find().map(|_| shared.path_of_copy())?,
         };
         Ok((corpus, manifest))
     }
+}
+
+/// Where a node makes the job's manifest again. If `path` `is_the_users` and has no file, that is the cache, since a
+/// manifest in a mount point or at a mistyped path would pass for the job's place.
+pub fn path_to_remake_at(corpus: &CorpusSpec, path: &Path, is_the_users: bool) -> PathBuf {
+    if is_the_users && !path.exists() { corpus.default_manifest_path() } else { path.into() }
 }
 
 /// Sets up logging and the process's limits.

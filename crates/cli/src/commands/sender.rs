@@ -47,6 +47,9 @@ pub fn run(args: Args) -> Result<()> {
         "--senders-at does not say which is this sender; give its address as --answer-at"
     );
     let (corpus, path) = args.corpus.resolve(sharing)?;
+    if let Some(place) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised() && !path.exists()) {
+        tracing::warn!("there is no manifest at {place}, so this sender uses one in its cache");
+    }
     let corpus = corpus.staged_by_default_in(default_staging_root());
     let search = ManifestSearch {
         corpus: corpus.clone(),

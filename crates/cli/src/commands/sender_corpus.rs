@@ -18,6 +18,8 @@ use reshuffle_wire::{
     status::CorpusPaths,
 };
 
+use super::node::path_to_remake_at;
+
 const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TELL_OF_STAGING_EVERY: Duration = Duration::from_secs(2);
@@ -42,7 +44,7 @@ impl ManifestSearch {
     pub fn first(&self) -> Result<Manifest> {
         let earlier = if self.is_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
         // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-        match [&self.path].into_iter().chain(&earlier).find_map(|path| Manifest::open(path).ok()) {
+        match [&self.own_path()].into_iter().chain(&earlier).find_map(|path| Manifest::open(path).ok()) {
             Some(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
             None => self.make(None),
         }
@@ -51,7 +53,7 @@ impl ManifestSearch {
     /// Makes the manifest that the masters want or, while none says, the one that is `wanted`. Fails only over flags.
     pub fn make(&self, mut wanted: Option<Digest>) -> Result<Manifest> {
         self.corpus.location.refuse_path_inside("manifest", &self.path)?;
-        let rejected = Manifest::open(&self.path).ok().map(|manifest| manifest.digest());
+        let rejected = Manifest::open(&self.own_path()).ok().map(|manifest| manifest.digest());
         let mut logged = String::new();
         loop {
             let began = Instant::now();
@@ -96,6 +98,10 @@ impl ManifestSearch {
         })
     }
 
+    fn own_path(&self) -> PathBuf {
+        path_to_remake_at(&self.corpus, &self.path, self.is_named && !self.is_supervised)
+    }
+
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.
     fn try_to_make(
         &self,
@@ -103,10 +109,11 @@ impl ManifestSearch {
         rejected: Option<Digest>,
     ) -> Result<Option<Manifest>, CorpusError> {
         let Some(digest) = wanted else {
-            let index = if self.is_named { indexing::index_as_found } else { indexing::index };
-            return index(&self.corpus.location, &self.path, &self.corpus.index_options()).map(Some);
+            // The corpus may have changed since the job began, so this manifest belongs only in the cache.
+            let cached = self.corpus.default_manifest_path();
+            return indexing::index(&self.corpus.location, &cached, &self.corpus.index_options()).map(Some);
         };
-        let remade = indexing::try_to_remake(&self.corpus, &self.path, digest);
+        let remade = indexing::try_to_remake(&self.corpus, &self.own_path(), digest);
         // A node that shares the path, or an operator, may have put it in place.
         let is_sound = |it: &Manifest| it.digest() == digest && rejected != wanted;
         Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
@@ -118,12 +125,7 @@ impl ManifestSearch {
         let (selection, samples) = (&self.corpus.selection, paths?.samples_before_additions?);
         let lost = LostManifest { selection, samples, is_the_jobs: &|it| it.digest() == digest };
         let found = lost.recover(&self.corpus).ok()??;
-        let was_found = Manifest::open(&self.path).is_ok() && !indexing::is_chosen(&self.path);
-        let manifest = take_back(&self.path, digest, &[found.path().into()]).ok()??;
-        if was_found {
-            indexing::note_as_found(&self.path, digest);
-        }
-        Some(manifest)
+        take_back(&self.own_path(), digest, &[found.path().into()]).ok()?
     }
 
     /// Reports the problem for as long as an attempt takes, which may be a listing of the whole corpus. Returns what

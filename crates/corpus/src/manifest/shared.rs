@@ -31,6 +31,10 @@ impl SharedManifest {
     /// No more is read of a file beside a manifest. A job's changes fit into one message, and into this as JSON.
     pub const MAX_BYTES_BESIDE: u64 = 128 << 20;
 
+    pub fn exists(&self) -> Result<bool, CorpusError> {
+        LoneObject::new(&self.0)?.exists()
+    }
+
     /// `None` if nobody has written it yet.
     pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
         let (object, path) = (LoneObject::new(&self.0)?, self.path_of_copy());

@@ -1,10 +1,12 @@
 //! Runs a master's errands to the change files beside its manifest, on a thread, since a store may be slow.
 
 use std::{
+    collections::HashMap,
     sync::mpsc::{self, Receiver, Sender},
     thread,
 };
 
+use anyhow::{Context, Result};
 use reshuffle_master::{Errand, Master};
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::JobSpec;
@@ -36,13 +38,20 @@ impl ChangeKeeper {
         let ((errands, to_do), (done, outcomes)) = (mpsc::channel::<Errand>(), mpsc::channel());
         let (epochs, span) = (EpochKeeper::start(paths.clone()), tracing::Span::current());
         thread::spawn(move || {
-            // A master with no `--manifest` has no errands.
-            let Some(place) = ManifestPlace::pinned_in(&paths) else { return };
-            let (_span, mut kept) = (span.enter(), KeptChanges::beside(&place));
-            let (mut logged, mut is_at_home) = (None, false);
+            let _span = span.enter();
+            let (mut logged, mut is_at_home, mut files) = (None, false, HashMap::new());
             for errand in to_do {
                 let name = errand.name.as_ref();
-                let may_write = kept_changes::copy_mark_of(&paths).is_none();
+                let may_write = !paths.pinned.is_empty() && kept_changes::copy_mark_of(&paths).is_none();
+                let place = match reachable(&errand.place) {
+                    Ok(place) => place,
+                    Err(error) => {
+                        let kept = log_once(Err(error), &mut logged);
+                        _ = done.send(Outcome { errand, kept, is_at_home });
+                        continue;
+                    }
+                };
+                let kept = files.entry(errand.place.clone()).or_insert_with(|| KeptChanges::beside(&place));
                 let outcome = match errand.writes && may_write {
                     true => kept.keep(name, &errand.spec),
                     false => kept.look_up(name, &errand.spec).map_err(Into::into),
@@ -54,13 +63,8 @@ impl ChangeKeeper {
                 {
                     tracing::warn!("machines that are all new will need --new-job: {error:#}");
                 }
-                let outcome = outcome
-                    .and_then(|it| kept_changes::as_seen_from(&paths, &errand.spec, it))
-                    .map_err(|error| format!("{error:#}"));
-                if let Some(line) = outcome.as_ref().err().filter(|&line| Some(line) != logged.as_ref()) {
-                    tracing::warn!("cannot keep the corpus's changes beside --manifest: {line}");
-                }
-                logged = outcome.as_ref().err().cloned();
+                let seen = outcome.and_then(|it| kept_changes::as_seen_from(&paths, &errand.spec, it));
+                let outcome = log_once(seen, &mut logged);
                 is_at_home = is_at_home
                     || errand.may_be_astray
                         && outcome.is_ok()
@@ -75,7 +79,7 @@ impl ChangeKeeper {
     /// Returns whether one has been under way.
     pub fn follow(&mut self, now: Time, master: &mut Master, out: &mut Outbox) -> bool {
         if let Some(job) = master.committed() {
-            self.epochs.follow(job, master.may_be_first_at_home());
+            self.epochs.follow(job, master);
         }
         let was_busy = self.is_busy;
         if let Ok(Outcome { errand, kept, is_at_home }) = self.outcomes.try_recv() {
@@ -91,4 +95,20 @@ impl ChangeKeeper {
         }
         was_busy || self.is_busy
     }
+}
+
+/// Change files that are missing show nothing where the manifest is missing too.
+fn reachable(recorded: &str) -> Result<ManifestPlace> {
+    let place = ManifestPlace::recorded_as(recorded).context("it is no path or URL; give --manifest")?;
+    place.rule_out_absence().map(|()| place)
+}
+
+/// Warns of a failure, unless it is the one that was `logged` last.
+fn log_once<T>(outcome: Result<T>, logged: &mut Option<String>) -> Result<T, String> {
+    let outcome = outcome.map_err(|error| format!("{error:#}"));
+    if let Some(line) = outcome.as_ref().err().filter(|&line| Some(line) != logged.as_ref()) {
+        tracing::warn!("cannot keep the corpus's changes beside --manifest: {line}");
+    }
+    *logged = outcome.as_ref().err().cloned();
+    outcome
 }

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_master::Master;
 use reshuffle_plan::Epoch;
 use reshuffle_program::{kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached};
 use reshuffle_wire::{record::Decisions, status::CorpusPaths};
@@ -16,29 +17,37 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 pub struct EpochKeeper {
     paths: CorpusPaths,
     notes: Sender<Note>,
-    /// For this master's `--manifest`, if the record has another. Either place may be out of reach.
+    /// The notes for this master's `--manifest`, if the record has another. Either place may be out of reach.
     notes_away: Sender<Note>,
-    /// The serial of the last release that it has seen, and whether the job had a name then.
-    seen: (u64, bool),
+    /// The serial of the last release that it has seen, whether the job had a name, and its order seed and epoch offset.
+    seen: (u64, bool, Option<(u64, Epoch)>),
     /// The job has had no name under this master, so what was noted of it then counts.
     pub was_unnamed: bool,
 }
 
 struct Note {
+    place: ManifestPlace,
     own: Reached,
+    /// The note of the job before it had a name. Its epochs count.
     former: Option<Reached>,
     epoch: Epoch,
-    /// The place, if an earlier master must have left a note there.
-    used_place: Option<ManifestPlace>,
+    /// If an earlier master must have left a note at this path: the notes of which one shows that the path is the job's.
+    proofs: Option<Vec<Reached>>,
 }
 
 impl Note {
     fn write(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            !self.used_place.as_ref().is_some_and(Reached::is_bare) || self.own.exists()?,
-            "its share may not be mounted"
-        );
-        self.own.raise_to(self.former.as_ref().map_or(Ok(0), Reached::read)?.max(self.epoch))
+        if let ManifestPlace::Path(_) = self.place {
+            self.place.rule_out_absence()?;
+        }
+        let epoch = self.former.as_ref().map_or(Ok(0), Reached::read)?.max(self.epoch);
+        let has_any =
+            |notes: &Vec<Reached>| notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.exists()?));
+        if self.proofs.as_ref().map_or(Ok(true), has_any)? {
+            self.own.raise_to(epoch)
+        } else {
+            self.own.away_from_home().raise_to(epoch)
+        }
     }
 }
 
@@ -53,14 +62,15 @@ impl EpochKeeper {
             paths,
             notes: start_a_writer(),
             notes_away: start_a_writer(),
-            seen: (0, false),
+            seen: (0, false, None),
             was_unnamed: false,
         }
     }
 
-    pub fn follow(&mut self, job: &Decisions, may_be_first: bool) {
+    pub fn follow(&mut self, job: &Decisions, master: &Master) {
         let (name, epoch) = (job.name.as_ref(), job.first_unreleased());
-        if std::mem::replace(&mut self.seen, (job.serial(), name.is_some())) != self.seen
+        let order = job.spec.grid.as_ref().map(|grid| (grid.order_seed, grid.epoch_offset));
+        if std::mem::replace(&mut self.seen, (job.serial(), name.is_some(), order)) != self.seen
             && job.serial() > 0
             && job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
@@ -72,11 +82,17 @@ impl EpochKeeper {
             if job.home.0.as_ref() != Some(&self.paths.pinned)
                 && let Some(given) = ManifestPlace::pinned_in(&self.paths)
             {
-                let own = Reached::of(&given, name, &job.spec).away_from_home();
-                _ = self.notes_away.send(Note { own, former: former_at(&given), epoch, used_place: None });
+                let (own, former) =
+                    (Reached::of(&given, name, &job.spec).away_from_home(), former_at(&given));
+                _ = self.notes_away.send(Note { place: given, own, former, epoch, proofs: None });
             }
             let (own, former) = (Reached::of(&place, name, &job.spec), former_at(&place));
-            _ = self.notes.send(Note { own, former, epoch, used_place: (!may_be_first).then_some(place) });
+            // A URL means the same on every machine.
+            let needs_proof = matches!(place, ManifestPlace::Path(_)) && !master.may_be_first_at_home();
+            let as_found =
+                master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
+            let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
+            _ = self.notes.send(Note { place, own, former, epoch, proofs });
         }
     }
 }

@@ -19,7 +19,7 @@ use reshuffle_program::{
 use reshuffle_shell::{ledger::etcd::FormerName, security::Security};
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::commands::node::CorpusFlags;
+use crate::commands::node::{CorpusFlags, path_to_remake_at};
 
 /// Which of the flags with a default were given. It adds no flag itself.
 #[derive(Clone, Copy)]
@@ -161,17 +161,16 @@ impl GivenCorpus {
             return Ok(manifest.clone());
         }
         let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
-        let is_found = self.is_manifest_named && at_hand.is_none();
-        let index = if is_found { indexing::index_as_found } else { indexing::index };
-        index(&self.corpus.location, &self.manifest_path, &options)
+        // Only `index`, `run` and `up` make the manifest at a path that somebody has named.
+        let path = if is_pinned { self.manifest_path.clone() } else { self.corpus.default_manifest_path() };
+        indexing::index(&self.corpus.location, &path, &options)
     }
 
-    /// Whether the user has chosen the manifest, as opposed to a path at which a node has made one.
     fn is_pinned(&self) -> bool {
-        self.is_manifest_named && indexing::is_chosen(&self.manifest_path)
+        self.is_manifest_named && Manifest::open(&self.manifest_path).is_ok()
     }
 
-    /// Of the manifests that earlier versions have left in the cache, those that still fit the corpus.
+    /// The digests of the manifests that earlier versions have left in the cache, and that still fit the corpus.
     pub fn digests_under_earlier_versions(&self) -> Vec<[u8; 32]> {
         let earlier =
             pinning::in_the_cache(&self.corpus).filter(|it| !self.is_manifest_named && it.predates_a_check());
@@ -215,7 +214,9 @@ impl GivenCorpus {
         if Manifest::open(&self.manifest_path).is_ok_and(|manifest| manifest.digest() == job.corpus) {
             return true;
         }
-        let remade = indexing::try_to_remake(&self.corpus, &self.manifest_path, job.corpus);
+        let is_the_users = self.is_manifest_named && !self.is_supervised;
+        let path = path_to_remake_at(&self.corpus, &self.manifest_path, is_the_users);
+        let remade = indexing::try_to_remake(&self.corpus, &path, job.corpus);
         !matches!(
             remade.inspect_err(|error| tracing::warn!("going by the job record, since {error}")),
             Ok(None)

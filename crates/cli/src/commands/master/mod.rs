@@ -1,6 +1,7 @@
 mod change_keeper;
 mod epoch_keeper;
 mod founding;
+mod given_manifest;
 mod identity;
 mod machine;
 
@@ -84,6 +85,12 @@ pub struct Args {
     /// The name in etcd that the job had before --job. `reshuffle run` gives this
     #[arg(long, value_name = "NAME", requires = "etcd", hide = true)]
     former_etcd_job: Option<String>,
+    /// Wait for a --manifest that is not there, rather than exit
+    // A share that is mounted late then costs only time. Off, so that a mistyped place is an error. Turn it on
+    // under a supervisor that takes that exit as final, as the systemd units do. See
+    // journal/a-missing-manifest-is-never-a-first-start.md.
+    #[arg(long)]
+    keep_trying: bool,
     // Before `corpus` and `job`, since parsing those takes them out of the matches.
     #[command(flatten)]
     given: GivenFlags,
@@ -110,6 +117,13 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
+    let is_supervised = args.corpus.is_supervised();
+    let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
+    // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
+    let is_recorded = |place: &ManifestPlace| record.is_some() && recorded.pinned == place.to_string();
+    if let Some(place) = args.corpus.pinned()?.filter(|it| !is_supervised && !is_recorded(it)) {
+        network.reject_callers_during(|| given_manifest::require(&place, args.keep_trying))??;
+    }
     let mut corpus = args
         .corpus
         .location()?
@@ -135,8 +149,6 @@ pub fn run(args: Args) -> Result<()> {
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
     config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
-    let is_supervised = args.corpus.is_supervised();
-    let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
     let paths = &completed(&config.corpus, &recorded, is_supervised);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
