@@ -736,8 +736,46 @@ def test_keys_that_may_read_only_the_manifest_miss_no_change(
         with up_in(tmp_path, "first", *pinned) as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
         server.interfere = lambda request: request.path != "/job" and (403, b"")
-        [machine] = site.launch("a", *pinned, command=["true"])
+        [machine] = site.launch("a", *pinned, "--launch-timeout", "3s", command=["true"])
         machine.await_line("job.change-1")
+        assert machine.exit_code() != 0
+
+
+@pytest.mark.parametrize("witness", ["by hand", "by index", "by the job", "a change"])
+def test_keys_that_may_not_list_need_a_witness_beside_the_manifest(tmp_path, pinned, site, witness):
+    def as_s3_does(request):
+        if request.command == "PUT":
+            return witness != "by the job" and (403, b"")
+        return not (tmp_path / f"kept{request.path}").exists() and (403, b"")
+
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        if witness == "by index":
+            output_of("index", tmp_path / "corpus", *pinned[2:])
+        if witness == "a change":
+            with up_in(tmp_path, "first", *pinned) as job:
+                assert drop(tmp_path, job.run, GONE).returncode == 0
+        server.interfere = as_s3_does
+        machines = site.launch("a", *pinned)
+        if witness == "by hand":
+            machines[0].await_line(f"create an empty object at {server.url}/job.made-0")
+            (tmp_path / "kept/job.made-0").touch()
+        assert len(keys_on(machines, 0)) == (100 if witness == "a change" else 101)
+
+
+def test_a_manifest_with_the_mark_of_0_4_0_is_the_same_jobs(tmp_path, pinned):
+    """0.4.0 put 16 bytes before the summary of a manifest at a URL. The last 8 give the summary's length."""
+    with up_in(tmp_path, "first", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+        keys, spec = list(job.epoch(0)["w0"].keys), job.status()["spec"]
+    plain = pinned[-1].read_bytes()
+    summary = len(plain) - 8 - int.from_bytes(plain[-8:], "little")
+    pinned[-1].write_bytes(plain[:summary] + bytes(range(16)) + plain[summary:])
+    with (
+        serving(tmp_path / "kept") as server,
+        up_in(tmp_path, "new", *pinned[:-1], f"{server.url}/job") as job,
+    ):
+        assert (list(job.epoch(0)["w0"].keys), job.status()["spec"]["corpus"]) == (keys, spec["corpus"])
 
 
 @pytest.mark.parametrize("is_served", [False, True])

@@ -121,7 +121,7 @@ def test_a_master_that_has_indexed_a_changed_corpus_leads_again_after_a_restart(
     for name in cluster.workers:
         cluster.kill(name)
     restart(cluster, "m0", wiped=True)
-    wait_until(lambda: cluster.status()["spec"], "the master has indexed the corpus")
+    wait_until(lambda: status_of(cluster, "m0").get("spec"), "the master has indexed the corpus")
     assert not manifest.exists()
     for name in cluster.workers:
         cluster.restart(name)

@@ -64,7 +64,7 @@ def commands(corpus, tmp_path):
     """Everything that dials a master, given its address."""
     return lambda master: [
         ("worker", "--name", "w9", "--dir", tmp_path / "w9", "--master", master),
-        ("sender", "--corpus", tmp_path / "corpus", "--manifest", tmp_path / "manifest", "--master", master),
+        ("sender", "--corpus", tmp_path / "corpus", "--master", master),
         ("relay", "--master", master),
         ("status", master),
         ("members", master, "remove", "w0"),

@@ -56,7 +56,11 @@ impl ManifestPlace {
                 Some(manifest) => Ok(manifest),
                 None => {
                     shared.refuse_inside(&corpus.location)?;
-                    Ok(if has_readers { shared.publish_marked(&make()?) } else { shared.publish(&make()?) }?)
+                    let made = make()?;
+                    if has_readers {
+                        shared.leave_a_witness();
+                    }
+                    Ok(shared.publish(&made)?)
                 }
             },
         }

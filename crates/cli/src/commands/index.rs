@@ -46,6 +46,7 @@ pub fn run(args: Args) -> Result<()> {
                 found.map_or_else(|| shared.publish(&made), Ok)?.digest() == made.digest(),
                 "{place} has the manifest of other samples, and a job may be pinned to it; give another URL, or delete that one"
             );
+            shared.leave_a_witness();
             made
         }
     };

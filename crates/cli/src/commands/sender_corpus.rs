@@ -44,7 +44,13 @@ impl ManifestSearch {
     pub fn first(&self) -> Result<Manifest> {
         let earlier = if self.is_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
         // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-        match [&self.own_path()].into_iter().chain(&earlier).find_map(|path| Manifest::open(path).ok()) {
+        let path = self.own_path();
+        let own = match Manifest::open(&path) {
+            Err(CorpusError::BadManifest { .. }) => None,
+            Err(error) if self.is_named && path.exists() => return Err(error.into()),
+            outcome => outcome.ok(),
+        };
+        match own.or_else(|| earlier.iter().find_map(|path| Manifest::open(path).ok())) {
             Some(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
             None => self.make(None),
         }

@@ -1,27 +1,25 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
 use std::{
-    fs, io,
-    os::unix::fs::FileExt,
+    fs,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use reshuffle_folder::{create_anew, no_follow, refuse_planted};
+use reshuffle_folder::{create_anew, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path, error::DENIED, file_kind::marks,
-    parallel::unique_number, progress::ProgressMeter, source::LoneObject,
+    progress::ProgressMeter, source::LoneObject,
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
-/// An object that is always beside a [marked](SharedManifest::publish_marked) manifest, so that no denial of it means "missing".
-const COMPANION: &str = "made-0";
-const MARK_BYTES: usize = 16;
-/// Of the length of the summary, with which a manifest ends.
-const LENGTH_BYTES: u64 = 8;
+/// An object with no meaning of its own. Keys that can read it are shown to see what lies beside the manifest.
+const WITNESS: &str = "made-0";
+/// The first change file shows the same, beside a manifest that has no witness.
+const FIRST_CHANGE: &str = "change-1";
 const BETWEEN_DENIALS: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -60,9 +58,7 @@ impl SharedManifest {
     /// S3 denies a missing object to keys that may not list. So a denial counts as that if it repeats, and neither a
     /// listing nor a made-up name is answered otherwise. If the manifest is there after all, the write's condition keeps it.
     pub fn fetch_before_writing(&self) -> Result<Option<Manifest>, CorpusError> {
-        let is_made_up_denied = || {
-            LoneObject::new(&self.beside("none").0).and_then(|it| it.exists()).is_err_and(|it| it.is_denied())
-        };
+        let is_made_up_denied = || self.beside("none").exists().is_err_and(|it| it.is_denied());
         for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
             thread::sleep(attempt * BETWEEN_DENIALS);
             match self.fetch() {
@@ -80,53 +76,31 @@ impl SharedManifest {
     /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
     pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
         // Indexing may have taken hours, and not every store honours the write's condition.
-        if !LoneObject::new(&self.0)?.exists().is_ok_and(|exists| exists) {
+        if !self.exists().is_ok_and(|exists| exists) {
             self.upload(manifest.path())?;
         }
         self.fetch()?
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
 
-    /// As [`publish`](Self::publish), for a job that may change: writes the companion first, and marks the manifest.
-    /// The mark lies before the summary, where no reader looks. Keys that may write only the manifest leave it unmarked.
-    pub fn publish_marked(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        if self.beside(COMPANION).replace(b"{}").is_err() {
-            return self.publish(manifest);
+    /// Writes the witness if these keys may. Keys that may neither list nor write depend on it.
+    pub fn leave_a_witness(&self) {
+        if let Err(error) = self.beside(WITNESS).replace(b"{}") {
+            tracing::debug!("cannot write beside the manifest: {error}");
         }
-        let path = beside(&self.path_of_copy(), &format!(".{:016x}", unique_number()));
-        let write = || -> io::Result<()> {
-            reshuffle_folder::copy(manifest.path(), &path)?;
-            let file = no_follow().read(true).write(true).open(&path)?;
-            let (end, mut length) = (file.metadata()?.len(), [0; LENGTH_BYTES as usize]);
-            file.read_exact_at(&mut length, end - LENGTH_BYTES)?;
-            let mut tail = vec![0; (u64::from_le_bytes(length) + LENGTH_BYTES) as usize];
-            let start = end - tail.len() as u64;
-            file.read_exact_at(&mut tail, start)?;
-            file.write_all_at(&[&self.mark()[..], &tail].concat(), start)
+    }
+
+    /// Whether these keys are shown to see what lies beside the manifest. Writes the witness if nothing else shows it.
+    fn sees_beside(&self) -> Result<bool, CorpusError> {
+        let is_served = |extension| match self.beside(extension).exists() {
+            Err(error) if error.is_denied() => Ok(false),
+            outcome => outcome,
         };
-        let outcome =
-            write().map_err(CorpusError::writing(&path)).and_then(|()| self.publish(&Manifest::open(&path)?));
-        _ = fs::remove_file(&path);
-        outcome
-    }
-
-    /// A copy at another URL has no companion.
-    fn mark(&self) -> [u8; MARK_BYTES] {
-        twox_hash::XxHash3_128::oneshot(self.0.to_string().as_bytes()).to_le_bytes()
-    }
-
-    /// Whether these keys are shown not to see what lies beside the manifest.
-    fn is_companion_denied(&self) -> Result<bool, CorpusError> {
-        let (object, companion) = (LoneObject::new(&self.0)?, self.beside(COMPANION));
-        let Some(length) = object.read_before_the_end(LENGTH_BYTES)? else { return Ok(false) };
-        let distance = u64::from_le_bytes(length).saturating_add(LENGTH_BYTES + MARK_BYTES as u64);
-        if object.read_before_the_end(distance)? != Some(self.mark()) {
-            return Ok(false);
+        if is_served(WITNESS)? || is_served(FIRST_CHANGE)? {
+            return Ok(true);
         }
-        match LoneObject::new(&companion.0)?.exists() {
-            Err(error) if error.is_denied() => Ok(true),
-            outcome => outcome.map(|_| false),
-        }
+        self.leave_a_witness();
+        is_served(WITNESS)
     }
 
     /// The object whose name has this extension too. It need not be a manifest.
@@ -145,28 +119,28 @@ impl SharedManifest {
     /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
     ///
     /// S3 denies a missing object to keys that may not list. So a denial means that only if no listing shows the
-    /// object, a made-up name is denied too, and the denial repeats while this manifest is served.
+    /// object, a made-up name is denied too, the denial repeats while this manifest is served, and these keys can
+    /// read a witness beside it.
     pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
         let (file, made_up) = (self.beside(extension), self.beside(&format!("{extension}.none")));
-        let exists = |object: &Self| LoneObject::new(&object.0)?.exists();
         for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
             thread::sleep(attempt * BETWEEN_DENIALS);
             let denial = match file.read() {
                 Err(error) if error.is_denied() => error,
                 outcome => return outcome,
             };
-            let may_be_missing = exists(self).is_ok()
-                && exists(&made_up).is_err_and(|it| it.is_denied())
+            let may_be_missing = self.exists().is_ok_and(|exists| exists)
+                && made_up.exists().is_err_and(|it| it.is_denied())
                 && !file.is_listed()?;
             if !may_be_missing {
                 return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
             }
         }
-        if self.is_companion_denied()? {
-            let companion = self.beside(COMPANION).0;
+        if !self.sees_beside()? {
+            let witness = self.beside(WITNESS).0;
             let cause = format!(
-                "it {DENIED} these keys, and so was {companion}, which was written with the manifest; let them read all \
-                 whose names begin with the manifest's, and put that file back if it is gone"
+                "it {DENIED} these keys, and so was {witness}, so it may exist; let them read all whose names begin \
+                 with the manifest's. If they already may, create an empty object at {witness}"
             );
             return Err(CorpusError::Unavailable { name: file.0.to_string(), cause });
         }

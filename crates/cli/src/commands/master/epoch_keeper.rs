@@ -9,7 +9,7 @@ use std::{
 use reshuffle_master::Master;
 use reshuffle_plan::Epoch;
 use reshuffle_program::{kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached};
-use reshuffle_wire::{record::Decisions, status::CorpusPaths};
+use reshuffle_wire::{home::Home, record::Decisions, status::CorpusPaths};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
@@ -21,6 +21,8 @@ pub struct EpochKeeper {
     notes_away: Sender<Note>,
     /// The serial of the last release that it has seen, whether the job had a name, and its order seed and epoch offset.
     seen: (u64, bool, Option<(u64, Epoch)>),
+    /// The record's place when it last looked.
+    home: Home,
     /// The job has had no name under this master, so what was noted of it then counts.
     pub was_unnamed: bool,
 }
@@ -63,6 +65,7 @@ impl EpochKeeper {
             notes: start_a_writer(),
             notes_away: start_a_writer(),
             seen: (0, false, None),
+            home: Home::default(),
             was_unnamed: false,
         }
     }
@@ -70,8 +73,12 @@ impl EpochKeeper {
     pub fn follow(&mut self, job: &Decisions, master: &Master) {
         let (name, epoch) = (job.name.as_ref(), job.first_unreleased());
         let order = job.spec.grid.as_ref().map(|grid| (grid.order_seed, grid.epoch_offset));
-        if std::mem::replace(&mut self.seen, (job.serial(), name.is_some(), order)) != self.seen
-            && job.serial() > 0
+        let seen = (job.serial(), name.is_some(), order);
+        if (seen, &job.home) == (self.seen, &self.home) {
+            return;
+        }
+        (self.seen, self.home) = (seen, job.home.clone());
+        if job.serial() > 0
             && job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
             && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)

@@ -66,14 +66,6 @@ impl<'a> LoneObject<'a> {
         Ok(true)
     }
 
-    /// So many bytes, from this far before its end. `None` if it has no such part.
-    pub fn read_before_the_end<const N: usize>(&self, distance: u64) -> Result<Option<[u8; N]>, CorpusError> {
-        let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(None) };
-        let Some(offset) = object.stamp.bytes.checked_sub(distance) else { return Ok(None) };
-        let mut bytes = [0; N];
-        self.bucket.read_at(&object, offset, &mut bytes).map(|_| Some(bytes))
-    }
-
     pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
         let (store, object) = (&self.bucket.client.objects, self.bucket.object(self.url.path().as_bytes())?);
         let uncached = || Attributes::from_iter([(Attribute::CacheControl, "no-cache")]);
