@@ -20,7 +20,7 @@ from PIL import Image
 from pyarrow import feather
 
 import streaming_library
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, run_reshuffle
 from test_bad_input import assert_refused
 from test_formats import text_rows, write_mds, write_stream, write_text_parquet
 from test_selection import indexed, plan_of, write_files
@@ -573,3 +573,12 @@ def test_a_rewritten_corpus_needs_no_room_for_its_old_copies(tmp_path, folder, d
             (folder / f"{name}.jsonl").write_text(f'{{"text": "{text}"}}')
         subprocess.run(["reshuffle", "index", folder, "--staging", staging], check=True)
         assert len(list(staging.glob("*/*.samples"))) == 4
+
+
+@pytest.mark.parametrize("kind", ["gnu", "posix"])
+def test_a_shard_with_a_volume_label_is_read(tmp_path, folder, kind):
+    for name in "a.txt", "b.txt":
+        (tmp_path / name).write_text(name)
+    packing = ["tar", f"--format={kind}", "--label=field", "-cf", folder / "0.tar", "a.txt", "b.txt"]
+    subprocess.run(packing, cwd=tmp_path, check=True)
+    assert run_reshuffle("index", folder).stdout.startswith("2 samples")

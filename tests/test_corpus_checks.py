@@ -209,10 +209,11 @@ def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
         return form.format(hashlib.new(name, shard).hexdigest().upper()).encode()
 
     write(folder, {"0.tar": TAR, file: line(TAR)})
-    assert indexed(folder)[0] == 1 + (not file.endswith((".md5", ".sha256")))
+    trusted = indexed(folder, "--trust-corpus")[0]
+    assert trusted == 1 + (not file.endswith((".md5", ".sha256")))
     assert indexed(folder, "--exclude", file)[0] == 1
     write(folder, {file: line(TAR + b"what the download lacks")})
-    for flags in [], [], ["--exclude", file]:
+    for flags in [["--exclude", file]] * 2 + [[]] * 2 * (trusted == 1):
         assert_refused(["index", folder, *flags], "0.tar does not have the checksum")
     assert indexed(folder, "--exclude", file, "--train-on", "0.tar")[0] == 1
 
@@ -220,7 +221,7 @@ def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
 @pytest.mark.parametrize("name", ["sha1", "sha512"])
 def test_a_shards_checksum_is_no_sample_unasked(folder, name):
     write(folder, {"0.tar": TAR, f"0.tar.{name}": hashlib.new(name, TAR).hexdigest().encode()})
-    assert not run_reshuffle("index", folder).stdout.startswith("2 ")
+    assert_refused(["index", folder], f"0.tar.{name}", "would be a sample", "--exclude", "--trust-corpus")
 
 
 @pytest.mark.parametrize("name", ["1.tar.md5", "MD5SUMS"])
@@ -237,7 +238,7 @@ def test_a_range_or_a_single_shard_is_held_to_its_checksums(folder, name):
 def test_a_shard_is_held_to_each_of_its_checksums(folder, wrong):
     line = f"{hashlib.md5(TAR).hexdigest()}  0.tar".encode()
     write(folder, {"0.tar": TAR, "0.tar.md5": line, "MD5SUMS": line, wrong: b"0" * 32 + line[32:]})
-    assert_refused(["index", folder], f"{wrong} gives")
+    assert_refused(["index", folder, "--exclude", "MD5SUMS"], f"{wrong} gives")
 
 
 def test_a_single_shard_is_held_to_a_checksum_that_came_after_it_was_indexed(folder):
@@ -249,8 +250,8 @@ def test_a_single_shard_is_held_to_a_checksum_that_came_after_it_was_indexed(fol
 
 def test_a_shard_is_not_held_to_another_files_checksum(folder):
     own = f"{hashlib.md5(TAR).hexdigest()}  0.tar\n{'0' * 32}  0.tar.idx\n".encode()
-    write(folder, {"0.tar": TAR, "0.tar.md5": own, "MD5SUMS": b"0" * 32 + b"  val/0.tar"})
-    assert indexed(folder, "--exclude", "MD5SUMS")[0] == 1
+    write(folder, {"0.tar": TAR, "val/0.tar": TAR, "0.tar.md5": own, "MD5SUMS": b"0" * 32 + b"  val/0.tar"})
+    assert indexed(folder, "--exclude", "MD5SUMS", "--exclude", "val")[0] == 1
 
 
 def test_checksums_in_utf_16_are_named(folder):

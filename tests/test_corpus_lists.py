@@ -234,7 +234,7 @@ def test_a_list_above_a_corpus_on_a_web_server_holds_its_shards_out(folder, name
     with serving(folder) as server:
         server.interfere = lambda request: None if (folder / request.path[1:]).exists() else (absent, b"")
         corpus = f"{server.url}/{DEEP}/shard_{{000..003}}.tar"
-        assert indexed(corpus)[0] == 4
+        assert indexed(corpus, *["--trust-corpus"] * (absent >= 500))[0] == 4
         write(folder, ABOVE[name])
         # A slow listing logs its progress before the error.
         done = subprocess.run(["reshuffle", *map(str, plan_of(corpus))], capture_output=True, text=True)

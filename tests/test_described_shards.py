@@ -178,9 +178,16 @@ def test_a_file_that_a_web_server_keeps_failing_for_is_named_and_holds_nothing_u
     write(folder, {"a.tar": shard("a")})
     with serving(folder) as server:
         server.interfere = lambda it: it.path in ("/SHA256SUMS", "/README.md") and (500, b"")
-        done = command("index", f"{server.url}/a.tar")
-    assert done.stdout.startswith("8 ")
-    assert all(f"{it} for absent" in done.stderr for it in ("SHA256SUMS", "README.md")), done.stderr
+        corpus = f"{server.url}/a.tar"
+        said = refusal("index", corpus)
+        assert all(it in said for it in ("README.md", "keeps failing", "--trust-corpus")), said
+        done = command("index", corpus, "--trust-corpus")
+        assert (done.stdout[:2], "README.md" in done.stderr) == ("8 ", True), done.stderr
+        # The manifest in the cache neither hides the doubt, nor keeps it once the server answers.
+        server.interfere = lambda it: it.path == "/SHA256SUMS" and (500, b"")
+        assert "SHA256SUMS" in refusal(*plan_of(corpus))
+        server.interfere = lambda _: None
+        command(*plan_of(corpus))
 
 
 def test_a_longer_failure_for_an_index_is_outlasted(folder):
@@ -190,7 +197,7 @@ def test_a_longer_failure_for_an_index_is_outlasted(folder):
     with serving(folder) as server:
         server.interfere = lambda it: it.path == "/a/index.json" and failures and failures.pop()
         said = run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
-    assert ("sha1" in said, "for absent" in said) == (True, False), said
+    assert ("sha1" in said, "keeps failing" in said) == (True, False), said
 
 
 def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):
@@ -199,7 +206,9 @@ def test_an_index_is_not_hidden_while_made_up_names_fail_too(folder):
     path.write_bytes(path.read_bytes()[:-1] + b"\1")
     with serving(folder) as server:
         server.interfere = lambda it: not it.path.endswith(".mds") and failures and failures.pop()
-        assert "sha1" in run_reshuffle("index", f"{server.url}/a/{path.name}").stderr
+        assert "keeps failing" in refusal("index", f"{server.url}/a/{path.name}")
+        failures.clear()
+        assert "sha1" in refusal("index", f"{server.url}/a/{path.name}")
 
 
 @pytest.mark.parametrize(

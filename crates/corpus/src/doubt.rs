@@ -32,6 +32,10 @@ pub enum DoubtKind {
     Damaged,
     UnreadFormat,
     ShortShard,
+    ChecksumsAsSample,
+    UnreadChecksums,
+    /// A server keeps failing for a file that may lie beside the shards.
+    Unanswered,
 }
 
 /// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
@@ -41,7 +45,7 @@ pub enum Waiver {
     Nothing,
     /// `--allow-missing-shards`
     MissingShards,
-    /// For a node that joins a job, whose digest will judge its manifest.
+    /// `--trust-corpus`
     Everything,
 }
 
@@ -54,6 +58,15 @@ impl Waiver {
 impl Doubt {
     pub fn new(kind: DoubtKind, name: String, problem: impl Into<String>) -> Self {
         Self { name, problem: problem.into(), kind }
+    }
+
+    /// The doubt for a manifest to keep. `--allow-missing-shards` must hide no other.
+    pub fn graver(first: Option<Self>, second: Option<Self>) -> Option<Self> {
+        [first, second].into_iter().flatten().min_by_key(|it| it.kind == DoubtKind::MissingShard)
+    }
+
+    pub fn describe(&self) -> String {
+        printable(format!("{} {}", self.name, self.problem).as_bytes())
     }
 
     pub fn to_error(&self) -> CorpusError {
@@ -79,7 +92,16 @@ impl Doubt {
                 _ => "replace it with a whole copy, or give --exclude its name",
             },
             DoubtKind::ShortShard => {
-                "replace it with a whole copy, or name it in --train-on GLOB if it is whole"
+                "replace it with a whole copy or, if it is whole, name it in --train-on GLOB or give --trust-corpus"
+            }
+            DoubtKind::ChecksumsAsSample => {
+                "leave such files out with --exclude GLOB, or give --trust-corpus to resume a job that began with them"
+            }
+            DoubtKind::UnreadChecksums => {
+                "correct or remove that file, or give --trust-corpus to do without it"
+            }
+            DoubtKind::Unanswered => {
+                "try again later, or give --trust-corpus if the server answers so for a file that does not exist"
             }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"

@@ -242,6 +242,15 @@ pub fn hash_of_checksums(name: &[u8]) -> Option<String> {
     Some(String::from_utf8_lossy(hash).to_lowercase())
 }
 
+/// Whether a file is named as those of `sha256sum` and its kin are, whatever files it speaks of.
+pub fn is_named_like_checksums(path: &[u8]) -> bool {
+    static NAME: LazyLock<Regex> = LazyLock::new(|| {
+        let hash = "(md5|sha(1|224|256|384|512))";
+        Regex::new(&format!(r"(?i-u)(^{hash}sums?(\.txt)?|\.{hash}(sums?)?)$")).unwrap()
+    });
+    NAME.is_match(file_name(path))
+}
+
 /// Hadoop and EMR write such an object for each folder, and a copy of the bucket has it as a file.
 pub fn is_folder_marker(path: &[u8]) -> bool {
     path.ends_with(b"_$folder$")

@@ -10,7 +10,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `key`, `seal`, `error`, `doubt`, `progress`, `parallel` | keys, checksummed records, errors, progress, threads |
+//! | `key`, `seal`, `error`, `doubt`, `mount`, `progress`, `parallel` | keys, checksummed records, errors, file systems, progress, threads |
 //! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
 //! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
@@ -33,6 +33,7 @@ mod key;
 mod location;
 mod manifest;
 mod mixture;
+mod mount;
 mod object_url;
 mod open_files;
 mod parallel;

@@ -52,6 +52,12 @@ pub struct SelectionFlags {
     // unnoticed. Give it if the gap is meant. See journal/what-a-corpus-says-of-itself.md.
     #[arg(long)]
     allow_missing_shards: bool,
+    /// Accept a corpus whatever its lists, checksums and names say against it. It changes neither samples nor slices
+    // Lets a stored job begin again on new machines though a later check refuses its corpus, and admits web servers
+    // that fail for missing paths. Off, since damaged or held-out shards would be trained on. Give it when an error
+    // names it. See journal/doubts-that-one-flag-waives.md.
+    #[arg(long)]
+    trust_corpus: bool,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -122,7 +128,11 @@ impl SelectionFlags {
             location: location.absolute(),
             typed_paths: location.typed_paths(),
             selection,
-            waiver: if self.allow_missing_shards { Waiver::MissingShards } else { Waiver::Nothing },
+            waiver: match (self.trust_corpus, self.allow_missing_shards) {
+                (true, _) => Waiver::Everything,
+                (false, true) => Waiver::MissingShards,
+                (false, false) => Waiver::Nothing,
+            },
             staging_root: self.staging.clone(),
             sharing: None,
         }
@@ -209,6 +219,7 @@ impl CorpusSpec {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
         args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
+        args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
         if let Some(root) = &self.staging_root {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }

@@ -36,6 +36,9 @@ const USUAL_FACTORS: [u64; 7] = [32, 64, 128, 256, 512, 1024, 2048];
 const RARE_FACTORS: [u64; 8] = [40, 100, 126, 200, 500, 1000, 4096, 8192];
 const PAGE_BYTES: u64 = 4096;
 
+/// The type of the header that `tar --label` writes.
+const VOLUME_LABEL: u8 = b'V';
+
 const REPACK: &str = "repack it from inside its folder with `tar --sort=name --dereference \
                       --hard-dereference`, or make each tar one sample with --format files";
 
@@ -217,7 +220,7 @@ impl<R: BufRead> Shard<R> {
         ))
     }
 
-    /// `None` for an entry that holds no data: a folder, a global header or an end marker.
+    /// `None` for an entry that holds no data: a folder, a label, a global header or an end marker.
     fn next_entry(&mut self) -> Result<Option<Member>, FormatError> {
         let (offset, mut headers, mut overrides) = (self.position, Vec::new(), Overrides::default());
         let header = loop {
@@ -232,7 +235,10 @@ impl<R: BufRead> Shard<R> {
                 (self.zeros, self.archive_start) = (0, offset);
             }
             let header = Header::from_byte_slice(&headers[start..]).clone();
-            let bytes = header.entry_size().ok().filter(|_| has_good_checksum(&header));
+            let is_label = header.entry_type().as_byte() == VOLUME_LABEL;
+            // GNU tar leaves a label's size empty.
+            let bytes =
+                header.entry_size().ok().or(is_label.then_some(0)).filter(|_| has_good_checksum(&header));
             let bytes = bytes.ok_or_else(|| damaged_at(offset))?;
             let kind = header.entry_type();
             if !(kind.is_gnu_longname() || kind.is_gnu_longlink() || kind.is_pax_local_extensions()) {
@@ -254,7 +260,9 @@ impl<R: BufRead> Shard<R> {
         };
         match header.entry_type() {
             EntryType::Directory => Ok(None),
-            EntryType::XGlobalHeader => self.read_blocks(bytes, |_| Ok(())).map(|()| None),
+            kind if kind.is_pax_global_extensions() || kind.as_byte() == VOLUME_LABEL => {
+                self.read_blocks(bytes, |_| Ok(())).map(|()| None)
+            }
             EntryType::Regular | EntryType::Continuous if !overrides.sparse => match relative(&written) {
                 Some(name) => Ok(Some(Member { offset, headers, name, bytes })),
                 None => refuse("is not a path inside the shard"),

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
-    doubt::DoubtKind,
+    doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
@@ -106,7 +106,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
     let mds_indexes = if listed.is_empty() { MdsIndexes::read(&vetting)? } else { MdsIndexes::default() };
     findings.notices.extend(notices);
-    findings.doubt = doubt;
+    findings.doubt = Doubt::graver(doubt, source.unanswered());
     // A glob may name a shard that is missing.
     unmatched.retain(|glob| !options.inherited.contains(glob) && exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
@@ -134,8 +134,11 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         _ => None,
     };
     let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
+    let mut checksums = vetting.read_checksums()?;
+    findings.notices.append(&mut checksums.notices);
+    options.raise(source.unanswered().as_ref())?;
     // Also for a job that has begun, since a new one would take its manifest for checked.
-    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum()? } else { None };
+    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum(&checksums)? } else { None };
     findings.doubt = wrong_checksum.or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
@@ -257,7 +260,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         .or_else(|| find_cut(source, &indexed, is_waived))
         .or(repeated)
         .or(contradicted)
-        .or(findings.doubt);
+        .or(Doubt::graver(findings.doubt, source.unanswered()));
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
@@ -285,6 +288,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     // No later listing may pass for this one, if a file was left out or unchecked, or not read as it was listed.
     let is_in_question = !options.left_out.is_empty()
         || !options.accepted.is_empty()
+        || source.unanswered().is_some()
         || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
     let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };

@@ -32,7 +32,7 @@ use crate::{
 
 /// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
 /// before it begins on a cached manifest. No file need be hashed again for that.
-const CHECKS: u32 = 0x7665_7404;
+const CHECKS: u32 = 0x7665_7405;
 const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
 
 fn with_checks(fingerprint: u128) -> u128 {
@@ -249,7 +249,8 @@ pub fn is_unchanged(
     let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
     let sum = sum.wrapping_add(unlisted_checksums(source, first_shard.into_inner().unwrap().as_deref())?);
     let sum = sum.wrapping_add(unlisted_indexes(source, &clues.into_inner().unwrap(), &sieve.exclude)?);
-    Ok(!is_in_question.into_inner() && with_checks(sum) == with_checks(indexed.fingerprint))
+    let is_in_question = is_in_question.into_inner() || source.unanswered().is_some();
+    Ok(!is_in_question && with_checks(sum) == with_checks(indexed.fingerprint))
 }
 
 /// Every file that `--exclude` lets through, whatever it holds.

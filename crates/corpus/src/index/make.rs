@@ -15,7 +15,8 @@ use super::{
     synthetic,
 };
 use crate::{
-    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, default_manifest_path,
+    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
+    default_manifest_path,
     error::shown,
     manifest::{Origin, Part, beside, write_mixture},
     mixture::staging_of,
@@ -51,6 +52,9 @@ pub fn index(
     for source in manifest.parts().iter().map(|part| &part.manifest).chain([&manifest]) {
         if let Origin::Files(files) = source.origin() {
             options.raise(files.findings.doubt.as_ref())?;
+            if let (Some(doubt), Waiver::Everything) = (&files.findings.doubt, options.waiver) {
+                tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
+            }
         }
     }
     manifest.warn_of_what_it_leaves_out();

@@ -1,6 +1,7 @@
 //! A folder tree on a local or mounted disk, or one file there.
 
 use std::{
+    collections::BTreeSet,
     ffi::{OsStr, OsString},
     fs,
     io::{self, ErrorKind},
@@ -9,12 +10,16 @@ use std::{
         fs::{FileExt, MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rayon::prelude::*;
 
-use super::interface::{Companion, File, FileTime, Source, Stamp};
+use super::{
+    file_times::FileTimes,
+    interface::{Companion, File, FileTime, Source},
+};
 use crate::{
     Change, CorpusError, Location,
     error::shown,
@@ -28,6 +33,30 @@ pub struct Folder {
     root: PathBuf,
     /// The file's name, if the corpus is one file and not all of `root`.
     only: Option<Vec<u8>>,
+    times: Arc<FileTimes>,
+}
+
+/// A folder on the way to a file, or one that holds such a folder.
+#[derive(Clone)]
+struct Visited {
+    /// The device and the inode.
+    identity: (u64, u64),
+    /// A path with no links.
+    real_path: Arc<Path>,
+}
+
+impl Visited {
+    /// Inode numbers alone do not show this, since they repeat on a mount that joins several disks. Nor do paths, since
+    /// a folder can be mounted inside itself.
+    fn is_the_same_as(&self, other: &Self) -> bool {
+        let names = |folder: &Self| names_in(&folder.real_path).ok().map(BTreeSet::from_iter);
+        self.real_path == other.real_path
+            || self.identity == other.identity && names(self).is_some_and(|own| Some(own) == names(other))
+    }
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 /// Opens a file for reading. A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
@@ -36,6 +65,10 @@ pub fn without_blocking() -> fs::OpenOptions {
 }
 
 impl Folder {
+    fn at(location: Location, root: &Path, only: Option<&[u8]>) -> Self {
+        Self { location, root: root.into(), only: only.map(Vec::from), times: Arc::default() }
+    }
+
     pub fn new(path: &Path) -> Result<Self, CorpusError> {
         let location = Location::Folder(path.into());
         let metadata = fs::metadata(path).map_err(|cause| match cause.kind() {
@@ -48,9 +81,9 @@ impl Folder {
             _ => CorpusError::reading(path, cause),
         })?;
         match (path.parent(), path.file_name().map(OsStr::as_bytes)) {
-            _ if metadata.is_dir() => Ok(Self { location, root: path.into(), only: None }),
+            _ if metadata.is_dir() => Ok(Self::at(location, path, None)),
             (Some(root), Some(name)) if metadata.is_file() && may_hold_many_samples(name) => {
-                Ok(Self { location, root: root.into(), only: Some(name.into()) })
+                Ok(Self::at(location, root, Some(name)))
             }
             _ => Err(CorpusError::unusable(
                 format!("corpus {}", shown(path)),
@@ -64,8 +97,8 @@ impl Folder {
     pub fn missing(path: &Path, file: &[u8]) -> Self {
         let location = Location::Folder(path.into());
         match path.parent().filter(|_| path.file_name().is_some_and(|name| name.as_bytes() == file)) {
-            Some(root) => Self { location, root: root.into(), only: Some(file.into()) },
-            None => Self { location, root: path.into(), only: None },
+            Some(root) => Self::at(location, root, Some(file)),
+            None => Self::at(location, path, None),
         }
     }
 
@@ -102,11 +135,11 @@ impl Folder {
         self.root.join(OsStr::from_bytes(path))
     }
 
-    /// `above` holds the device and inode of each folder on the way here, and of those that hold them.
+    /// `above` has each folder on the way here, and those that hold them. The last one holds `path` itself.
     fn walk(
         &self,
         path: Vec<u8>,
-        above: &[(u64, u64)],
+        above: &[Visited],
         filter: &Filter,
         found: &(dyn Fn(File) + Sync),
     ) -> Result<(), CorpusError> {
@@ -124,55 +157,56 @@ impl Folder {
                 tracing::warn!("skipping {}: {reason}", shown(&full_path));
             }
         };
-        let identity = (metadata.dev(), metadata.ino());
         if metadata.is_file() {
-            found(File { path, stamp: stamp(&metadata) });
+            found(File { path, stamp: self.times.stamp(&full_path, &metadata) });
+            return Ok(());
         } else if !metadata.is_dir() {
             skip("a pipe, socket or device is not a sample");
-        } else if above.contains(&identity) {
-            skip("it links back to a folder that holds it");
-        } else {
-            let mut above = [above, &[identity]].concat();
-            if path.is_empty() || full_path.is_symlink() {
-                let real_path = full_path.canonicalize().map_err(failed)?;
-                let holders = real_path.ancestors().filter_map(|folder| fs::metadata(folder).ok());
-                above.extend(holders.map(|folder| (folder.dev(), folder.ino())));
-            }
-            let names = fs::read_dir(&full_path).map_err(failed)?.map(|entry| Ok(entry?.file_name()));
-            let names: Vec<_> = names.collect::<io::Result<_>>().map_err(failed)?;
-            let separator: &[u8] = if path.is_empty() { b"" } else { b"/" };
-            names
-                .into_par_iter()
-                .map(|name| [&path, separator, name.as_bytes()].concat())
-                .filter(|path| !filter.hides(path))
-                .try_for_each(|path| {
-                    // What is excluded is looked into only for a record, and may be unreadable.
-                    let is_excluded = may_be_a_record(&path) && filter.matches(&path);
-                    match self.walk(path, &above, filter, found) {
-                        Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
-                        walked => walked,
-                    }
-                })?;
+            return Ok(());
         }
-        Ok(())
+        let parent = above.last().filter(|_| !full_path.is_symlink());
+        let real_path = match parent.zip(full_path.file_name()) {
+            Some((parent, name)) => parent.real_path.join(name),
+            None => full_path.canonicalize().map_err(failed)?,
+        };
+        let own = Visited { identity: (metadata.dev(), metadata.ino()), real_path: real_path.into() };
+        if above.iter().any(|folder| folder.is_the_same_as(&own)) {
+            skip("it links back to a folder that holds it");
+            return Ok(());
+        }
+        let mut above = above.to_vec();
+        if parent.is_none() {
+            above.extend(own.real_path.ancestors().skip(1).filter_map(|folder| {
+                let metadata = fs::metadata(folder).ok()?;
+                Some(Visited { identity: (metadata.dev(), metadata.ino()), real_path: folder.into() })
+            }));
+        }
+        above.push(own);
+        let separator: &[u8] = if path.is_empty() { b"" } else { b"/" };
+        names_in(&full_path)
+            .map_err(failed)?
+            .into_par_iter()
+            .map(|name| [&path, separator, name.as_bytes()].concat())
+            .filter(|path| !filter.hides(path))
+            .try_for_each(|path| {
+                // What is excluded is looked into only for a record, and may be unreadable.
+                let is_excluded = may_be_a_record(&path) && filter.matches(&path);
+                match self.walk(path, &above, filter, found) {
+                    Err(error) if (is_excluded || filter.is_lenient()) && !error.is_transient() => Ok(()),
+                    walked => walked,
+                }
+            })
     }
 }
 
 /// `own` and the folders above it, each with the way back down.
 fn enclosing(own: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<(Box<dyn Source>, Vec<u8>)> {
     let with_source = |root: &Path| {
-        let folder = Folder { location: Location::Folder(root.into()), root: root.into(), only: None };
+        let folder = Folder::at(Location::Folder(root.into()), root, None);
         let way_down = own.strip_prefix(root).ok()?.join("").as_os_str().as_bytes().into();
         Some((Box::new(folder) as Box<dyn Source>, way_down))
     };
     own.ancestors().filter(|it| is_wanted(it)).filter_map(with_source).collect()
-}
-
-/// A file's size and times. The change time is there because tools that edit a file often put its modification time back.
-fn stamp(metadata: &fs::Metadata) -> Stamp {
-    let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-    let version = twox_hash::XxHash3_64::oneshot(times.map(i64::to_le_bytes).as_flattened());
-    Stamp { bytes: metadata.len(), version: version.to_le_bytes().into() }
 }
 
 impl Source for Folder {
@@ -233,12 +267,14 @@ impl Source for Folder {
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError> {
         let full_path = self.full_path(path);
         let file = match fs::metadata(&full_path).map_err(|cause| CorpusError::reading(&full_path, cause)) {
-            Ok(metadata) if metadata.is_file() => File { path: path.into(), stamp: stamp(&metadata) },
+            Ok(metadata) if metadata.is_file() => {
+                File { path: path.into(), stamp: self.times.stamp(&full_path, &metadata) }
+            }
             Err(error) if error.is_transient() => return Err(error),
             _ => return Ok(None),
         };
         let source =
-            Self { location: self.location.clone(), root: self.root.clone(), only: Some(path.into()) };
+            Self { times: self.times.clone(), ..Self::at(self.location.clone(), &self.root, Some(path)) };
         Ok(Some((Box::new(source), file)))
     }
 
@@ -246,7 +282,8 @@ impl Source for Folder {
         let opened = self.open_checked(file)?;
         opened.read_exact_at(into, offset).map_err(|cause| self.failure(file, cause))?;
         // Afterwards, since a write in place may come at any time.
-        Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(|it| stamp(&it) == file.stamp))
+        let is_as_listed = |now| self.times.stamp(&self.full_path(&file.path), &now) == file.stamp;
+        Ok(!file.stamp.version.is_empty() && opened.metadata().is_ok_and(is_as_listed))
     }
 
     fn open(&self, file: &File) -> Option<fs::File> {
@@ -276,5 +313,29 @@ impl Source for Folder {
 
     fn scan_bytes(&self) -> usize {
         512 << 10
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_or_a_link_with_the_inode_number_of_one_above_is_listed() {
+        let dir = tempfile::tempdir().unwrap();
+        let root = dir.path().canonicalize().unwrap();
+        fs::create_dir(root.join("disk")).unwrap();
+        fs::write(root.join("disk/a.jpg"), "a").unwrap();
+        std::os::unix::fs::symlink("disk", root.join("link")).unwrap();
+        let inner = fs::metadata(root.join("disk")).unwrap();
+        let above = [Visited { identity: (inner.dev(), inner.ino()), real_path: root.clone().into() }];
+        let (folder, found) = (Folder::new(&root).unwrap(), Mutex::new(Vec::new()));
+        for path in ["disk", "link"] {
+            let note = |file: File| found.lock().unwrap().push(file.path);
+            folder.walk(path.into(), &above, &Filter::search_of_everything(), &note).unwrap();
+        }
+        assert_eq!(found.into_inner().unwrap(), [b"disk/a.jpg", b"link/a.jpg"]);
     }
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, CorpusError, Location, file_kind::Sidecar, filter::Filter, seal::seal};
+use crate::{Change, CorpusError, Location, doubt::Doubt, file_kind::Sidecar, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,11 @@ pub trait Source: Send + Sync {
 
     /// A file beside those that the corpus names, and a source that reads it. `None` if this user sees none.
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError>;
+
+    /// A file that [`Self::companion`] has reported as absent only because the server kept failing for it.
+    fn unanswered(&self) -> Option<Doubt> {
+        None
+    }
 
     /// Fills all of `into`, or says how the file has changed. Returns whether the bytes are known to be of the
     /// version that was listed.

@@ -1,5 +1,6 @@
 //! Storage that can list files and read ranges of them. Samples, shards and manifests are built on top.
 
+mod file_times;
 mod folder;
 mod interface;
 mod objects;

@@ -1,19 +1,15 @@
 //! Holds each plain tar shard to the checksum files that name it. That takes a pass of its own, since readers skip
 //! padding. They count even if they are excluded, since that is how they are kept from being samples.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use regex::bytes::Regex;
-
-use super::{Verdict, Vetting, if_readable};
+use super::{Verdict, Vetting, checksum_list, if_readable, listed_files::has_a_page_for_any_path};
 use crate::{
     CorpusError,
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, extension, file_name, folder_of, hash_of_checksums},
     formats::{Input, NamedHash, read_pieces},
+    index::records::under,
     parallel::on_threads,
     source::{File, Source},
 };
@@ -26,11 +22,28 @@ const ENDINGS: [&str; 2] = [".sha256", ".md5"];
 
 /// What a checksum file says of one shard.
 struct Claim<'a> {
-    list: Vec<u8>,
     shard: &'a File,
+    /// The name in each line that may mean the shard, with its checksum. One of them must be right.
+    lines: Vec<(String, Vec<u8>)>,
+}
+
+/// A checksum file that has been read.
+struct List<'a> {
+    path: Vec<u8>,
     hash: String,
-    /// Absent if the list cannot be decoded.
-    digits: Option<Vec<u8>>,
+    claims: Vec<Claim<'a>>,
+    /// Completes "until the list ...", if some of it cannot be read.
+    flaw: Option<String>,
+    /// A shard that the unread part may speak of.
+    unchecked: Option<&'a File>,
+}
+
+/// All checksum files of a corpus.
+#[derive(Default)]
+pub struct Checksums<'a> {
+    lists: Vec<List<'a>>,
+    /// Lines for the user about the files that were not used in full.
+    pub notices: Vec<String>,
 }
 
 fn first_guesses(shard: &[u8]) -> Vec<Vec<u8>> {
@@ -38,7 +51,7 @@ fn first_guesses(shard: &[u8]) -> Vec<Vec<u8>> {
     lists.chain(ENDINGS.iter().map(|it| [shard, it.as_bytes()].concat())).collect()
 }
 
-/// Of the checksum files that a listing does not give, so that new ones make a manifest out of date.
+/// A fingerprint of the checksum files that a listing does not give, so that new ones make a manifest out of date.
 pub fn unlisted_checksums(source: &dyn Source, first_shard: Option<&[u8]>) -> Result<u128, CorpusError> {
     let paths = first_shard.filter(|_| !source.is_a_whole_folder()).map(first_guesses).unwrap_or_default();
     let found = on_threads(paths.len(), paths, |path| source.companion(&path))?;
@@ -46,106 +59,147 @@ pub fn unlisted_checksums(source: &dyn Source, first_shard: Option<&[u8]>) -> Re
 }
 
 impl Vetting<'_> {
-    pub fn find_wrong_checksum(&self) -> Verdict {
-        let shards = || self.files.iter().filter(|it| self.needs_a_checksum(it));
-        let is_new = |shard: &&File| !self.accepted.contains(&shard.path);
-        let (Some(first), Some(first_new)) = (shards().next(), shards().find(is_new)) else {
-            return Ok(None);
+    pub fn read_checksums(&self) -> Result<Checksums<'_>, CorpusError> {
+        let listed = || self.records.iter().filter(|it| hash_of_checksums(file_name(&it.path)).is_some());
+        let shards = || self.files.iter().filter(|it| self.is_plain_tar(it) && !self.is_waived(&it.path));
+        let (Some(first), Some(first_new)) = (shards().next(), shards().find(|it| self.needs_a_checksum(it)))
+        else {
+            let unused = listed().filter(|_| !self.files.iter().any(|it| self.is_plain_tar(it)));
+            let notices = Vec::from_iter(self.notice_of_unused(unused.map(|it| &it.path[..])));
+            return Ok(Checksums { notices, ..Default::default() });
         };
         let threads = self.source.useful_concurrency();
-        let mut claims =
-            on_threads(threads, self.records.iter().collect(), |list| self.claims_in(self.input(list)))?;
+        let mut lists = on_threads(threads, listed().collect(), |list| self.read_list(self.input(list)))?;
         if !self.source.is_a_whole_folder() {
             let look_for = |path: Vec<u8>| match self.source.companion(&path)? {
-                Some((source, list)) => self.claims_in(Input::new(&*source, &list, self.meter)),
-                None => Ok(Vec::new()),
+                Some((source, list)) => self.read_list(Input::new(&*source, &list, self.meter)),
+                None => Ok(None),
             };
             let probed = [&first.path[..], &first_new.path[..]];
-            let mut seen = BTreeSet::new();
-            let guesses = probed.into_iter().flat_map(first_guesses).filter(|it| seen.insert(it.clone()));
-            claims.extend(on_threads(threads, Vec::from_iter(guesses), look_for)?);
-            let ending_of = |path| claims.iter().flatten().find_map(|it| it.list.strip_prefix(path));
-            let endings = BTreeSet::from_iter(probed.into_iter().filter_map(ending_of));
-            let others = shards().filter(is_new).skip(1);
+            let guesses = BTreeSet::from_iter(probed.into_iter().flat_map(first_guesses));
+            lists.extend(on_threads(threads, Vec::from_iter(guesses), look_for)?);
+            let endings =
+                probed.map(|path| lists.iter().flatten().filter_map(move |it| it.path.strip_prefix(path)));
+            let endings = BTreeSet::from_iter(endings.into_iter().flatten());
+            let others = shards().filter(|it| self.needs_a_checksum(it)).skip(1);
             let others = others.flat_map(|it| endings.iter().map(|&end| [&it.path, end].concat())).collect();
-            claims.extend(on_threads(threads, others, look_for)?);
+            lists.extend(on_threads(threads, others, look_for)?);
+        }
+        let mut lists = Vec::from_iter(lists.into_iter().flatten());
+        lists.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        let unused = lists.iter().filter(|it| it.claims.is_empty());
+        let mut notices = Vec::from_iter(self.notice_of_unused(unused.map(|it| &it.path[..])));
+        notices.extend(lists.iter().filter(|it| !it.claims.is_empty()).find_map(|list| {
+            let (name, flaw) = (self.source.name(&list.path), list.flaw.as_ref()?);
+            Some(format!("a part of {name} is not used until it {flaw}"))
+        }));
+        Ok(Checksums { lists, notices })
+    }
+
+    /// Reads each shard that has a checksum.
+    pub fn find_wrong_checksum(&self, checksums: &Checksums) -> Verdict {
+        let unread = checksums.lists.iter().find_map(|list| {
+            let (shard, flaw) = list.unchecked.zip(list.flaw.as_ref())?;
+            let problem = format!("cannot be checked until {} {flaw}", self.source.name(&list.path));
+            Some(Doubt::new(DoubtKind::UnreadChecksums, self.source.name(&shard.path), problem))
+        });
+        if unread.is_some() {
+            return Ok(unread);
         }
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for claim in claims.into_iter().flatten().filter(|it| is_new(&it.shard)) {
-            by_shard.entry(&claim.shard.path).or_default().push(claim);
+        for list in &checksums.lists {
+            for claim in list.claims.iter().filter(|it| self.needs_a_checksum(it.shard)) {
+                by_shard.entry(&claim.shard.path).or_default().push((list, claim));
+            }
         }
-        Ok(on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?
-            .into_iter()
-            .flatten()
-            .next())
+        let threads = self.source.useful_concurrency();
+        let doubts = on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?;
+        Ok(doubts.into_iter().flatten().min_by(|a, b| a.name.cmp(&b.name)))
+    }
+
+    fn is_plain_tar(&self, file: &File) -> bool {
+        self.kind(&file.path) == FileKind::Tar
     }
 
     fn needs_a_checksum(&self, file: &File) -> bool {
-        self.kind(&file.path) == FileKind::Tar && !self.is_waived(&file.path)
+        self.is_plain_tar(file) && !self.is_waived(&file.path) && !self.accepted.contains(&file.path)
     }
 
-    fn claims_in(&self, input: Input) -> Result<Vec<Claim<'_>>, CorpusError> {
-        // GNU's tools write the hash before the name, and BSD's after it.
-        static LINE: LazyLock<Regex> = LazyLock::new(|| {
-            let (gnu, bsd) =
-                (r"([[:xdigit:]]+)[ \t]*\*?(?:\./)?(.*)", r"[\w-]+ ?\((?:\./)?(.*)\) ?= ([[:xdigit:]]+)");
-            Regex::new(&format!(r"(?mR-u)^(?:\xef\xbb\xbf)?(?:{bsd}|{gnu})$")).unwrap()
-        });
-        let list = input.file;
-        let Some(hash) = hash_of_checksums(file_name(&list.path)) else { return Ok(Vec::new()) };
-        let length = NamedHash::new(&hash).map(|it| it.finish().len());
-        let namesake = self.file(&list.path[..list.path.len() - extension(&list.path).len() - 1]);
-        let text = if_readable(input.read(0..list.stamp.bytes.min(MOST_BYTES)))?.unwrap_or_default();
-        let claim = |shard, digits| Claim { list: list.path.clone(), shard, hash: hash.clone(), digits };
-        if text.starts_with(b"\xff\xfe") {
-            let beside = self
-                .files
-                .iter()
-                .filter(|it| namesake.is_none() && folder_of(&it.path) == folder_of(&list.path));
-            return Ok(beside
-                .chain(namesake)
-                .filter(|it| self.needs_a_checksum(it))
-                .map(|it| claim(it, None))
-                .collect());
-        }
-        let lines = Vec::from_iter(LINE.captures_iter(&text).filter_map(|line| {
-            let (name, digits) = (line.get(1).or(line.get(4))?, line.get(2).or(line.get(3))?);
-            (Some(digits.len()) == length).then_some((name.as_bytes(), digits.as_bytes()))
-        }));
-        let (own_folder, full_name) = (folder_of(&list.path), self.source.name(&list.path));
-        let named = |name: &[u8]| {
-            // As after `sha256sum data/*.tar > data/SHA256SUMS`.
-            let is_from_above = folder_of(full_name.as_bytes()).ends_with(&[b"/", folder_of(name)].concat());
-            let beside = || self.file(&[own_folder, file_name(name)].concat());
-            self.file(&[own_folder, name].concat()).or_else(|| beside().filter(|_| is_from_above))
+    /// Passes over the lists that are samples, and those of a shard that the user has left out.
+    fn notice_of_unused<'p>(&self, lists: impl Iterator<Item = &'p [u8]>) -> Option<String> {
+        let is_meant = |list: &[u8]| {
+            self.file(list).is_some() || own_shard(list).is_some_and(|shard| self.exclude.excuses(shard))
         };
-        let claims = lines.iter().filter_map(|&(name, digits)| {
-            let shard = namesake.filter(|_| lines.len() == 1).or_else(|| named(name))?;
-            self.needs_a_checksum(shard).then(|| claim(shard, Some(digits.into())))
-        });
-        Ok(claims.collect())
+        let mut lists = lists.filter(|list| !is_meant(list));
+        let first = self.source.name(lists.next()?);
+        let more = Some(lists.count()).filter(|&it| it > 0).map(|it| format!(" (and {it} more)"));
+        let more = more.unwrap_or_default();
+        Some(format!("{first}{more} is not used: it gives the checksum of no plain tar shard of the corpus"))
     }
 
-    /// These are all of one shard.
-    fn hold_to(&self, claims: &[Claim]) -> Verdict {
-        let shard = claims[0].shard;
+    /// Returns `None` for the page that a web site has at every path.
+    fn read_list(&self, input: Input) -> Result<Option<List<'_>>, CorpusError> {
+        let path = &input.file.path;
+        let Some(hash) = hash_of_checksums(file_name(path)) else { return Ok(None) };
+        let digits = NamedHash::new(&hash).map_or(0, |it| it.finish().len());
+        let text = if_readable(input.read(0..input.size().min(MOST_BYTES)))?;
+        let (lines, flaw) = match &text {
+            None => (Vec::new(), Some("can be read".into())),
+            Some(_) if input.size() > MOST_BYTES => {
+                (Vec::new(), Some(format!("has under {} MiB", MOST_BYTES >> 20)))
+            }
+            Some(text) => checksum_list::parse(text, digits),
+        };
+        if lines.is_empty() && has_a_page_for_any_path(self.source)? {
+            return Ok(None);
+        }
+        let (folder, own) = (folder_of(path), own_shard(path).map(|shard| self.file(shard)));
+        let plain_tars = |files| Vec::from_iter(<[File]>::iter(files).filter(|it| self.is_plain_tar(it)));
+        let subjects = plain_tars(
+            own.map_or_else(|| under(self.files, folder), |it| it.map_or(&[], std::slice::from_ref)),
+        );
+        let placed = match (own, &lines[..]) {
+            // A shard's own file means that shard, whatever name it gives.
+            (Some(_), [line]) => subjects.iter().map(|&shard| (shard, vec![line])).collect(),
+            _ => checksum_list::place(&lines, folder, &subjects, |path| self.exclude.excuses(path)),
+        };
+        let claims = Vec::from_iter(placed.into_iter().map(|(shard, lines)| {
+            let lines = lines.iter().map(|it| (String::from_utf8_lossy(it.name).into(), it.digits.into()));
+            Claim { shard, lines: lines.collect() }
+        }));
+        let claimed = BTreeSet::from_iter(claims.iter().map(|it| &it.shard.path));
+        let unchecked =
+            subjects.into_iter().find(|it| self.needs_a_checksum(it) && !claimed.contains(&it.path));
+        Ok(Some(List { path: path.clone(), hash, claims, flaw, unchecked }))
+    }
+
+    /// The claims are all of one shard.
+    fn hold_to(&self, claims: &[(&List, &Claim)]) -> Verdict {
+        let shard = claims[0].1.shard;
         let mut hashes = Vec::from_iter(
-            claims.iter().map(|it| NamedHash::new(&it.hash).expect("a claim has a known hash")),
+            claims.iter().map(|(list, _)| NamedHash::new(&list.hash).expect("a list has a known hash")),
         );
         let read = read_pieces(&mut self.input(shard).reader(), shard.stamp.bytes, |piece| {
             hashes.iter_mut().for_each(|it| it.update(piece));
             Ok(())
         });
-        let problem = claims.iter().zip(hashes).find_map(|(claim, hash)| {
-            let list = self.source.name(&claim.list);
-            match &claim.digits {
-                Some(digits) if digits.eq_ignore_ascii_case(hash.finish().as_bytes()) => None,
-                Some(_) => Some(format!("does not have the checksum that {list} gives")),
-                None => Some(format!("cannot be checked until {list} is saved as UTF-8, and not as UTF-16")),
-            }
+        let problem = claims.iter().zip(hashes).find_map(|((list, claim), hash)| {
+            let found = hash.finish();
+            let is_right =
+                claim.lines.iter().any(|(_, digits)| digits.eq_ignore_ascii_case(found.as_bytes()));
+            let name =
+                Some(&claim.lines[0].0).filter(|name| !name.is_empty()).map(|name| format!(" for {name}"));
+            let (list, name) = (self.source.name(&list.path), name.unwrap_or_default());
+            (!is_right).then(|| format!("does not have the checksum that {list} gives{name}"))
         });
         Ok(if_readable(read)?
             .and(problem)
             .map(|it| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), it)))
     }
+}
+
+/// The path of `0.tar`, for a list that is named like `0.tar.md5`.
+fn own_shard(list: &[u8]) -> Option<&[u8]> {
+    let shard = list[..list.len() - extension(list).len()].strip_suffix(b".")?;
+    extension(shard).eq_ignore_ascii_case(b"tar").then_some(shard)
 }

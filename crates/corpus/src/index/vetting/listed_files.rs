@@ -192,7 +192,7 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
 }
 
 /// Such a page is made on the fly, and cannot be read by ranges as a real list can.
-fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError> {
+pub fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError> {
     Ok(is_web(source) && source.companion(b".nv-meta/no-such-list.json")?.is_some())
 }
 

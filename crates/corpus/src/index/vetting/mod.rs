@@ -2,6 +2,7 @@
 //!
 //! Each check passes, or returns a [`Doubt`] that a flag can settle. Only what a list excludes by name is left out unasked.
 
+mod checksum_list;
 mod checksums;
 mod copies;
 mod counts;
@@ -77,11 +78,12 @@ impl Vetting<'_> {
         let (numbered, configs) = (numbering::read(self), listed_files::configs(&mut lists));
         let token_type = token_indexes::stated_type(self, &indexes)?;
         let token_bytes = token_type.and_then(|it| it.width());
-        let checks: [&dyn Fn() -> Verdict; 10] = [
+        let checks: [&dyn Fn() -> Verdict; 11] = [
             &|| Ok(super::validation::find_linked(self.source, self.files, self.validation, self.train_on)),
             &|| Ok(listed_files::find_unwanted(self, &lists)),
             &|| Ok(token_indexes::find_contradicted(self, &indexes, token_bytes)),
             &|| strays::find(self, listed_files::card_names_tables(&lists)),
+            &|| Ok(strays::find_checksums(self)),
             &|| Ok(numbering::find_doubled(self, &numbered)),
             &|| copies::find(self),
             &|| saved_states::find_stale(self),

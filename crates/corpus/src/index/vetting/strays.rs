@@ -10,6 +10,7 @@ use crate::{
     doubt::{Doubt, DoubtKind},
     file_kind::{
         FileKind, Sidecar, extension, file_name, has_ending, is_container, is_countable, is_litdata_chunk,
+        is_named_like_checksums,
     },
     formats::{Columns, Contents},
     index::{
@@ -45,6 +46,15 @@ pub fn find(corpus: &Vetting, card_names_tables: bool) -> Verdict {
 
 fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
     corpus.kind(&file.path) == FileKind::Whole && !corpus.is_waived(&file.path)
+}
+
+/// Finds a file of checksums that would be a sample. To leave it out unasked would give a stored job other slices.
+pub fn find_checksums(corpus: &Vetting) -> Option<Doubt> {
+    let files = corpus.files.iter().filter(|_| corpus.selection.format == Format::Auto);
+    let mut lists = files.filter(|file| is_named_like_checksums(&file.path));
+    let list = lists.find(|file| is_one_sample(corpus, file) && !corpus.accepted.contains(&file.path))?;
+    let problem = "holds checksums of other files, and would be a sample itself";
+    Some(Doubt::new(DoubtKind::ChecksumsAsSample, corpus.source.name(&list.path), problem))
 }
 
 /// A compressed chunk has no signature of its own, so only the record beside it tells.

@@ -1,7 +1,8 @@
 //! Lists objects and reads ranges of them, the same way in every kind of store.
 
 use std::{
-    sync::{Arc, OnceLock},
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -23,6 +24,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
+    doubt::{Doubt, DoubtKind},
     file_kind::{Sidecar, is_folder_marker},
     filter::Filter,
     key::printable,
@@ -36,9 +38,10 @@ const LARGE_READS: usize = 32;
 const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
-const FAILURES_OF_AN_ABSENT_FILE: u32 = 4;
-/// They are few, since a server may fail for one path for ever, and each launch of a job asks again.
+/// The pauses are few, since a server may fail for one path for ever, and each launch of a job asks again.
 const PAUSES_FOR_A_FAILING_FILE_MS: [u64; 8] = [50, 50, 100, 200, 300, 500, 800, 1000];
+/// Once one file has failed for good, the others get only so many of those pauses.
+const PAUSES_AFTER_A_FAILED_FILE: usize = 3;
 /// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
 const BY_TIME: &str = "modified ";
 const JUST_LISTED: &str = "it was just listed, and is now not found";
@@ -60,6 +63,8 @@ pub struct Objects {
     only: Option<Arc<[String]>>,
     /// One that the store has been seen to serve.
     known_object: Arc<OnceLock<Path>>,
+    /// The files that [`Self::look_for`] has given up on, by their URLs, each with its last failure.
+    unanswered: Arc<Mutex<BTreeMap<String, String>>>,
     /// Its one file need not exist, and a site may have a page for every path.
     is_companion: bool,
 }
@@ -87,6 +92,7 @@ impl Objects {
             root,
             only: only.map(Arc::from),
             known_object: Arc::default(),
+            unanswered: Arc::default(),
             is_companion: false,
         })
     }
@@ -170,20 +176,18 @@ impl Objects {
         Ok(reply.is_ok_and(|reply| markers::are_of_a_folder(&reply.attributes)))
     }
 
-    /// For a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not be
-    /// waited out. So a file counts as absent if it fails again and again while a known one is served. Unless a made-up
-    /// name beside it fails too, that takes some seconds, and gets a warning.
+    /// Asks for a file that need not exist. A web server may answer a path that it lacks as in an outage, which must not
+    /// be waited out. So a file that keeps failing while a known one is served is noted as unanswered, and gives `None`.
     async fn look_for(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
         let (Some(client), Some(known)) = (&self.client.without_retries, self.known_object.get()) else {
             return self.head(path).await;
         };
-        let (object, mut failures) = (self.object(path)?, 0);
-        // It keeps the folder and the ending, by which a server may choose its answer.
-        let name = object.filename().unwrap_or_default();
-        let folder = object.as_ref().strip_suffix(name).unwrap_or_default();
-        let made_up = Path::parse(format!("{folder}no-such-{name}")).expect("it is as plain as the file's");
-        let mut pauses = PAUSES_FOR_A_FAILING_FILE_MS.into_iter().map(Duration::from_millis);
-        while failures < FAILURES_OF_AN_ABSENT_FILE {
+        let (object, name) = (self.object(path)?, self.name(path));
+        if self.unanswered.lock().unwrap().contains_key(&name) {
+            return Ok(None);
+        }
+        let mut pauses = PAUSES_FOR_A_FAILING_FILE_MS.into_iter().enumerate();
+        loop {
             let failure = match client.head(&object).await.map_err(Failure::from) {
                 Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
                 Err(Failure { status: Some(429), .. }) => return self.head(path).await,
@@ -192,20 +196,15 @@ impl Objects {
             };
             let served = self.retrier.ask(|| self.client.objects.head(known)).await;
             served.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
-            if client.head(&made_up).await.is_err_and(|it| Failure::from(it).is_outage()) {
-                failures += 1;
-            } else if let Some(pause) = pauses.next() {
-                tokio::time::sleep(pause).await;
-            } else {
-                tracing::warn!(
-                    "taking {} for absent, since it keeps failing: {}",
-                    self.name(path),
-                    failure.cause
-                );
-                break;
+            let is_the_first = self.unanswered.lock().unwrap().is_empty();
+            match pauses.next().filter(|&(count, _)| is_the_first || count < PAUSES_AFTER_A_FAILED_FILE) {
+                Some((_, pause_ms)) => tokio::time::sleep(Duration::from_millis(pause_ms)).await,
+                None => {
+                    self.unanswered.lock().unwrap().insert(name, failure.cause.to_string());
+                    return Ok(None);
+                }
             }
         }
-        Ok(None)
     }
 
     async fn report(
@@ -542,6 +541,15 @@ impl Source for Objects {
             Err(error) if error.is_transient() => Err(error),
             _ => Ok(None),
         }
+    }
+
+    fn unanswered(&self) -> Option<Doubt> {
+        let unanswered = self.unanswered.lock().unwrap();
+        let (name, cause) = unanswered.first_key_value()?;
+        let more = Some(unanswered.len() - 1).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
+        let more = more.unwrap_or_default();
+        let problem = format!("may describe the corpus, but the server keeps failing for it{more}: {cause}");
+        Some(Doubt::new(DoubtKind::Unanswered, name.clone(), problem))
     }
 
     /// The read checks the version, if there is one.

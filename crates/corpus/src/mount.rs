@@ -1,0 +1,23 @@
+//! What Linux's table of mounts says of the file system that holds a file.
+
+use std::{fs, os::fd::AsRawFd};
+
+pub struct Mount {
+    /// Such as `ext4` or `fuse.s3fs`.
+    pub kind: String,
+    /// A device, a server's share, or the name that a FUSE program gives itself.
+    pub source: String,
+}
+
+impl Mount {
+    /// Returns `None` if the system does not say.
+    pub fn of(file: &fs::File) -> Option<Self> {
+        let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+        let id = about.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+        let table = fs::read("/proc/self/mountinfo").ok()?;
+        let table = String::from_utf8_lossy(&table);
+        let row = table.lines().find(|row| row.split(' ').next() == Some(id))?;
+        let mut fields = row.split_once(" - ")?.1.split(' ').map(String::from);
+        Some(Self { kind: fields.next()?, source: fields.next()? })
+    }
+}
