@@ -326,7 +326,7 @@ def test_a_mixture_with_a_manifest_is_told_its_flags_and_outlasts_an_absent_sour
     (tmp_path / "corpus").rename(tmp_path / "unmounted")
     assert launch(*pinned)[0] == 0
     (tmp_path / "corpus").mkdir()
-    (tmp_path / "corpus/README").write_text("Mount the corpus here.")
+    (tmp_path / "corpus/.README").write_text("Mount the corpus here.")
     assert launch(*pinned)[0] == 0
     (tmp_path / "tokens/0.bin").write_bytes(bytes(1024))
     assert launch(*pinned)[0] == 2

@@ -50,7 +50,7 @@ pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
     Adding, IndexOptions, JobSource, NewFiles, Strays, Verdicts, check_files, globs_for_own_files, index,
-    index_the_oldest, remake, set_aside_from, take_back,
+    index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{

@@ -33,6 +33,9 @@ pub fn stage(
             stage(sharing, &source.location, part, &folder, patience, progress)
         });
     }
+    if manifest.is_all_dropped() {
+        return Ok(());
+    }
     let (Storage::Files(source), Origin::Files(files)) =
         (source::connect(location, patience)?, manifest.origin())
     else {

@@ -4,7 +4,6 @@
 use std::{
     cell::LazyCell,
     cmp::Reverse,
-    fs::DirEntry,
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -15,6 +14,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
     CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
+    is_a_bare_folder,
 };
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
@@ -391,14 +391,12 @@ impl Launch {
             let check = || pinning::hold_to(corpus, manifest, strays);
             if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() }
         };
-        let cause_of_absence = |error: &CorpusError, location: &Location| match (error, location) {
-            (CorpusError::NoCorpus { corpus }, Location::Folder(_)) if is_the_jobs_path => {
-                Some(format!("{corpus} does not exist"))
-            }
+        let cause_of_absence = |error: &CorpusError, source: &CorpusSpec, part: &Manifest| match error {
+            CorpusError::NoCorpus { corpus } if is_the_jobs_path => Some(format!("{corpus} does not exist")),
             _ if must_be_there => None,
-            (error, _) if error.is_transient() || error.is_denied() => Some(error.to_string()),
-            (_, Location::Folder(folder)) if is_a_bare_mount_point(folder) => {
-                Some(format!("{location} is empty"))
+            _ if error.is_transient() || error.is_denied() => Some(error.to_string()),
+            _ if is_a_bare_folder(&source.location, &source.selection, part) => {
+                Some(format!("{} is empty", source.location))
             }
             _ => None,
         };
@@ -406,7 +404,7 @@ impl Launch {
         let mut absence = None;
         let outcome = corpus.by_source(given).iter().try_for_each(|(source, manifest)| {
             let Err(error) = check(source, manifest) else { return Ok(()) };
-            let Some(cause) = cause_of_absence(&error, &source.location) else { return Err(error) };
+            let Some(cause) = cause_of_absence(&error, source, manifest) else { return Err(error) };
             absence = Some((
                 cause,
                 error.is_denied() && absence.as_ref().is_none_or(|(_, was_denied)| *was_denied),
@@ -520,18 +518,4 @@ impl Launch {
         ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");
         self.keep(&manifest)
     }
-}
-
-/// It holds nothing, or only a few notes that mark it, such as `NOT_MOUNTED` or a `README`. Any other file may be of
-/// a corpus that has taken the job's place.
-pub fn is_a_bare_mount_point(folder: &Path) -> bool {
-    const MOST_NOTES: usize = 4;
-    let is_a_note = |entry: DirEntry| {
-        let name = entry.file_name().to_string_lossy().to_lowercase();
-        let is_named_so = name.starts_with('.') || name.contains("readme") || name.contains("mount");
-        entry.metadata().is_ok_and(|it| it.is_file() && (it.len() == 0 || is_named_so))
-    };
-    folder
-        .read_dir()
-        .is_ok_and(|entries| entries.enumerate().all(|(at, it)| at < MOST_NOTES && it.is_ok_and(is_a_note)))
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Location, Manifest, Strays};
+use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
 use reshuffle_program::{
     corpus::CorpusSpec,
     kept_changes,
@@ -22,7 +22,6 @@ use reshuffle_wire::{
 use crate::{
     LaunchFlags,
     job::{Request, Samples, Verdict},
-    manifest::is_a_bare_mount_point,
     masters::{Asker, Reply},
     place::Place,
     rendezvous::protocol::LastLaunch,
@@ -130,15 +129,10 @@ impl LaunchFlags {
                         .origin
                         .as_ref()
                         .is_some_and(|it| it.has_the_place_of(&Request::of(self).origin));
-                match pinning::hold_to(&corpus, &given, Strays::Refuse) {
-                    Err(error)
-                        if may_be_away
-                            && (is_unmounted(&corpus, &given)
-                                || !matches!(error, CorpusError::Changed { .. })) =>
-                    {
-                        Ok(())
-                    }
-                    outcome => outcome,
+                if may_be_away {
+                    check_sources_in_reach(&corpus, &given, Strays::Refuse, true)
+                } else {
+                    pinning::hold_to(&corpus, &given, Strays::Refuse)
                 }
             }
             None => corpus.location.check_has_files(&corpus.selection),
@@ -219,16 +213,13 @@ impl LaunchFlags {
         };
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
-        if self.manifest.is_some() && is_unmounted(&corpus, &manifest) {
-            return Ok(true);
-        }
-        match pinning::resume(&corpus, &manifest, may_grow) {
+        let strays = if may_grow { Strays::Ignore } else { Strays::Refuse };
+        match check_sources_in_reach(&corpus, &manifest, strays, self.manifest.is_some()) {
             Err(CorpusError::Changed { name, change, .. }) => bail!(
                 "--replace has not stopped the earlier launch, since {name} {change} after the job began; {}, or \
                  give --new-job to delete the job and train on what is there",
                 change.remedy()
             ),
-            // A job may resume while its corpus is out of reach.
             _ => Ok(true),
         }
     }
@@ -248,7 +239,19 @@ impl LaunchFlags {
     }
 }
 
-fn is_unmounted(corpus: &CorpusSpec, manifest: &Manifest) -> bool {
-    let is_bare = |location: &Location| matches!(location, Location::Folder(it) if is_a_bare_mount_point(it));
-    corpus.by_source(manifest).iter().any(|(it, _)| is_bare(&it.location))
+/// Fails only if a file has changed, since a job may resume while its corpus is out of reach. A job that `is_pinned`
+/// by `--manifest` may also resume beside a bare mount point. One such source excuses no change in another.
+fn check_sources_in_reach(
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    strays: Strays,
+    is_pinned: bool,
+) -> Result<(), CorpusError> {
+    corpus.by_source(manifest).iter().try_for_each(|(source, part)| {
+        let is_unmounted = || is_pinned && is_a_bare_folder(&source.location, &source.selection, part);
+        match pinning::hold_to(source, part, strays) {
+            Err(error @ CorpusError::Changed { .. }) if !is_unmounted() => Err(error),
+            _ => Ok(()),
+        }
+    })
 }

@@ -41,6 +41,22 @@ pub fn check_files(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
     IndexOptions { selection: selection.clone(), ..Default::default() }.check(location)?;
+    match compare(location, selection, manifest, strays, progress) {
+        // A source whose samples were all dropped may be deleted, or its keys withdrawn.
+        Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
+            Ok(Vec::new())
+        }
+        outcome => outcome,
+    }
+}
+
+fn compare(
+    location: &Location,
+    selection: &Selection,
+    manifest: &Manifest,
+    strays: Strays,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Vec<String>, CorpusError> {
     let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
@@ -86,6 +102,24 @@ pub fn check_files(
     own.retain(|file| !is_known(file, &expected[&file.path]));
     read_and_compare(source, own, &expected, manifest, indexed, &meter)?;
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
+}
+
+/// Whether this is a folder with no data in it, as a mount point is while nothing is mounted there. It has none of
+/// the manifest's files, and no other bytes that indexing would take for samples.
+pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &Manifest) -> bool {
+    let look = || {
+        let (Location::Folder(_), Storage::Files(source), Origin::Files(indexed)) =
+            (location, source::connect(location, Patience::Waits)?, manifest.origin())
+        else {
+            return Ok(false);
+        };
+        let (expected, meter) = (IndexedFile::all_in(manifest, indexed)?, ProgressMeter::new(&|_| ()));
+        let is_own = |file: &File| expected.contains_key(&file.path);
+        let Survey { mut own, new } = Survey::of(&*source, selection, indexed, is_own, &[].into(), &meter)?;
+        add_unlisted(&mut own, location, &expected);
+        Ok::<_, CorpusError>(own.is_empty() && new.iter().all(|file| file.stamp.bytes == 0))
+    };
+    look().unwrap_or(false)
 }
 
 /// Adds the manifest's files that lie behind a link which listings no longer follow, and the empty objects that

@@ -21,7 +21,7 @@ mod validation;
 mod vetting;
 
 pub use addition::{Adding, NewFiles, globs_for_own_files};
-pub use given::{Strays, check_files};
+pub use given::{Strays, check_files, is_a_bare_folder};
 pub use make::{index, remake, set_aside_from, take_back};
 pub use options::IndexOptions;
 pub use overlap::{JobSource, Verdicts};

@@ -45,6 +45,7 @@ pub(super) struct Allowance {
     pub spent_files: FxHashSet<Vec<u8>>,
     /// New files may be those that were added to the job.
     pub has_grown: bool,
+    pub is_all_dropped: bool,
 }
 
 impl Manifest {

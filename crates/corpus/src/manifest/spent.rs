@@ -28,7 +28,8 @@ impl Manifest {
                 let staged = files.staged.iter().filter(|it| it.copy.bytes == 0).map(|it| &it.file);
                 spent_files.extend(staged.chain(&files.without_samples).map(|it| it.path.clone()));
             }
-            _ = source.0.allowance.set(Allowance { spent_files, has_grown });
+            let is_all_dropped = own.len() as u64 == source.sizes().all_samples();
+            _ = source.0.allowance.set(Allowance { spent_files, has_grown, is_all_dropped });
             first = ids.end;
         }
         Ok(())
@@ -41,6 +42,11 @@ impl Manifest {
 
     pub(crate) fn is_spent(&self, path: &[u8]) -> bool {
         self.0.allowance.get().is_some_and(|it| it.spent_files.contains(path))
+    }
+
+    /// Whether the job has dropped every sample of this source, and so never reads it again.
+    pub(crate) fn is_all_dropped(&self) -> bool {
+        self.0.allowance.get().is_some_and(|it| it.is_all_dropped)
     }
 
     pub(crate) fn has_grown(&self) -> bool {
