@@ -22,7 +22,10 @@ A later launch's commands start 16 s after it has taken effect, unless it has al
 | form | why no launcher can |
 |---|---|
 | a write that is under way, and the 20 ms after a whole machine wakes | The command may be frozen between the last check and its `rename`. If the kernel wakes it first, nothing of ours has run since before the successor began. |
-| a firewall that rejects calls to etcd | The machine gets the very packets that a stopped etcd causes. With etcd down, the epoch must go on by promise; behind the firewall it must not. |
+
+**A refusal no longer renews the permit.** At first it did, as said above, so that an epoch could end while etcd was down. But a firewall that rejects calls sends the very same packets,
+and the commands behind it overwrote their successor's checkpoints. One of the two had to give way, and a pause costs only time. The rule is now the same for every failure of etcd,
+and the probe of its ports, with its exceptions for loopback and for names with several addresses, is gone. A sign from the launch's own master cannot help: behind the firewall it answers too, and does not lead.
 
 **What the first fence got wrong,** by a tester of it:
 

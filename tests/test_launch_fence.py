@@ -62,6 +62,21 @@ def test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor(
 
 
 @pytest.mark.usefixtures("corpus")
+def test_a_launch_behind_a_firewall_that_rejects_calls_to_etcd_never_saves_after_its_successor(
+    site, etcd, tmp_path
+):
+    line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
+    site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("old"))
+    await_saves(tmp_path, "old", 20)
+    line.is_cut = True
+    line.close()
+    site.new_port()
+    site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
+    await_saves(tmp_path, "new", 80)
+    assert "new\nold" not in (tmp_path / "saves").read_text()
+
+
+@pytest.mark.usefixtures("corpus")
 @pytest.mark.parametrize("signalled", ["ab", "a"])
 def test_a_command_that_outlasts_its_head_behind_a_cut_never_saves_after_its_successor(
     site, etcd, tmp_path, request, signalled
@@ -123,15 +138,21 @@ def test_a_command_that_was_paused_while_etcd_was_silent_goes_on(site, corpus, e
     finish(machines)
 
 
+def test_a_command_that_was_paused_while_etcd_was_down_goes_on(site, corpus, etcd):
+    train(machines := site.launch("ab", "--etcd", etcd.url), 0, corpus)
+    etcd.kill()
+    for machine in machines:
+        machine.await_line("the command is paused")
+    etcd.start()
+    train(machines, 1, corpus)
+    finish(machines)
+
+
 @pytest.mark.usefixtures("corpus")
-@pytest.mark.parametrize("away", ["etcd", "master"])
-def test_a_command_runs_on_while_no_later_launch_can_have_begun(site, etcd, tmp_path, away):
+def test_a_command_runs_on_without_its_master_while_etcd_shows_no_later_launch(site, etcd, tmp_path):
     [machine] = site.launch("a", "--etcd", etcd.url, command=saver("only"))
     await_saves(tmp_path, "only", 1)
-    if away == "etcd":
-        etcd.kill()
-    else:
-        machine.nodes()["master"].send_signal(signal.SIGSTOP)
+    machine.nodes()["master"].send_signal(signal.SIGSTOP)
     await_saves(tmp_path, "only", 320)  # longer than any permit lasts
 
 

@@ -93,20 +93,15 @@ def test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its
 
 
 @pytest.mark.usefixtures("corpus")
-@pytest.mark.parametrize("fault", ["firewall", "waking"])
-def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd, tmp_path, request, fault):
+def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd, tmp_path, request):
+    """Its machine is frozen whole, and the command wakes before `run` does."""
     line = Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
-    if fault != "firewall":
-        request.addfinalizer(line.close)
+    request.addfinalizer(line.close)
     _, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("old"))
     await_saves(tmp_path, "old", 20)
     line.is_cut = True
-    commands = ours = ()
-    if fault == "firewall":
-        line.close()
-    else:
-        ours = {Pid(other.process.pid), *other.nodes().values()}
-        commands = [it for it in other.signal_all(signal.SIGSTOP) if it not in ours]
+    ours = {Pid(other.process.pid), *other.nodes().values()}
+    commands = [it for it in other.signal_all(signal.SIGSTOP) if it not in ours]
     site.new_port()
     site.launch("cd", "--job", "j", "--etcd", etcd.url, command=saver("new"))
     await_saves(tmp_path, "new", 1)

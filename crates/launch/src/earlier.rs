@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
+use reshuffle_program::logging;
 use reshuffle_shell::{ledger::etcd::Etcd, security::Security};
 use reshuffle_wire::access::Role;
 
@@ -119,11 +120,22 @@ impl Earlier {
     }
 }
 
+/// Keeps asking the silent masters of the `last` launch to end it. A master of another version cannot obey, so the
+/// user is told to stop it. This launch goes on, since that answer names no job and may be a stranger's.
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
     thread::spawn(move || {
+        let mut was_refused = false;
         loop {
             thread::sleep(last.pause(ASK_TO_END_EVERY));
-            last.ask_to_end(&operator);
+            let refusal = last.ask_to_end(&operator);
+            if let Some(version) = refusal.filter(|_| !was_refused) {
+                logging::warning(&format!(
+                    "the earlier launch of this job may be running again, at {}, and may overwrite this one's \
+                     checkpoints; stop it yourself, since --replace cannot: {version}",
+                    last.master_addresses().join(",")
+                ));
+            }
+            was_refused = refusal.is_some();
         }
     });
 }

@@ -18,7 +18,7 @@ use super::{
     Launch,
     masters::{Reply, pause_among},
     pause::{Uptime, uptime},
-    rendezvous::protocol::{LastLaunch, NodeKind, Start},
+    rendezvous::protocol::{LastLaunch, Start},
 };
 
 const RENEW_EVERY: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ pub enum Permit {
     Valid,
     /// A later launch may have begun. The command must stand still until that is known.
     Expired,
-    /// One has. The command must not even save.
+    /// A later launch has begun. The command must not even save.
     Revoked,
 }
 
@@ -61,11 +61,9 @@ impl Fence {
         }
         let (etcd, security) = (launch.args.etcd_of(start.job.id)?, launch.security.clone());
         let (record, (send, findings)) = (launch.record_of(start), mpsc::channel());
-        let may_be_local =
-            start.roles.has(NodeKind::Master) || start.masters.iter().any(|it| it.ip() == start.address);
         let (id, from_etcd, (ask_etcd, questions)) = (start.launch, send.clone(), mpsc::sync_channel(1));
         thread::spawn(move || {
-            questions.iter().try_for_each(|()| from_etcd.send((uptime(), by_etcd(&etcd, id, may_be_local))))
+            questions.iter().try_for_each(|()| from_etcd.send((uptime(), by_etcd(&etcd, id))))
         });
         // The masters come first, and never wait for etcd, which a machine that has only a worker need not reach.
         thread::spawn(move || {
@@ -111,12 +109,11 @@ fn by_the_masters(launch: &LastLaunch, security: &Security, ask_etcd: &SyncSende
     Permit::Expired
 }
 
-fn by_etcd(etcd: &Etcd, launch: LaunchId, may_be_local: bool) -> Permit {
+fn by_etcd(etcd: &Etcd, launch: LaunchId) -> Permit {
     match etcd.at_any_member(Etcd::latest_launch) {
         Ok(latest) if latest > Some(launch) => Permit::Revoked,
         Ok(_) => Permit::Valid,
-        // No launch begins without it.
-        Err(_) if etcd.is_down(may_be_local) => Permit::Valid,
+        // A refusal does not show that etcd is down: a firewall sends the same packets.
         Err(_) => Permit::Expired,
     }
 }

@@ -4,8 +4,6 @@ use std::{
     env,
     error::Error,
     fs,
-    io::ErrorKind,
-    net::{SocketAddr, TcpStream},
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -81,18 +79,6 @@ impl Gateway {
 
     pub fn member_count(&self) -> usize {
         self.members.len()
-    }
-
-    /// Whether every member's machine answers that nothing listens there.
-    pub fn is_refused_by_all(&self, may_be_local: bool) -> bool {
-        let refuses = |address| {
-            TcpStream::connect_timeout(&address, CONNECT_WITHIN)
-                .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
-        };
-        let addresses = |member: &String| Url::parse(member).ok()?.socket_addrs(|| None).ok();
-        self.members
-            .iter()
-            .all(|member| is_down(addresses(member).unwrap_or_default(), may_be_local, refuses))
     }
 
     /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,
@@ -173,15 +159,6 @@ impl Gateway {
     }
 }
 
-/// Of what goes by a name with these addresses.
-fn is_down(addresses: Vec<SocketAddr>, may_be_local: bool, refuses: impl Fn(SocketAddr) -> bool) -> bool {
-    match addresses.iter().all(|it| it.ip().is_loopback()) {
-        // Those all stand for one machine, which may lack one of the families.
-        true => may_be_local && addresses.into_iter().any(refuses),
-        false => addresses.into_iter().all(refuses),
-    }
-}
-
 /// The answer's JSON, or the reason for a refusal in the server's own words. Those come as JSON from etcd itself, and
 /// as plain text from its gateway or from a proxy.
 fn parse_answer(status: StatusCode, body: &[u8]) -> Result<Value, String> {
@@ -258,17 +235,6 @@ mod tests {
     };
 
     use super::*;
-
-    #[test]
-    fn neither_one_address_of_several_nor_another_machines_loopback_shows_that_etcd_is_down() {
-        let at = |hosts: &[[u8; 4]]| Vec::from_iter(hosts.iter().map(|&host| SocketAddr::from((host, 2379))));
-        let (two, local) = (at(&[[192, 0, 2, 1], [192, 0, 2, 2]]), at(&[[127, 0, 0, 1]]));
-        assert!(is_down(two.clone(), false, |_| true));
-        assert!(!is_down(two.clone(), true, |it| it == two[0]));
-        assert!(is_down(local.clone(), true, |_| true));
-        assert!(!is_down(local, false, |_| true));
-        assert!(!is_down(Vec::new(), true, |_| true));
-    }
 
     #[test]
     fn a_refusal_is_given_in_the_servers_words() {

@@ -120,11 +120,6 @@ impl Etcd {
         Ok(self.leading_launch()?.max(self.noted_masters()?.map(|(id, _)| id)))
     }
 
-    /// Whether it is known not to run. Silence does not show that, nor does loopback unless it `may_be_local`.
-    pub fn is_down(&self, may_be_local: bool) -> bool {
-        self.gateway.is_refused_by_all(may_be_local)
-    }
-
     fn noted_masters(&self) -> Result<Option<(LaunchId, Vec<SocketAddr>)>, String> {
         let request = json!({ "key": to_base64(&self.masters_key) });
         let answer = self.gateway.call("kv/range", &request, ANSWER_WITHIN)?;
