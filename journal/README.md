@@ -673,3 +673,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [What the guards leave open](what-the-guards-leave-open.md)
 - [Where half the bytes is out of reach](where-half-the-bytes-is-out-of-reach.md)
 - [Which job is this?](which-job-is-this.md)
+
+## Decisions since 0.4.0
+
+- [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
