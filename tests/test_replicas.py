@@ -399,9 +399,10 @@ def make_a_loader_between_groups(folder, rank, socket):
     dataset = Dataset(socket, tail="pad", transform=key_of)
     dist.barrier()
     dist.destroy_process_group()
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
+    with pytest.raises(reshuffle.MembershipMismatch, match="make a new dataset"):
+        EpochLoader(DataLoader(dataset, 4), dp_rank=0)
     dist.init_process_group("gloo", f"file://{folder}/second-group", world_size=2, rank=rank)
-    (folder / f"{rank}.json").write_text(json.dumps(train(loader)))
+    (folder / f"{rank}.json").write_text(json.dumps(train(split_loader(socket))))
 
 
 def test_a_loader_from_between_two_process_groups_follows_its_dp_rank(up, tmp_path):

@@ -14,7 +14,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
-from reshuffle.torch._group import has_process_group
+from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
 
@@ -49,17 +49,29 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._socket = _reach(socket_path(socket))
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._needs_group = local is None
+        self._known_group: KnownGroup | None = None
 
     def _worker(self) -> Worker:
         return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
 
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         """Learns the ranks from the process group, the first time that one exists. A collective call."""
+        self._check_group()
         if self._needs_group and has_process_group():
             self._ranks = Ranks.from_group(self._await(Worker.name), self._await_job().id, group)
-            self._needs_group = False
+            self._needs_group, self._known_group = False, KnownGroup.present()
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
+
+    def _check_group(self) -> None:
+        """Raises if the ranks were learnt from a process group that has gone since."""
+        if self._known_group:
+            self._known_group.check()
+
+    def _has_its_group(self) -> bool:
+        """Whether the ranks among which it divides the samples can still be reached."""
+        is_gone = self._known_group and self._known_group.is_gone
+        return bool(self._ranks.by_worker) and has_process_group() and not is_gone
 
     def _lacks_ranks(self) -> bool:
         """Whether a process group has been made since the dataset, and nothing says where its ranks are.
@@ -68,8 +80,10 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """
         if not (self._needs_group and has_process_group()):
             return False
+        if self._known_group:
+            return False
         if ranks := _learnt.get(dist.group.WORLD, {}).get(self._socket):
-            self._ranks = ranks
+            self._ranks, self._known_group = ranks, KnownGroup.present()
         return ranks is None and "LOCAL_WORLD_SIZE" not in os.environ
 
     def _join_replica(self, dp_rank: int | None) -> Replica | None:
@@ -77,7 +91,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if dp_rank is None or not has_process_group():
             return None
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
-            self._ranks = replica.ranks
+            self._ranks, self._known_group = replica.ranks, KnownGroup.present()
         return replica
 
     def _early_rank(self, dp_rank: int | None) -> EarlyRank:

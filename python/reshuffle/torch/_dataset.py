@@ -28,7 +28,7 @@ from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatche
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.shares import Peers
 from reshuffle.torch._discards import Discards
-from reshuffle.torch._group import from_all_ranks, has_process_group
+from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
@@ -295,7 +295,7 @@ class Dataset(WorkerDataset[T]):
     def _state_of_ranks(self, view: View, consumed: int, *, alone: bool) -> dict[str, Any]:
         length, loader = len(view.positions), self._checks.latest_loader()
         # A count of global batches holds for every rank, so none is asked.
-        has_others = self._ranks.by_worker and sum(self._ranks.per_worker) > 1 and has_process_group()
+        has_others = self._has_its_group() and sum(self._ranks.per_worker) > 1
         if self._batches or not has_others:
             return view.state(consumed)
         size = loader.batch_size if loader and not loader.is_iterable else None
@@ -318,6 +318,7 @@ class Dataset(WorkerDataset[T]):
         return state | {"tail": str(Meaning.parse(state["tail"])._replace(is_count_stale=is_stale))}
 
     def _load(self, state: dict[str, Any]) -> None:
+        self._check_group()
         self._part_from_other_ranks()
         self._loaded_state, self._last_read = state, None
         if state and self._cursor.get().has_epoch and self._cursor.get().epoch == state["epoch"]:
@@ -492,7 +493,7 @@ class Dataset(WorkerDataset[T]):
         self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
-        self._checks.count_note = view.count_note
+        self._checks.count_note, self._checks.known_group = view.count_note, self._known_group
         if self._discards:
             self._discards.begin(part, view.positions.never_read_from(start))
 
@@ -530,6 +531,7 @@ class Dataset(WorkerDataset[T]):
         return view
 
     def _read(self, indices: Sequence[int]) -> list[T]:
+        self._check_group()
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
         view = self._view(cursor)
@@ -624,7 +626,7 @@ class Dataset(WorkerDataset[T]):
 
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
-        return from_all_ranks(own, self._group) if self._ranks.by_worker and has_process_group() else None
+        return from_all_ranks(own, self._group) if self._has_its_group() else None
 
 
 def _stand_in(part: Slice, position: int) -> tuple[str, bytes]:

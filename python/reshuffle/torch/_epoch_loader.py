@@ -110,6 +110,7 @@ class EpochLoader:
 
     def gather(self) -> None:
         """Makes any rank's state serve for all, until the next commit of a mark. A collective call."""
+        self.dataset._check_group()
         own = self._saved()
         everyone = self.dataset._from_all_ranks((self._rank, replace(own, ranks=None)))
         if everyone is None:
@@ -150,6 +151,7 @@ class EpochLoader:
                 handed out had not reached the weights. For one that has only another rank's position, 0 says
                 that this rank stood there too. Other states ignore it.
         """
+        self.dataset._check_group()
         saved = Saved.parse(state)
         _state.check_job(saved.position.dataset_state, self._job)
         if saved.untold:
@@ -194,6 +196,7 @@ class EpochLoader:
             self._set_epoch(epoch)
 
     def _set_epoch(self, epoch: int) -> None:
+        self.dataset._check_group()
         self.dataset._take_asked_epoch()
         before = self._course.position
         self._course.set_epoch(operator.index(epoch))
@@ -293,6 +296,7 @@ class EpochLoader:
         """Yields each batch of a span, or its `Failure`."""
         batches = self._reader.read(span)
         for taken in range(len(span)):
+            self.dataset._check_group()
             if not self._reader.holds_dataset:
                 raise _overtaken()
             if not self._reader.is_at(span):  # a look has gone to the other epoch of a pass with owed batches

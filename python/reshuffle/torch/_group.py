@@ -1,8 +1,11 @@
 """How ranks tell each other things: in a collective call, or through the process group's store."""
 
+import os
 import pickle
 import threading
 import time
+import uuid
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -12,7 +15,7 @@ from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 
-from reshuffle import Error, Timeout
+from reshuffle import Error, MembershipMismatch, Timeout
 
 A = TypeVar("A")
 
@@ -20,9 +23,46 @@ SAVE_PATIENCE_S = 10.0
 # PyTorch's TCP store takes no value over 8 MiB.
 PIECE_BYTES = 4 << 20
 
+# An id for each default process group of this process. Unlike the group, it can be pickled.
+_group_ids: "weakref.WeakKeyDictionary[object, str]" = weakref.WeakKeyDictionary()
+
 
 def has_process_group() -> bool:
     return dist.is_available() and dist.is_initialized()
+
+
+@dataclass(frozen=True)
+class KnownGroup:
+    """The default process group from which a dataset or a stream has learnt how to divide the samples.
+
+    Any later group counts as different, even one of the same size. Only a collective call could show that
+    it has the same ranks on the same machines, and a rank that was restarted would not take part in that.
+    """
+
+    id: str
+    size: int
+    pid: int
+
+    @classmethod
+    def present(cls) -> "KnownGroup":
+        group_id = _group_ids.setdefault(dist.group.WORLD, uuid.uuid4().hex)
+        return cls(group_id, dist.get_world_size(), os.getpid())
+
+    @property
+    def is_gone(self) -> bool:
+        """Whether it was destroyed or replaced. A rank that was alone, and still is, has lost nothing."""
+        if (world := dist.group.WORLD) is None:
+            return self.size > 1 and self.pid == os.getpid()  # a spawned loader process never has a group
+        return _group_ids.get(world) != self.id and max(self.size, dist.get_world_size()) > 1
+
+    def check(self) -> None:
+        if self.is_gone:
+            raise MembershipMismatch(
+                f"this dataset divides its samples among a process group of {self.size} that has been "
+                "destroyed, so going on could leave some out. To fix it, take the state_dict(), make a new "
+                "dataset and loader or stream after the last init_process_group(), and load the state into "
+                "that. On other machines or ranks, give the dataset elastic=True"
+            )
 
 
 def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:

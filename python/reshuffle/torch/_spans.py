@@ -82,6 +82,7 @@ class SpanReader:
             most: After how many batches a whole epoch ends, if that is early.
             is_own: Whether other ranks may start elsewhere.
         """
+        self.dataset._check_group()
         self._early_rank.check()
         if self._span is not None and self.is_at(self._span) and (start, most) in self._opened_for:
             return self._span

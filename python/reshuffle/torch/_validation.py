@@ -72,6 +72,7 @@ class ValidationDataset(WorkerDataset[T]):
     @property
     def part(self) -> ValidationPart:
         """The whole machine's part of the split."""
+        self._check_group()
         if self._part is None or time.monotonic() > self._listed_at + LIST_AGAIN_AFTER_S:
             self._part = self._open()
             self._members, self._listed_at = self._part.members, time.monotonic()
@@ -177,6 +178,7 @@ class ValidationLoader:
         samples, steps = len(dataset), dataset._steps(batch_size)
         batches = [range(samples * step // steps, samples * (step + 1) // steps) for step in range(steps)]
         options = {name: getattr(loader, name) for name in LOADER_OPTIONS}
+        self._dataset = dataset
         self._loader = DataLoader(dataset, batch_sampler=cast(Any, batches), **options)
         self._readers_samples = self._replica.of_readers(samples) if self._replica else [samples]
         self._turns = range(steps * len(self._readers_samples))
@@ -185,8 +187,17 @@ class ValidationLoader:
         return len(self._turns)
 
     def __iter__(self) -> Iterator[Any]:
+        self._check_ranks()
+        return Batches(self._attempts()) if self._replica else map(self._checked, self._loader)
+
+    def _check_ranks(self) -> None:
+        self._dataset._check_group()
         self._early_rank.check()
-        return Batches(self._attempts()) if self._replica else iter(self._loader)
+
+    def _checked(self, batch: Any) -> Any:
+        """A loader's process cannot see that the process group has gone."""
+        self._dataset._check_group()
+        return batch
 
     def _samples_in(self, turn: int) -> int:
         step, reader = divmod(turn, len(self._readers_samples))
@@ -194,5 +205,7 @@ class ValidationLoader:
         return samples * (step + 1) // steps - samples * step // steps
 
     def _attempts(self) -> Generator[Any, None, None]:
-        self._early_rank.check()
-        return self._replica.broadcast(self._loader, self._turns) if self._replica else attempts(self._loader)
+        self._check_ranks()
+        if self._replica:
+            return self._replica.broadcast(self._loader, self._turns)
+        return (self._checked(it) for it in attempts(self._loader))

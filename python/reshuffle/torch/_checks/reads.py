@@ -18,6 +18,7 @@ from reshuffle.torch._checks import stack
 from reshuffle.torch._checks.advice import EPOCH_LOADER, OPT_OUT, Framework, epoch_repeated
 from reshuffle.torch._checks.passes import DirectPass, LoaderPass, Summary, wrapped_round
 from reshuffle.torch._checks.shares import PEEK_SAMPLES, Peers, Suspicion, only_a_share
+from reshuffle.torch._group import KnownGroup
 from reshuffle.torch._loader_state import CountNote
 from reshuffle.torch._shared import Cursor, Shared
 
@@ -60,6 +61,7 @@ class ReadChecks:
         self._finder = stack.FetchFinder()
         self.peers: Peers | None = None
         self.count_note: CountNote | None = None
+        self.known_group: KnownGroup | None = None
         # Where the first process of the loader that started last puts the summary of its pass.
         self._outbox = outbox
         self._last_turn = Turn(0)
@@ -269,6 +271,8 @@ class ReadChecks:
             self._on_taken(reader, False, top)
 
     def _on_taken(self, reader: Reader, has_ended: bool, top: FrameType | None = None) -> None:
+        if self.known_group and not has_ended:  # a loader's process cannot see that the group has gone
+            self.known_group.check()
         if self.is_on and self.count_note and not (reader.is_count_checked or has_ended):
             self.count_note.check(stack.current_iterator(top))
             reader.is_count_checked = True

@@ -15,7 +15,14 @@ from typing import Any, TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
-from reshuffle.torch._group import TimedStore, default_store, from_all_ranks, group_store, has_process_group
+from reshuffle.torch._group import (
+    KnownGroup,
+    TimedStore,
+    default_store,
+    from_all_ranks,
+    group_store,
+    has_process_group,
+)
 from reshuffle.torch._ranks import Ranks
 
 T = TypeVar("T")
@@ -34,6 +41,7 @@ class Group:
     def __init__(self, group: "dist.ProcessGroup | None", worker: str, ranks: Ranks) -> None:
         self._group, self._boards = group, 0
         self.size = dist.get_world_size(group) if has_process_group() else 0
+        self._known = KnownGroup.present() if self.size else None
         everyone = self.from_all((uuid.uuid4().hex, worker, ranks.local_rank, ranks.local_ranks))
         self._name = everyone[0][0] if everyone else ""
         self.by_worker = Counter(it[1] for it in everyone)
@@ -44,8 +52,14 @@ class Group:
                 "the dataset's local=, or give it the group= that divides the corpus"
             )
 
+    def check(self) -> None:
+        """Raises if the process group has been destroyed or replaced."""
+        if self._known:
+            self._known.check()
+
     def from_all(self, own: T) -> list[T]:
         """Every rank's `own`, in a collective call."""
+        self.check()
         return from_all_ranks(own, self._group) if self.size else []
 
     def new_board(self) -> "Board | None":

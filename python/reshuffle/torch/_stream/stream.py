@@ -83,6 +83,7 @@ class Stream:
 
     def marked(self) -> Iterator[tuple[Any, StreamMark]]:
         """The batches as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
+        self._group.check()
         if self.dataset._checks.is_on:
             _check_reader()
         stages = noting_mergers(self._stages)
@@ -159,6 +160,7 @@ class Stream:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
                 out was trained on. 1 begins a merged item again, if it cannot go on where `pack` cut it.
         """
+        self._group.check()
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
         check_job({"job": saved.job}, self._job.id)
@@ -245,6 +247,7 @@ class Stream:
             epochs.await_start()
             meetings.tell(pace.batches, source.epoch)
         while source is self._ledger.source:
+            self._group.check()
             pace.idle_since, source.batching_thread = None, threading.get_ident()
             try:
                 # A batch counts as begun only once no other rank can hold it up.

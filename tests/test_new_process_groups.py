@@ -1,0 +1,134 @@
+"""Datasets that outlive the process group among which they divide their samples."""
+
+from functools import partial
+from itertools import chain, islice
+
+import pytest
+import torch.distributed as dist
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, run_group, write_corpus
+from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader
+from reshuffle.torch._group import from_all_ranks
+from test_replicas import key_of, train, with_validation
+
+FORK = {"num_workers": 1, "multiprocessing_context": "fork"}
+
+
+def dataset_at(socket):
+    return Dataset(socket, tail="pad", transform=key_of, elastic=True, timeout=PATIENCE_S)
+
+
+def leave_group():
+    dist.barrier()
+    dist.destroy_process_group()
+
+
+def join(folder, name, rank, ranks):
+    dist.init_process_group("gloo", f"file://{folder}/{name}", rank=rank, world_size=ranks)
+
+
+def assert_refused(*calls):
+    for call in calls:
+        with pytest.raises(reshuffle.MembershipMismatch, match="make a new dataset"):
+            call()
+
+
+def go_on_with_fewer_ranks(folder, keys, rank, socket):
+    trained = train(old := EpochLoader(DataLoader(dataset_at(socket), 4)), 2)
+    trained = list(chain(*from_all_ranks(trained)))
+    leave_group()
+    if rank < 2:
+        join(folder, "survivors", rank, 2)
+        state = old.state_dict()
+        assert_refused(partial(old.load_state_dict, state), partial(train, old), partial(list, old))
+        (new := EpochLoader(DataLoader(dataset_at(socket), 4))).load_state_dict(state)
+        assert sorted(chain(trained, *from_all_ranks(train(new)))) == keys
+        leave_group()
+    join(folder, "last", rank, 3)
+
+
+def test_survivors_are_refused_their_old_loader_and_go_on_exactly_with_a_new_one(up, tmp_path):
+    keys = sorted(write_corpus(tmp_path / "even", 96, 200))
+    socket = up(1, corpus=tmp_path / "even").socket("w0")
+    run_group(tmp_path, partial(go_on_with_fewer_ranks, tmp_path, keys), [socket] * 3)
+
+
+def training_calls(socket):
+    loader = EpochLoader(DataLoader(dataset := dataset_at(socket), 4, **FORK))
+    loader.commit(0)
+    passes = [iter(loader)]
+    next(passes[0])
+    next(plain := iter(DataLoader(dataset, 4, **FORK)))
+    return [
+        *(partial(next, it) for it in (*passes, plain)),
+        loader.peek,
+        loader.gather,
+        loader.next_pass_length,
+        partial(loader.set_epoch, 0),
+        partial(loader.load_state_dict, loader.state_dict()),
+        partial(dataset.set_epoch, 0),
+        partial(dataset.load_state_dict, {}),
+        partial(dataset.__getitem__, 0),
+        partial(EpochLoader, DataLoader(dataset, 4)),
+    ]
+
+
+def validation_calls(socket):
+    loader = ValidationLoader(DataLoader(dataset := ValidationDataset(socket), 2, **FORK))
+    next(batches := iter(loader))
+    return [
+        partial(next, batches),
+        partial(list, loader),
+        partial(list, DataLoader(dataset, 2)),
+        partial(ValidationLoader, DataLoader(dataset, 2)),
+    ]
+
+
+def stream_calls(socket):
+    stream = Stream(dataset := dataset_at(socket))
+    list(islice(batches := iter(stream), 2))
+    stream.commit(2)
+    return [
+        partial(next, batches),
+        partial(next, iter(stream)),
+        stream.gather,
+        partial(stream.load_state_dict, stream.state_dict()),
+        partial(Stream, dataset),
+    ]
+
+
+def call_with_the_ranks_swapped(folder, make_calls, rank, socket):
+    calls = make_calls(socket)
+    leave_group()
+    join(folder, "swapped", 1 - rank, 2)
+    assert_refused(*calls)
+
+
+@pytest.mark.parametrize("make_calls", [training_calls, validation_calls, stream_calls])
+def test_a_new_group_of_the_same_size_is_refused_even_in_the_middle_of_a_pass(up, tmp_path, make_calls):
+    check = partial(call_with_the_ranks_swapped, tmp_path, make_calls)
+    run_group(tmp_path, check, [with_validation(up, tmp_path)] * 2)
+
+
+def go_on_with_no_group(folder, rank, socket):
+    train(loader := EpochLoader(DataLoader(dataset_at(socket), 4)), 2)
+    leave_group()
+    assert_refused(partial(loader.load_state_dict, loader.state_dict()), partial(train, loader))
+    join(folder, "last", rank, 2)
+
+
+def test_a_survivor_with_no_process_group_is_refused_its_old_loader(up, tmp_path):
+    run_group(tmp_path, partial(go_on_with_no_group, tmp_path), [up(1).socket("w0")] * 2)
+
+
+def stay_alone(folder, keys, _rank, socket):
+    loader = EpochLoader(DataLoader(dataset_at(socket), 4))
+    leave_group()
+    join(folder, "again", 0, 1)
+    assert sorted(train(loader)) == keys
+
+
+def test_an_only_rank_keeps_its_loader_in_a_new_group_of_one(up, tmp_path, corpus):
+    run_group(tmp_path, partial(stay_alone, tmp_path, sorted(corpus)), [up(1).socket("w0")])
