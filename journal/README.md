@@ -677,3 +677,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Decisions since 0.4.0
 
 - [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
+- [A dataset belongs to one process group](a-dataset-belongs-to-one-process-group.md)
