@@ -673,3 +673,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [What the guards leave open](what-the-guards-leave-open.md)
 - [Where half the bytes is out of reach](where-half-the-bytes-is-out-of-reach.md)
 - [Which job is this?](which-job-is-this.md)
+
+## Decisions since 0.4.0
+
+- [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
+- [A dataset belongs to one process group](a-dataset-belongs-to-one-process-group.md)
+- [One flag waives every doubt, so that new checks can refuse](doubts-that-one-flag-waives.md)
+- [When a file's times stand for its bytes](times-that-prove-nothing.md)
