@@ -34,6 +34,8 @@ So a master also accepts the note of the name and order with which it found the 
 
 The first trial wrote no note at all at a path without that proof. But a first master may die before its first note. Later epochs would then go unnoted at the right place, and an addition on new machines could change them. Such a master now writes the `-away` note, which additions count and which proves nothing. A URL needs no proof, since it means the same on every machine.
 
+A job used to write its first note just after its first release. Two tests that kill the master at that moment then failed now and then, since its successor found no proof and confirmed no change. So the note is now begun, with 0, when the job is founded or gets its first `--manifest`.
+
 ## Not done
 
 - **To read the record's place too, when a master has another manifest that exists.** Two jobs with one name and the same settings are parted by giving each a copy of the manifest. That look would join them again. So a copy without the files beside it is a place with no changes, and the guide says so.

@@ -26,7 +26,6 @@ def run_and_drop(site, corpus, hosts, *flags, add=False):
     """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
     if add and "--etcd" not in flags:
         # Later launches leave this out, and so find the addition only on the disks, as 0.4.0 allowed.
-        succeed("index", site.folder / "corpus")
         succeed("index", site.folder / "corpus", "--manifest", site.folder / "once/job")
         flags = (*flags, "--manifest", site.folder / "once/job")
     train(machines := site.launch(hosts, *flags), 0, corpus)

@@ -33,8 +33,10 @@ def test_a_node_leaves_another_jobs_manifest_alone(nodes, tmp_path, node):  # no
     nodes.await_log(node, "belongs to another job")
 
 
-def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpus, tmp_path):
+def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpus, tmp_path, monkeypatch):
     """That is where 0.3.0 kept it."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    succeed("index", tmp_path / "corpus")
     run_and_drop(site, corpus, "ab", *NAMED, add=True)
     (tmp_path / "corpus" / min(corpus)).unlink()
     (beside,) = (tmp_path / "a/mine").glob("manifest.added-*")

@@ -78,8 +78,8 @@ impl EpochKeeper {
             return;
         }
         (self.seen, self.home) = (seen, job.home.clone());
-        if job.serial() > 0
-            && job.spec.grid.is_some()
+        // The note is begun before the first release, so that a master which dies just after that has left one.
+        if job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
             && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
         {
