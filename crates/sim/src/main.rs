@@ -31,12 +31,13 @@ fn main() -> ExitCode {
                 println!("seed {seed}: {breach}");
             }
             println!(
-                "{} of {seeds} seeds failed, in {:.0?}. The rest: {} faults, {} epochs, {:.1} simulated hours.",
+                "{} of {seeds} seeds failed, in {:.0?}. The rest: {} faults, {} epochs, {:.1} simulated hours, fingerprint {:016x}.",
                 failures.len(),
                 began.elapsed(),
                 total.faults.values().sum::<u64>(),
                 total.releases,
                 total.simulated.as_secs_f64() / 3600.0,
+                total.fingerprint,
             );
             failures.is_empty()
         }
