@@ -54,9 +54,9 @@ FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
 
 # Each edit is (file under crates/, text that must occur exactly once, its replacement).
-CACHE = "worker/src/cache/mod.rs"
+CHECKS = "worker/src/cache/pipeline/checks.rs"
 DISCARDS = "worker/src/trainers/discards.rs"
-ERASURE = "worker/src/cache/erasure.rs"
+ERASURE = "worker/src/cache/policy/erasure.rs"
 BALLOT = "agreement/src/ballot.rs"
 QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
@@ -86,8 +86,8 @@ BUGS = {
     "keep XORs on top of the budget": [
         (
             "worker/src/cache/reservation.rs",
-            "let most = contents.plan.budget_bytes().min(",
-            "let most = (contents.plan.budget_bytes() << u32::from(contents.plan.has_xors())).min(",
+            "let most = policy.plan.budget_bytes().min(",
+            "let most = (policy.plan.budget_bytes() << u32::from(policy.plan.has_xors())).min(",
         ),
     ],
     "resume a step too early": [
@@ -121,8 +121,8 @@ BUGS = {
         ("worker/src/epoch.rs", "held == last || follows(last)", "held == last"),
     ],
     "acknowledge before sync": [
-        ("worker/src/cache/syncs.rs", "if contents.plan.is_complete() {", "if false {"),
-        (CACHE, "is_complete && self.store().is_all_durable() && ", "is_complete && "),
+        ("worker/src/cache/pipeline/syncs.rs", "if policy.plan.is_complete() {", "if false {"),
+        ("worker/src/cache/mod.rs", "is_complete && self.store().is_all_durable() && ", "is_complete && "),
     ],
     "take a write that a sync overtook for durable": [
         (
@@ -140,7 +140,11 @@ BUGS = {
         TRAINERS_SKIP_THE_HASH,
     ],
     "report side information before it is verified": [
-        (CACHE, "store.is_durable(it) && store.verified_in(it).is_some()", "store.is_durable(it)"),
+        (
+            "worker/src/cache/policy.rs",
+            "store.is_durable(it) && store.verified_in(it).is_some()",
+            "store.is_durable(it)",
+        ),
     ],
     "end an early start's period before every slice is whole": [
         (
@@ -157,14 +161,14 @@ BUGS = {
         ("worker/src/trainers/listing.rs", "cache.store().is_row_durable(row) && ", ""),
     ],
     "fetch for a read what the stream is about to bring": [
-        (CACHE, " && !self.plan().is_on_its_way(sample)", ""),
+        ("worker/src/cache/policy/pins.rs", " && !self.plan.is_on_its_way(sample)", ""),
     ],
     "leave a missed sample until the stream ends": [
         ("master/src/director/mod.rs", "self.tell_of_crossed_segments(out);", ""),
     ],
     "release without reading back": [
-        (CACHE, "self.checks.trust.note_release(now);", ""),
-        (CACHE, "self.checks.trust.note_request(now)", ""),
+        (CHECKS, "self.trust.note_release(now);", ""),
+        (CHECKS, "self.trust.note_request(now)", ""),
     ],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
@@ -335,7 +339,9 @@ BUGS = {
     "believe a peer's label": [
         ("worker/src/receive/peers/quarantine.rs", "== place).is_some();", "== place).is_some() && false;"),
     ],
-    "give a receipt before the sync": [(VISIT, "cache.has_synced(it.mark)", "cache.has_written(it.mark)")],
+    "give a receipt before the sync": [
+        (VISIT, "pipeline.has_synced(it.mark)", "pipeline.has_written(it.mark)")
+    ],
     "free what a peer has yet to take": [
         ("plan/src/disk_plan/exchange.rs", "(it, Place::Owed)", "(it, Place::HandedOver)"),
     ],
@@ -346,7 +352,7 @@ BUGS = {
         (SPEEDS, ".is_some_and(is_behind)", ".is_some_and(is_behind) && false")
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
-    "never give up what is owed": [("worker/src/event_loop.rs", "cache.stop_owing();", "")],
+    "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
         ("sender/src/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
@@ -365,7 +371,11 @@ BUGS = {
         ),
     ],
     "resend what was acknowledged": [
-        ("worker/src/needs.rs", "let needs = cache.needs();", "let needs = resent(cache.needs());"),
+        (
+            "worker/src/needs.rs",
+            "let needs = cache.policy.needs();",
+            "let needs = resent(cache.policy.needs());",
+        ),
         (
             "worker/src/needs.rs",
             "impl NeedsReporter",

@@ -20,7 +20,7 @@ use reshuffle_wire::{
 use twox_hash::XxHash3_64;
 
 use super::{
-    cache::{DiskPlanInput, Mode, Readable, SampleCache},
+    cache::{DiskPlanInput, Readable, SampleCache, lacking_spare_bytes},
     heritage::Heritage,
     tasks::{
         Begun, ComingSlice, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan,
@@ -241,8 +241,9 @@ impl EpochState {
         }
     }
 
-    pub fn cache_mode(&self) -> Mode {
-        if matches!(self.phase, Phase::InEffect) { Mode::Run } else { Mode::Drain }
+    /// Whether a new plan is on its way, so that the cache should begin no more blocks.
+    pub fn must_drain(&self) -> bool {
+        !matches!(self.phase, Phase::InEffect)
     }
 
     /// Whether the cache has caught up with the master's last directive, which may have called for no plan at all.
@@ -366,7 +367,10 @@ impl EpochState {
 
     /// What uncoded delivery would have sent us.
     pub fn moved_bytes(&self, cache: &SampleCache) -> u64 {
-        let some = self.newcomers.chunks(PREFETCHED).inspect(|some| cache.prefetch(some.iter().copied()));
+        let some = self
+            .newcomers
+            .chunks(PREFETCHED)
+            .inspect(|some| cache.plan().prefetch_samples(some.iter().copied()));
         some.flatten().filter_map(|&sample| cache.plan().size_of(sample)).sum()
     }
 
@@ -547,7 +551,7 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
-        cache.follow_the_corpus(&self.spec, self.readable().map(|release| release.serial));
+        cache.policy.follow_the_corpus(&self.spec, self.readable().map(|release| release.serial));
         let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
         self.begun = plan.begun;
@@ -610,12 +614,12 @@ impl EpochState {
                 let mut kept = cache.plan().held();
                 if let Some(useful) = &plan.useful_xors {
                     kept.retain(|record| !record.is_xor() || useful.binary_search(record).is_ok());
-                    cache.erase_xors_of_dropped_samples();
+                    cache.policy.erase_xors_of_dropped_samples();
                 }
                 share.also_keeping(kept)
             }
             Ok(share) if self.coming().is_some() => {
-                cache.erase_xors_of_dropped_samples();
+                cache.policy.erase_xors_of_dropped_samples();
                 // What an earlier job has left is owed as an outgoing slice would be, and keeps its room.
                 let is_inherited = self.exchange.as_ref().is_some_and(|it| it.second_holders.is_some());
                 if is_inherited && self.job.open_serial() == 1 && self.disk.fixed_bytes().is_none() {
@@ -635,16 +639,16 @@ impl EpochState {
         let share = Share { validation: validation.into_iter().collect(), has_rounds, ..share };
         // What peers sent for another exchange had its room in another budget, and would push out what is owed.
         if exchange_was.zip(self.exchange_id()).is_some_and(|(was, is)| was != is) {
-            cache.drop_undecoded_blocks();
+            cache.pipeline.drop_undecoded_blocks();
         }
         if mem::take(&mut self.has_new_release) {
-            cache.distrust_hashes(now);
+            cache.pipeline.checks.distrust_hashes(now);
         }
         let readable = if is_new_slice { Readable::NewSlice(released) } else { Readable::AsBefore };
         let input = DiskPlanInput { share, budget, readable, training_order, outgoing_bytes, is_filling };
         cache.switch_plan(now, input);
         for sample in handed_over {
-            cache.hand_over(sample);
+            cache.policy.plan.hand_over(sample);
         }
     }
 
@@ -661,7 +665,7 @@ impl EpochState {
 
     /// What to tell the operator if the budget leaves no room for records that are longer than their allowance.
     fn index_shortfall(&self, cache: &SampleCache) -> Option<String> {
-        let (bytes, slice_bytes) = (cache.lacking_spare_bytes()?, cache.plan().slice_bytes().max(1));
+        let (bytes, slice_bytes) = (lacking_spare_bytes(&cache.policy)?, cache.plan().slice_bytes().max(1));
         let remedy = match self.disk.fixed_bytes() {
             Some(disk) => format!("--disk {}", disk.saturating_add(bytes)),
             None => {

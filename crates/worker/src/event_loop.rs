@@ -1,6 +1,7 @@
 //! The worker as a [`Machine`]: it passes each message and each task's outcome to the part that it concerns,
-//! gives all parts their turn, and has [`report`] tell the master how things stand.
+//! gives all parts their turn in [`advance`], and has [`report`] tell the master how things stand.
 
+mod advance;
 mod report;
 mod turning;
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use reshuffle_node::{
     Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
 };
-use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec, Portion};
+use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec};
 use reshuffle_store::{Disk, Header, OpenError};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
@@ -23,29 +24,26 @@ use reshuffle_wire::{
     message,
     pool::Buffer,
     record::{HolderSummary, Seat, seat_of},
-    relay::ToRelay,
 };
 
 use self::turning::Event;
 use super::{
-    cache::SampleCache,
+    cache::Demands,
     config::WorkerConfig,
     epoch::EpochState,
     heritage::Heritage,
     job_record::{RecordKeeper, WorkerRecord},
     needs::NeedsReporter,
-    receive::{Probe, Reading, Receiver},
+    receive::{Probe, Receiver},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, ExchangePlan, OpenTask, Task, Watchdog},
-    trainers::{Resources, TrainerSessions, ValidationSessions},
+    tasks::{DiskPool, Done, Watchdog},
+    trainers::{TrainerSessions, ValidationSessions},
 };
 
 const TICK: Duration = ms(100);
-/// How long a file that is longer than `--disk` waits for a master, who knows best what to keep.
-const WAIT_TO_SHRINK: Duration = ms(500);
 
-/// It comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
+/// A worker comes to life in steps: it learns the job (`spec`), opens its disk (`storage`), and is given a directive
 /// (`state`). The last two come in either order, and [`Self::advance`] does what they allow so far.
 pub struct Worker {
     name: String,
@@ -64,7 +62,7 @@ pub struct Worker {
     pub(super) storage: Storage,
     /// While a task has the cache and `state`: what has happened since, in order.
     turning: Option<Vec<Event>>,
-    /// See [`WAIT_TO_SHRINK`].
+    /// When a file that is longer than `--disk` is shrunk without a master.
     stops_waiting_at: Option<Time>,
     record: RecordKeeper,
     /// As of the last goal that a master has set.
@@ -81,10 +79,10 @@ pub struct Worker {
     needs: NeedsReporter,
     trainers: TrainerSessions,
     validation: ValidationSessions,
-    /// The coming slice, if all local ranks had asked for it as of the last turn.
-    asking: Option<Portion>,
+    /// What the parts last asked of the cache.
+    demands: Demands,
     last_report: WorkerReport,
-    /// The last that this master was sent.
+    /// The last checkpoint that this master was sent.
     checkpoint_sent: Option<CheckpointId>,
     /// Whom the master is waiting for, to pass on to trainers.
     waiting_for: String,
@@ -141,7 +139,7 @@ impl Worker {
             needs: NeedsReporter::default(),
             validation: ValidationSessions::new(name.clone(), &config.trainer_files),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
-            asking: None,
+            demands: Demands::default(),
             last_report: WorkerReport::default(),
             checkpoint_sent: None,
             waiting_for: String::new(),
@@ -153,18 +151,19 @@ impl Worker {
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
             Order::Welcome { spec, link, .. } => {
-                self.receiver.transport.configure(&link, &self.name, out);
+                for transport in self.receiver.transports() {
+                    transport.welcomed(now, &link, &self.name, out);
+                }
                 if let Some(settings) = link.peers {
-                    self.receiver.peers.configure(settings);
                     self.server.configure(settings, out);
                 }
                 self.welcome(now, *spec, out);
             }
-            Order::Relays(relays) => self.receiver.transport.set_relays(now, relays, out),
+            Order::Relays(relays) => self.receiver.upstream.set_relays(now, relays, out),
             // Each hello of ours would cut the holder of the name off from that relay.
             Order::NameIsTaken => {
                 self.was_turned_away = true;
-                self.receiver.transport.set_relays(now, Vec::new(), out)
+                self.receiver.upstream.set_relays(now, Vec::new(), out)
             }
             Order::Ballot(ToHolder::RollCall) => self.master.send(&ToMaster::Vote(FromHolder::Present), out),
             Order::Ballot(request) => self.take_part_in_ballot(now, request, out),
@@ -172,13 +171,13 @@ impl Worker {
             Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
             Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
-                self.receiver.segments_have_crossed(segments)
+                self.receiver.gaps.segments_have_crossed(segments)
             }
             Order::SendersAreBusy => self.trainers.rounds.expect_progress(now),
             Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
             Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
                 if let Some(cache) = self.storage.cache_mut() {
-                    cache.stop_owing();
+                    cache.policy.plan.stop_owing();
                 }
             }
             Order::RecordIsLatest { number } => self.trainers.record_check.take_answer(number),
@@ -196,10 +195,9 @@ impl Worker {
         self.needs.restart(now, None);
         self.checkpoint_sent = None;
         self.trainers.record_check.note_new_master();
-        self.receiver.transport.expect_new_list(now);
         // Let the last master's stream arrive first, or this one would be asked to send it again.
         if self.storage.cache().is_some_and(|cache| cache.plan().awaits_stream()) {
-            self.receiver.transport.probe(Probe::Queued, out);
+            self.receiver.upstream.probe(Probe::Queued, out);
         }
         let has_other_samples = self.heritage.as_ref().is_some_and(|it| it.spec.corpus != spec.corpus);
         if has_other_samples || !self.spec.get_or_insert_with(|| spec.clone()).is_same_job(&spec) {
@@ -254,7 +252,7 @@ impl Worker {
         let was_member = state.is_member();
         state.take_directive(record, &directive, was_set_back);
         if was_member && !state.is_member() {
-            self.receiver.transport.abandon_repairs(now, out);
+            self.receiver.upstream.abandon_repairs(now, out);
         }
         if let Some(goal) = state.goal {
             let last = mem::replace(&mut self.course, state.job.course(self.master.term(), goal.id));
@@ -331,7 +329,7 @@ impl Worker {
             }
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(listed) => {
-                let mut listings = self.trainers.listings().chain(self.validation.listings());
+                let mut listings = self.trainers.listings.iter_mut().chain(self.validation.listings());
                 if let Some(listing) = listings.find(|listing| listing.has_begun(&listed)) {
                     listing.finish_read(listed, self.storage.cache_mut().expect(BEGUN));
                 }
@@ -339,153 +337,12 @@ impl Worker {
             Done::Serve(served) => self.server.finish(now, served, out),
             Done::SaveRecord(outcome) => {
                 if let (Err(error), Some(cache)) = (&outcome, self.storage.cache_mut()) {
-                    cache.make_room_after(error);
+                    cache.reservation.note_failure(error);
                 }
                 self.record.finish(now, outcome)
             }
             Done::WriteLease(written) => self.trainers.finish_lease_write(now, written),
         }
-    }
-
-    /// Gives each part its turn, as far as what it needs exists yet. Returns when they are next due.
-    fn advance(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let (spec, pool) = (self.spec.as_ref()?, &mut self.pool);
-        let (worker, fresh_identity) = (&self.name, self.fresh_store_identity);
-        self.storage.open_if_due(
-            now,
-            |read_errors| {
-                Task::Open(Box::new(OpenTask {
-                    spec: spec.clone(),
-                    worker: worker.clone(),
-                    fresh_identity,
-                    read_errors,
-                    memory: self.memory,
-                    trust_hashes_for: self.trust_hashes_for,
-                }))
-            },
-            pool,
-        );
-
-        let cache = self.storage.cache_mut()?;
-        let oldest_serial = |state: &Option<EpochState>| state.as_ref().map_or(0, EpochState::oldest_serial);
-        let oldest_serial_was = oldest_serial(&self.state);
-        if let Some(state) = self.state.as_mut().filter(|state| state.is_directed())
-            && self.trainers.update_barrier(now, state)
-        {
-            self.receiver.expect_another_plan();
-            self.needs.restart(now, state.goal_to_report_on());
-        }
-        let oldest_serial = oldest_serial(&self.state);
-        if self.trainers.discards.update_saved(now) || oldest_serial != oldest_serial_was {
-            self.record.note_change();
-        }
-        let (term, course, discards) = (self.master.term(), &self.course, self.trainers.discards.saved());
-        if cache.had_unknown_additions() {
-            self.record.note_lost_additions();
-        }
-        let has_lost_additions = self.record.has_lost_additions();
-        let record = |holder| WorkerRecord {
-            term,
-            holder,
-            course: course.clone(),
-            heritage: self.heritage.clone(),
-            has_lost_additions,
-            discards: discards.clone(),
-            oldest_serial,
-        };
-        self.record.save_if_due(now, record, cache.store(), pool);
-        let state = self.state.as_mut()?;
-        // An operator may hear that a drop has passed before this worker does.
-        let awaits_a_drop = self.record.holder().record().is_some_and(|it| {
-            it.number > state.record_number && it.payload.spec.removals().len() > state.spec.removals().len()
-        });
-        state.withholds_the_slice = awaits_a_drop || !self.record.has_dealt_with(state.record_number);
-        if !state.is_directed() {
-            let is_too_long = self.disk.fixed_bytes().is_some_and(|it| cache.store().capacity_bytes() > it);
-            if !is_too_long || now < *self.stops_waiting_at.get_or_insert(now + WAIT_TO_SHRINK) {
-                return None;
-            }
-            state.aim_by_the_record();
-            state.plan_if_due(self.heritage.as_ref(), self.trainers.read_at_random(), cache, pool);
-            state.apply_plan(now, cache);
-            return cache.poll(now, state.cache_mode(), pool);
-        }
-
-        if self.record.has_lost_additions() {
-            cache.distrust_added_samples();
-        }
-        state.plan_if_due(self.heritage.as_ref(), self.trainers.read_at_random(), cache, pool);
-        if !state.awaits_drain() {
-            state.apply_plan(now, cache);
-        }
-        cache.set_yields_room(state.goal.is_some_and(|goal| goal.yields_room));
-        if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
-            out.fail(format!("worker {worker} {line}"));
-        }
-        self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
-        self.receiver.poll_transport(
-            now,
-            || ToRelay::hello_worker(spec.id(), worker.clone(), self.listed_by),
-            cache,
-            out,
-        );
-
-        let vouchers = &mut self.receiver.transport.vouchers;
-        let serve_at = self.server.poll(now, state.exchange_id(), cache, vouchers, pool, out);
-
-        // The cache has two turns: one to get on with what has come, and one for what the others then ask of it.
-        let mode = state.cache_mode();
-        cache.poll(now, mode, pool);
-        let released = state.released_samples().map_or(&[][..], |slice| slice);
-        // Before the trainers' turn, so that what they wait for is fetched first.
-        if state.is_in_effect() && state.is_filling() {
-            self.receiver.fill_gaps(now, released, state, cache, out);
-        }
-        self.receiver.fetch_if_held_up(now, self.master.is_welcomed(), state, cache);
-        // While there is no master, the stream stands still for all. To fetch instead would send the epoch twice.
-        if !self.master.is_welcomed() || state.goal.is_none() {
-            self.trainers.rounds.expect_progress(now);
-        }
-        let mut due =
-            Vec::from_iter(self.trainers.serve(now, Resources { state, cache, pool, out }).then_some(now));
-        let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
-        cache.set_has_said_ready(has_said_ready && self.last_report.asking.is_some());
-        let asking = self.trainers.asking(state).filter(|it| Some(it) == state.coming());
-        if mem::replace(&mut self.asking, asking) != self.asking {
-            cache.set_is_asked_for(now, self.asking.is_some());
-        }
-        self.receiver.fetch_labels(now, self.trainers.missing_names.to_fetch(now, released), out);
-        due.extend(self.validation.serve(now, Resources { state, cache, pool, out }).then_some(now));
-        if state.is_in_effect() {
-            let early_start = state.early_start();
-            if let Some(position) = self.trainers.awaited_position(state, cache) {
-                self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, released.len()));
-            }
-            let awaited = &self.trainers.awaited_samples(state);
-            self.receiver.fetch_awaited_repeats(now, awaited, cache);
-            due.extend(self.receiver.poll(
-                now,
-                Reading {
-                    slice: released,
-                    early_start,
-                    awaited,
-                    waits_at: &self.trainers.waiting_positions(),
-                },
-                cache,
-                out,
-            ));
-            let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
-            if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
-                self.master.send(&needs, out);
-            }
-        }
-        due.extend(cache.poll(now, mode, pool).into_iter().chain(serve_at));
-        if state.is_in_effect() {
-            due.extend(self.needs.wake_at(cache));
-        } else if state.awaits_drain() && cache.is_drained() {
-            due.push(now);
-        }
-        due.into_iter().min()
     }
 }
 
@@ -516,15 +373,9 @@ impl Machine for Worker {
             if self.master.term() != term {
                 self.record.note_change();
             }
-        } else if self.receiver.transport.has(link) {
-            self.receive_owned(now, link, Vec::from(body).into(), out);
-        } else if let Some(cache) =
-            self.storage.cache_mut().filter(|_| self.receiver.transport.is_multicast(link))
-        {
-            self.receiver.transport.receive_multicast(now, body, cache, out);
-        } else if self.receiver.peers.has(link) {
-            let cache = self.storage.cache_mut().expect("peers are dialled only once the cache is open");
-            self.receiver.peers.receive(now, link, &body, cache, out);
+        } else if let Some(transport) = self.receiver.transport_of(link) {
+            let cache = self.storage.cache_mut().expect("transports open links only once the cache is open");
+            transport.receive(now, link, body, cache, out);
         } else if let Some(listener) = self.server.listener_on(link) {
             listener.receive(&body, out);
         } else {
@@ -533,11 +384,10 @@ impl Machine for Worker {
     }
 
     fn receive_owned(&mut self, now: Time, link: LinkId, body: Buffer, out: &mut Outbox) {
-        if self.turning.is_some() || !self.receiver.transport.has(link) {
-            return self.receive(now, link, body.share(), out);
+        match self.receiver.transport_of(link).zip(self.storage.cache_mut()) {
+            Some((transport, cache)) => transport.receive_owned(now, link, body, cache, out),
+            None => self.receive(now, link, body.share(), out),
         }
-        let cache = self.storage.cache_mut().expect("relays are dialled only once the cache is open");
-        self.receiver.transport.receive(now, link, body, cache, out);
     }
 
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
@@ -549,8 +399,9 @@ impl Machine for Worker {
 
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
         self.master.receive_part(now, link);
-        self.receiver.transport.receive_part(now, link, bytes, out);
-        self.receiver.peers.receive_part(link, bytes);
+        if let Some(transport) = self.receiver.transport_of(link) {
+            transport.receive_part(now, link, bytes, out);
+        }
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
@@ -558,10 +409,9 @@ impl Machine for Worker {
             put_off.push(Event::Closed(link));
         } else if self.master.is(link) {
             self.master.closed(now, link);
-        } else if self.receiver.transport.has(link) || self.receiver.transport.is_multicast(link) {
-            self.receiver.transport.closed(now, link);
+        } else if let Some(transport) = self.receiver.transport_of(link) {
+            transport.closed(now, link);
         } else {
-            self.receiver.peers.closed(now, link);
             self.server.closed(link);
             self.validation.hung_up(link);
             self.trainers.hung_up(link);
@@ -570,11 +420,8 @@ impl Machine for Worker {
 
     /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
-        if self.turning.is_some() {
-            return false;
-        }
-        !(self.storage.cache().is_some_and(SampleCache::backlog_is_full)
-            && (self.receiver.transport.has(link) || self.receiver.peers.has(link)))
+        let is_full = self.storage.cache().is_some_and(|cache| cache.pipeline.is_full());
+        self.turning.is_none() && !(is_full && self.receiver.can_hold_back(link))
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {

@@ -10,7 +10,8 @@
 //! blocks ──────────> receive ──> cache: decode, write, sync, check ──> trainers
 //! ```
 //!
-//! Imports run only upwards in this table.
+//! The table is ordered from the parts that know least to those that know most, but imports run both ways: `tasks` runs
+//! code of `cache`, `epoch` and `receive`, and `tasks`, `epoch` and `job_record` hold types of `trainers`.
 //!
 //! | module | knows |
 //! |---|---|
@@ -21,7 +22,7 @@
 //! | `storage` | whether the cache is open yet |
 //! | `epoch` | what the master's orders mean: which slice trainers may read, and which comes next |
 //! | `job_record` | this worker's copy of the job record, and its votes |
-//! | `receive` | the transport, the end of a stream, and fetching what the stream did not bring |
+//! | `receive` | the transports, the end of a stream, and fetching what the stream did not bring |
 //! | `serve` | passing samples on to other workers |
 //! | `needs` | when the master is told what this worker lacks, and how far the stream may go |
 //! | `trainers` | the local trainers: the barrier, and the answers to their requests |

@@ -108,12 +108,12 @@ impl NeedsReporter {
         if let Phase::AwaitingRelays { goal, until } = self.phase
             && (hears_relays || now >= until)
         {
-            self.phase = Phase::AwaitingDisk { goal, mark: cache.mark() };
+            self.phase = Phase::AwaitingDisk { goal, mark: cache.pipeline.mark() };
         }
         let (goal, reported_until) = match self.phase {
-            Phase::AwaitingDisk { goal, mark } if cache.has_synced(mark) => (goal, None),
-            Phase::AwaitingDisk { mark, .. } if cache.has_written(mark) => {
-                cache.sync_soon();
+            Phase::AwaitingDisk { goal, mark } if cache.pipeline.has_synced(mark) => (goal, None),
+            Phase::AwaitingDisk { mark, .. } if cache.pipeline.has_written(mark) => {
+                cache.pipeline.sync_soon();
                 return None;
             }
             Phase::Sent { goal, verified_until: until @ ..SEGMENTS, update_at } if now >= update_at => {
@@ -121,12 +121,13 @@ impl NeedsReporter {
             }
             _ => return None,
         };
-        let verified_until = cache.verified_until();
-        self.phase = Phase::Sent { goal, verified_until, update_at: now + cache.pause_between_passes() };
+        let verified_until = cache.policy.verified_until();
+        self.phase =
+            Phase::Sent { goal, verified_until, update_at: now + cache.policy.pause_between_passes() };
         if reported_until == Some(verified_until) {
             return None;
         }
-        let needs = cache.needs();
+        let needs = cache.policy.needs();
         tracing::debug!(goal = goal.0, lacks = needs.lacks.len(), verified_until, "sending needs");
         Some((goal, needs))
     }
@@ -139,19 +140,20 @@ impl NeedsReporter {
             }
             _ => None,
         };
-        let move_at = self.room_throttle.due_at(cache.changes()).filter(|_| !cache.is_moving());
+        let move_at =
+            self.room_throttle.due_at(cache.policy.changes).filter(|_| !cache.reservation.is_moving());
         update_at.into_iter().chain(move_at).min()
     }
 
     fn move_segment_limit(&mut self, now: Time, pace: Pace, cache: &mut SampleCache) {
-        if cache.is_moving() {
+        if cache.reservation.is_moving() {
             // Nothing is written until the move ends, so what came meanwhile would only pile up.
             (self.room_until, self.room_throttle) = (0, Throttle::default());
-        } else if let Some(due_at) = self.room_throttle.due_at(cache.changes())
+        } else if let Some(due_at) = self.room_throttle.due_at(cache.policy.changes)
             && (now >= due_at || cache.plan().is_unhindered())
         {
-            self.room_until = cache.move_segment_limit(pace);
-            self.room_throttle.note_pass(now, cache.changes(), cache.pause_between_passes());
+            self.room_until = cache.policy.move_segment_limit(pace);
+            self.room_throttle.note_pass(now, cache.policy.changes, cache.policy.pause_between_passes());
         }
     }
 }

@@ -146,9 +146,9 @@ impl PeerServer {
             ToPeer::Receipt(samples) | ToPeer::Waiver(samples) => {
                 // Under another plan they may be owed to somebody else.
                 if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
-                    cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
+                    cache.plan().prefetch_samples(samples.iter().copied());
                     for sample in samples {
-                        cache.hand_over(sample.into());
+                        cache.policy.plan.hand_over(sample);
                     }
                 }
             }
@@ -181,7 +181,7 @@ impl PeerServer {
         &mut self,
         now: Time,
         exchange: Option<ExchangeId>,
-        cache: &mut SampleCache,
+        cache: &SampleCache,
         vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
@@ -201,19 +201,21 @@ impl PeerServer {
             }
             stays
         });
-        let due_at = self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten();
-        cache.set_is_being_read(self.reads > 0);
-        due_at
+        self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.reads > 0
     }
 
     /// Reads take turns with the steps of a move, which would pull samples from under them. A long move would
     /// otherwise send every caller to the senders.
     fn may_read(&mut self, cache: &SampleCache) -> bool {
-        if cache.is_moving() && cache.store().is_writing() {
+        if cache.reservation.is_moving() && cache.store().is_writing() {
             self.has_turn = true;
             return false;
         }
-        mem::take(&mut self.has_turn) || !cache.is_moving()
+        mem::take(&mut self.has_turn) || !cache.reservation.is_moving()
     }
 
     fn begin_reads(

@@ -8,7 +8,7 @@ still right.
 Seen: at the release of epoch 1, a sample of the slice is not intact on the worker's disk. Its read has to
 wait for a sender.
 
-Cause: crates/worker/src/cache/checks/trust.rs, Trust::trusted_from. The read-back leaves out samples that
+Cause: crates/worker/src/cache/pipeline/checks, Trust::trusted_from. The read-back leaves out samples that
 were hashed within --trust-hashes-for, which is 5 s by default.
 
 Control: the same damage, but trainers ask 7 s later.

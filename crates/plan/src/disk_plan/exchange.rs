@@ -50,9 +50,9 @@ impl DiskPlan {
             .map(|(record, entry)| if entry.held { entry.size } else { self.sizes.bounds(record).1 })
             .fold(0, u64::saturating_add);
         let kept = self.accounts.values().filter(|entry| entry.place == Place::Kept);
-        let needed_bytes = self.totals().incoming_bytes()
-            + self.totals().incoming_bytes() / SLACK_DIVISOR
-            + self.totals().validation_bytes();
+        let needed_bytes = self.totals().incoming_bytes
+            + self.totals().incoming_bytes / SLACK_DIVISOR
+            + self.totals().validation_bytes;
         let kept_bytes = kept.map(|entry| entry.size).sum();
         self.exchange.lasting_kept_bytes = self.budget_bytes().saturating_sub(needed_bytes).min(kept_bytes);
         self.exchange.surplus_kept_bytes = kept_bytes - self.exchange.lasting_kept_bytes;
@@ -62,11 +62,11 @@ impl DiskPlan {
     /// for receipts, and for trainers. Not for those of a job with rounds, who need the next before they end the last.
     pub(super) fn spares_what_is_kept(&self, bytes: u64) -> bool {
         // These will make way, but not while trainers read them.
-        let lingering_bytes = self.totals().pinned_handed_over_bytes()
-            + self.totals().pinned_kept_bytes().min(self.exchange.surplus_kept_bytes);
+        let lingering_bytes = self.totals().pinned_handed_over_bytes
+            + self.totals().pinned_kept_bytes.min(self.exchange.surplus_kept_bytes);
         let bytes = bytes.saturating_add(if self.has_rounds() { 0 } else { lingering_bytes });
         self.exchange.lasting_kept_bytes == 0
-            || (self.totals().exchanging_bytes() + self.exchange.lasting_kept_bytes).saturating_add(bytes)
+            || (self.totals().exchanging_bytes + self.exchange.lasting_kept_bytes).saturating_add(bytes)
                 <= self.budget_bytes()
     }
 

@@ -13,8 +13,8 @@ const HEAVY_SLICE_DIVISOR: f64 = 128.0;
 impl DiskPlan {
     pub(super) fn choose_keepsakes(&mut self) {
         let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
-        let heavy = mean_bytes
-            * HEAVY_MEAN_SAMPLES.max(f64::from(self.totals().slice_samples()) / HEAVY_SLICE_DIVISOR);
+        let heavy =
+            mean_bytes * HEAVY_MEAN_SAMPLES.max(f64::from(self.totals().slice_samples) / HEAVY_SLICE_DIVISOR);
         for record in self
             .accounts
             .sorted(|entry| entry.held && entry.place == Place::None && entry.size as f64 > heavy)

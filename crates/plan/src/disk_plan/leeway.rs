@@ -17,12 +17,12 @@ impl DiskPlan {
     /// What is left of the leeway. It makes up only for bad luck: a shortage that all workers have would cost
     /// more link time than it won.
     pub(super) fn leeway_bytes(&self) -> u64 {
-        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.totals().slice_samples().into() {
+        if self.sizes.samples().div_ceil(MIN_WORKERS) < self.totals().slice_samples.into() {
             return 0;
         }
         let spare_bytes =
-            self.limit().saturating_sub(self.totals().incoming_bytes() + self.totals().validation_bytes());
-        let root = u64::from(self.totals().slice_samples().isqrt()).max(5 * LEEWAY_SPARES);
+            self.limit().saturating_sub(self.totals().incoming_bytes + self.totals().validation_bytes);
+        let root = u64::from(self.totals().slice_samples.isqrt()).max(5 * LEEWAY_SPARES);
         (spare_bytes / root * LEEWAY_SPARES).saturating_sub(self.losses.given_up_bytes())
     }
 }

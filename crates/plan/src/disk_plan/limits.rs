@@ -3,10 +3,10 @@
 use super::{budget::Budget, totals::Totals};
 
 pub(super) struct Limits {
-    budget: Budget,
-    capacity_bytes: u64,
-    /// A lower bound, if samples of the readable slice were lost before their size was known.
-    outgoing_bytes: u64,
+    pub budget: Budget,
+    pub capacity_bytes: u64,
+    /// The size of the slice that trainers read. It is a lower bound if samples were lost before their size was known.
+    pub outgoing_bytes: u64,
     has_rounds: bool,
 }
 
@@ -15,32 +15,15 @@ impl Limits {
         Self { budget, capacity_bytes: u64::MAX, outgoing_bytes, has_rounds }
     }
 
-    pub fn budget(&self) -> Budget {
-        self.budget
-    }
-
-    /// Of the slice that trainers read.
-    pub fn outgoing_bytes(&self) -> u64 {
-        self.outgoing_bytes
-    }
-
     /// The budget in bytes, if the coming slice and the validation part weigh so much.
     pub fn budget_bytes_with(&self, incoming_bytes: u64, validation_bytes: u64) -> u64 {
         self.budget.bytes_with(self.outgoing_bytes, incoming_bytes, validation_bytes)
     }
 
-    pub fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes
-    }
-
-    pub fn set_capacity(&mut self, bytes: u64) {
-        self.capacity_bytes = bytes;
-    }
-
     /// A sample that trainers wait for has proved to be of this size, which `totals` count already.
     pub fn learn_pinned_size(&mut self, size: u64, totals: &Totals) {
         if !self.has_rounds {
-            self.outgoing_bytes = self.outgoing_bytes.max(totals.pinned_bytes());
+            self.outgoing_bytes = self.outgoing_bytes.max(totals.pinned_bytes);
         } else if let Budget::Rounds { bytes, .. } = &mut self.budget {
             // With rounds it must hold any one sample, but not all that trainers ask for, which may be their slice.
             *bytes = size.max(*bytes);

@@ -49,7 +49,7 @@ impl DiskPlan {
 
     /// Whether trainers want a sample that is not held. It takes a pass over all samples.
     pub fn lacks_pinned(&self) -> bool {
-        self.totals().to_fetch() > 0 && self.accounts.values().any(|entry| entry.pinned && !entry.held)
+        self.totals().to_fetch > 0 && self.accounts.values().any(|entry| entry.pinned && !entry.held)
     }
 
     /// Trainers want to read this sample, so it is kept, or fetched if need be.
@@ -108,14 +108,14 @@ impl DiskPlan {
         self.pins.kept_discards.insert(place.min(self.pins.kept_discards.len()), record);
         // Towards the end of the epoch the stream needs all the room, whatever the pace says.
         self.keep_at_most(
-            (self.totals().slice_samples() / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize
+            (self.totals().slice_samples / MOST_KEPT_DIVISOR).min(self.unread_samples()) as usize
         );
     }
 
     /// Unpins the oldest discards until the stream has room to go as far as the trainers' `pace` calls for.
     pub fn unpin_discards_if_late(&mut self, pace: Pace) {
         let (due, least) =
-            (pace.segments_due(self.unread_samples(), self.totals().slice_samples()), self.least_kept());
+            (pace.segments_due(self.unread_samples(), self.totals().slice_samples), self.least_kept());
         while self.pins.kept_discards.len() > least && self.segment_limit_without_leeway() < due {
             self.keep_at_most(self.pins.kept_discards.len().saturating_sub(least.max(1)).max(least));
         }
@@ -133,31 +133,31 @@ impl DiskPlan {
     /// Trainers will read no more of their slice.
     pub fn unpin_all(&mut self) {
         self.keep_at_most(0);
-        if self.totals().pinned_samples() > 0 {
+        if self.totals().pinned_samples > 0 {
             self.accounts.update_each(|entry| entry.pinned, |entry| entry.pinned = false);
         }
         self.keep_room_for_trainers(0);
     }
 
     pub(super) fn trainers_discard(&self) -> bool {
-        self.totals().pinned_bytes() < self.limits.outgoing_bytes() || !self.pins.kept_discards.is_empty()
+        self.totals().pinned_bytes < self.limits.outgoing_bytes || !self.pins.kept_discards.is_empty()
     }
 
     /// Whether nearly all the room that there is has come from discards, a sample here and there. A cohort's run
     /// would then be cut at every hole, where a sample on its own gets the hole that fits it best.
     pub(super) fn room_is_scattered(&self) -> bool {
         self.trainers_discard()
-            && self.totals().outgoing_samples() > 0
-            && !self.has_room(self.limits.outgoing_bytes() / 4)
+            && self.totals().outgoing_samples > 0
+            && !self.has_room(self.limits.outgoing_bytes / 4)
     }
 
     /// Of the slice that trainers read, those that they have yet to discard.
     pub fn unread_samples(&self) -> u32 {
-        self.totals().pinned_samples() - self.pins.kept_discards.len() as u32
+        self.totals().pinned_samples - self.pins.kept_discards.len() as u32
     }
 
     fn least_kept(&self) -> usize {
-        (self.totals().slice_samples() / LEAST_KEPT_DIVISOR) as usize
+        (self.totals().slice_samples / LEAST_KEPT_DIVISOR) as usize
     }
 
     fn keep_at_most(&mut self, samples: usize) {

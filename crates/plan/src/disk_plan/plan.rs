@@ -60,7 +60,7 @@ impl DiskPlan {
         share.owed.sort_unstable();
         let entries = first_entries(&mut share, sizes, Vec::from_iter(held), Vec::from_iter(pinned));
         let accounts = Accounts::new(entries, share.weights);
-        let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes());
+        let outgoing_bytes = outgoing_bytes.max(accounts.totals().pinned_bytes);
         let has_xors = accounts.iter().any(|(record, _)| record.is_xor());
         let mut plan = Self {
             sizes: sizes.clone(),
@@ -112,6 +112,10 @@ impl DiskPlan {
     /// Makes the next questions about these records quick.
     pub fn prefetch(&self, records: &[RecordId]) {
         self.accounts.prefetch(records);
+    }
+
+    pub fn prefetch_samples(&self, samples: impl Iterator<Item = SampleId>) {
+        self.prefetch(&Vec::from_iter(samples.map(RecordId::from)));
     }
 
     /// The sample now takes up room, which [`Self::make_room`] found for it.
@@ -192,15 +196,15 @@ impl DiskPlan {
 
     /// (held, all) samples of the coming slice.
     pub fn slice_progress(&self) -> (u32, u32) {
-        (self.totals().slice_samples() - self.totals().slice_missing(), self.totals().slice_samples())
+        (self.totals().slice_samples - self.totals().slice_missing, self.totals().slice_samples)
     }
 
     /// The slice and the validation part are whole, and no side information is still on its way.
     pub fn is_complete(&self) -> bool {
         let excused = self.given_up.iter().filter(|&&it| self.is_in_slice(it) && !self.holds(it));
-        self.totals().slice_missing() as usize == excused.count()
-            && self.totals().validation_missing_samples() == 0
-            && self.totals().awaited() == 0
+        self.totals().slice_missing as usize == excused.count()
+            && self.totals().validation_missing_samples == 0
+            && self.totals().awaited == 0
     }
 
     /// The slice may do without this sample, which is fetched again only if it is pinned. It keeps its room.
@@ -211,22 +215,22 @@ impl DiskPlan {
 
     /// About how many more samples the disk will hold than it does.
     pub fn expected_growth(&self) -> usize {
-        let missing = self.totals().awaited().max(self.totals().slice_missing())
-            + self.totals().validation_missing_samples();
+        let missing =
+            self.totals().awaited.max(self.totals().slice_missing) + self.totals().validation_missing_samples;
         let mean_bytes = self.sizes.bytes().div_ceil(self.sizes.samples().max(1)).max(1);
-        (self.limit().saturating_sub(self.totals().used_bytes()) / mean_bytes).min(missing.into()) as usize
+        (self.limit().saturating_sub(self.totals().used_bytes) / mean_bytes).min(missing.into()) as usize
     }
 
     /// More than a twentieth of a slice is still expected from the stream.
     /// Lasting copies do not count, since the next stream brings those at the same cost.
     pub fn awaits_much(&self) -> bool {
-        let little = self.totals().slice_samples() / 20;
+        let little = self.totals().slice_samples / 20;
         let pressing = || self.accounts.values().filter(|it| it.awaited && it.place != Place::Lasting);
-        self.totals().awaited() > little && pressing().count() > little as usize
+        self.totals().awaited > little && pressing().count() > little as usize
     }
 
     pub fn awaits_stream(&self) -> bool {
-        self.totals().awaited() > 0
+        self.totals().awaited > 0
     }
 
     /// How many samples [`Self::segment_limit`] and [`Self::to_fetch`] have to go through.

@@ -46,7 +46,7 @@ impl DiskPlan {
     /// What this worker still awaits of the resends, in stream order.
     pub(super) fn resends(&self) -> Vec<RecordId> {
         let mut samples =
-            self.accounts.sorted_if_any(self.totals().resent(), |entry| entry.is_resent && entry.awaited);
+            self.accounts.sorted_if_any(self.totals().resent, |entry| entry.is_resent && entry.awaited);
         samples.sort_by_key(|&sample| resend_segment(sample));
         samples
     }
@@ -54,8 +54,8 @@ impl DiskPlan {
     /// It goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
     fn is_far_below_the_layout(&self) -> bool {
         let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
-        let slice_bytes = mean_bytes * f64::from(self.totals().slice_samples());
-        let disk_bytes = self.limits.budget().bytes(slice_bytes as u64) as f64;
+        let slice_bytes = mean_bytes * f64::from(self.totals().slice_samples);
+        let disk_bytes = self.limits.budget.bytes(slice_bytes as u64) as f64;
         let copies = self.accounts.values().filter(|it| matches!(it.place, Place::Slice | Place::DueIn(_)));
         disk_bytes >= LEAST_DISK_SLICES * slice_bytes
             && copies.count() as f64 * mean_bytes > LEAST_LAYOUT_DISKS * disk_bytes

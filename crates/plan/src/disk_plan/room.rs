@@ -26,62 +26,62 @@ impl Losses {
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
-        self.limits.budget_bytes_with(self.totals().incoming_bytes(), self.totals().validation_bytes())
+        self.limits.budget_bytes_with(self.totals().incoming_bytes, self.totals().validation_bytes)
     }
 
     /// Trainers went back to a slice that they had let go, at the expense of much that the stream had brought.
     pub fn was_set_back(&self) -> bool {
-        self.losses.pushed_out > self.totals().slice_samples() / 20
+        self.losses.pushed_out > self.totals().slice_samples / 20
     }
 
     /// The least room with which the job can go on: for what trainers still read, and then the coming slice.
     /// The validation part comes on top.
     pub fn slice_bytes(&self) -> u64 {
         self.totals()
-            .pinned_bytes()
-            .max(self.totals().incoming_bytes())
-            .saturating_add(self.totals().validation_bytes())
+            .pinned_bytes
+            .max(self.totals().incoming_bytes)
+            .saturating_add(self.totals().validation_bytes)
     }
 
     /// What the budget has beyond the larger of the two slices, and the validation part.
     pub fn spare_bytes(&self) -> u64 {
-        let slice_bytes = self.limits.outgoing_bytes().max(self.totals().incoming_bytes());
-        self.budget_bytes().saturating_sub(slice_bytes.saturating_add(self.totals().validation_bytes()))
+        let slice_bytes = self.limits.outgoing_bytes.max(self.totals().incoming_bytes);
+        self.budget_bytes().saturating_sub(slice_bytes.saturating_add(self.totals().validation_bytes))
     }
 
     /// The room for what trainers still read.
     pub fn pinned_bytes(&self) -> u64 {
-        self.totals().pinned_bytes()
+        self.totals().pinned_bytes
     }
 
     /// The file system has granted only so much. Even slices keep to it, so each sample takes a lesser one's place.
     pub fn set_capacity(&mut self, bytes: u64) {
-        self.limits.set_capacity(bytes);
+        self.limits.capacity_bytes = bytes;
     }
 
     /// The most that may be held now.
     pub fn limit(&self) -> u64 {
-        self.budget_bytes().min(self.limits.capacity_bytes())
+        self.budget_bytes().min(self.limits.capacity_bytes)
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.totals().used_bytes()
+        self.totals().used_bytes
     }
 
     /// The least that the coming slice and the validation part can weigh, if that is more than the budget.
     pub fn oversized_slice(&self) -> Option<u64> {
-        let bytes = self.totals().incoming_bytes().saturating_add(self.totals().validation_bytes());
-        (bytes > self.limits.budget().bytes(bytes)).then_some(bytes)
+        let bytes = self.totals().incoming_bytes.saturating_add(self.totals().validation_bytes);
+        (bytes > self.limits.budget.bytes(bytes)).then_some(bytes)
     }
 
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.totals().used_bytes().saturating_add(bytes) <= self.limit()
+        self.totals().used_bytes.saturating_add(bytes) <= self.limit()
     }
 
     /// As [`Self::has_room`], counting the room of samples that have been handed over, but not what is kept for trainers.
     pub fn has_room_to_spare(&self, bytes: u64) -> bool {
-        let kept_bytes = self.kept_room_bytes().saturating_add(self.totals().validation_missing_bytes());
-        (self.totals().used_bytes() - self.totals().idle_bytes())
+        let kept_bytes = self.kept_room_bytes().saturating_add(self.totals().validation_missing_bytes);
+        (self.totals().used_bytes - self.totals().idle_bytes)
             .saturating_add(kept_bytes)
             .saturating_add(self.pins.filler_bytes)
             .saturating_add(bytes)
@@ -102,7 +102,7 @@ impl DiskPlan {
         let is_urgent = |entry: &Entry| {
             entry.pinned
                 || (entry.place == Place::Validation && self.validation_fits())
-                || (self.totals().outgoing_samples() == 0
+                || (self.totals().outgoing_samples == 0
                     && self.kept_room_bytes() == 0
                     && entry.place == Place::Slice)
         };
@@ -114,7 +114,7 @@ impl DiskPlan {
         let record = record.into();
         self.learn_size(record, size);
         let entry = self.entry(record);
-        let short = self.totals().used_bytes().saturating_add(size).saturating_sub(self.limit());
+        let short = self.totals().used_bytes.saturating_add(size).saturating_sub(self.limit());
         // A trainer's repair may push out the coming slice, which can be fetched once it has moved on.
         let may_take = |victim: &Entry, taken: u64| match victim.worth().cmp(&entry.worth()) {
             std::cmp::Ordering::Greater => true,
@@ -139,11 +139,8 @@ impl DiskPlan {
             return Vec::new();
         }
         let unpinned = self.accounts.values().filter(|entry| entry.held && !entry.pinned);
-        let excess = self
-            .totals()
-            .used_bytes()
-            .saturating_sub(self.limit())
-            .min(unpinned.map(|entry| entry.size).sum());
+        let excess =
+            self.totals().used_bytes.saturating_sub(self.limit()).min(unpinned.map(|entry| entry.size).sum());
         self.accounts.evict(excess, Claim::Layout, |victim, _| !victim.pinned).unwrap_or_default()
     }
 
@@ -151,7 +148,7 @@ impl DiskPlan {
     pub fn shed_side_information(&mut self) -> Vec<RecordId> {
         let side = self.accounts.values().filter(|entry| entry.held && entry.worth() > Place::Slice);
         let excess =
-            self.totals().used_bytes().saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
+            self.totals().used_bytes.saturating_sub(self.limit()).min(side.map(|entry| entry.size).sum());
         self.accounts
             .evict(excess, Claim::Layout, |victim, _| victim.worth() > Place::Slice)
             .unwrap_or_default()

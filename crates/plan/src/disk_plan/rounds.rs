@@ -10,20 +10,20 @@ impl DiskPlan {
 
     /// It falls as the stream, or the exchange, goes on.
     pub fn awaited_records(&self) -> u32 {
-        self.totals().awaited()
+        self.totals().awaited
     }
 
     /// The coming round leaves so much free, for samples that trainers read out of turn. Those would otherwise push out
     /// what it has brought. Returns whether that is a change.
     pub fn leave_room_for_fillers(&mut self, bytes: u64) -> bool {
-        let round_bytes = self.totals().incoming_bytes();
+        let round_bytes = self.totals().incoming_bytes;
         let bytes = bytes.min(round_bytes.min(self.limit().saturating_sub(round_bytes)) / 2);
         std::mem::replace(&mut self.pins.filler_bytes, bytes) != bytes
     }
 
     /// Whether all that is pinned would fit, with so many bytes more.
     pub fn has_room_to_pin(&self, bytes: u64) -> bool {
-        self.totals().pinned_bytes().saturating_add(self.totals().validation_bytes()).saturating_add(bytes)
+        self.totals().pinned_bytes.saturating_add(self.totals().validation_bytes).saturating_add(bytes)
             <= self.limit()
     }
 

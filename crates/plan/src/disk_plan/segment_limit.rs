@@ -15,9 +15,7 @@ impl DiskPlan {
     /// Whether the whole stream may come now: trainers hold no room that they could free, or nothing is
     /// awaited from it.
     pub fn is_unhindered(&self) -> bool {
-        self.totals().outgoing_samples() == 0
-            || self.totals().awaited() == 0
-            || self.stream == Stream::Exchange
+        self.totals().outgoing_samples == 0 || self.totals().awaited == 0 || self.stream == Stream::Exchange
     }
 
     /// The first segment of the stream that would not fit on the disk, given what trainers still read and the
@@ -26,7 +24,7 @@ impl DiskPlan {
         if !self.trainers_discard() {
             return self.segment_limit_with(0, 0, 0);
         }
-        let due = pace.segments_due(self.unread_samples(), self.totals().slice_samples());
+        let due = pace.segments_due(self.unread_samples(), self.totals().slice_samples);
         self.segment_limit_with(self.headroom_bytes(), self.headroom_bytes() + self.leeway_bytes(), due)
     }
 
@@ -36,7 +34,7 @@ impl DiskPlan {
 
     /// None for a short slice, whose samples are too few to be cut up much.
     fn headroom_bytes(&self) -> u64 {
-        if self.totals().slice_samples() < HEADROOM_DIVISOR {
+        if self.totals().slice_samples < HEADROOM_DIVISOR {
             0
         } else {
             self.limit() / u64::from(HEADROOM_DIVISOR)
@@ -49,9 +47,9 @@ impl DiskPlan {
             return SEGMENTS;
         }
         let most = |record| self.sizes.bounds(record).1 as i128;
-        let mut room = i128::from(self.limit()) - i128::from(self.totals().used_bytes());
-        room += i128::from(self.totals().dispensable_bytes()) - i128::from(self.pins.filler_bytes);
-        if self.totals().to_fetch() > 0 || self.stream != Stream::Step {
+        let mut room = i128::from(self.limit()) - i128::from(self.totals().used_bytes);
+        room += i128::from(self.totals().dispensable_bytes) - i128::from(self.pins.filler_bytes);
+        if self.totals().to_fetch > 0 || self.stream != Stream::Step {
             let is_unlisted = |(_, it): &(_, Entry)| {
                 (it.is_to_fetch() && !it.awaited)
                     || (it.awaited && self.stream != Stream::Step && !it.is_dispensable())

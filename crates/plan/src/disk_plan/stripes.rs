@@ -44,7 +44,7 @@ impl DiskPlan {
     fn side_information_in_the_way(&self, limit: u64) -> (Vec<RecordId>, u64) {
         let size = |record| self.most_bytes(record);
         let is_only_side = |it| self.accounts.is(it, |entry| entry.held && entry.place >= Place::Keepsake);
-        let share = u64::from(self.totals().slice_samples()) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
+        let share = u64::from(self.totals().slice_samples) * RECEIVERS_IN_FLIGHT / self.sizes.samples();
         let at_once = 2 + share as usize;
 
         // Side information, each with the number of the arrival that finds it gone.
@@ -87,7 +87,7 @@ impl DiskPlan {
     /// Whether stripes can be in each other's way. It saves most jobs a look at every group.
     pub(super) fn may_have_stripes(&self) -> bool {
         !self.has_fixed_packets
-            && self.totals().slice_samples() <= MOST_SLICE_SAMPLES
+            && self.totals().slice_samples <= MOST_SLICE_SAMPLES
             && self.sizes.largest() > MAX_PAYLOAD_BYTES / MOST_PACKETS
     }
 

@@ -2,28 +2,38 @@
 
 use super::entry::{Entry, Place};
 
+/// Only the accounts can change these, since they lend them out immutably.
 #[derive(Default)]
 pub(super) struct Totals {
-    used_bytes: u64,
-    idle_bytes: u64,
-    dispensable_bytes: u64,
-    exchanging_bytes: u64,
-    pinned_handed_over_bytes: u64,
-    pinned_kept_bytes: u64,
-    pinned_bytes: u64,
-    pinned_samples: u32,
-    outgoing_samples: u32,
-    incoming_bytes: u64,
-    slice_samples: u32,
-    slice_missing: u32,
-    awaited: u32,
-    offered: u32,
-    declined: u32,
-    resent: u32,
-    to_fetch: u32,
-    validation_bytes: u64,
-    validation_missing_bytes: u64,
-    validation_missing_samples: u32,
+    pub used_bytes: u64,
+    /// The part of what is used that would be given up for nothing.
+    pub idle_bytes: u64,
+    /// The idle bytes, and what is spent.
+    pub dispensable_bytes: u64,
+    /// What is held of the coming slice, and until its next owner has it.
+    pub exchanging_bytes: u64,
+    /// What is pinned and handed over, including copies that no worker will come for.
+    pub pinned_handed_over_bytes: u64,
+    pub pinned_kept_bytes: u64,
+    pub pinned_bytes: u64,
+    pub pinned_samples: u32,
+    /// Samples of the readable slice that the coming layout has no place for.
+    pub outgoing_samples: u32,
+    /// The size of the coming slice.
+    pub incoming_bytes: u64,
+    pub slice_samples: u32,
+    pub slice_missing: u32,
+    /// How many records the stream, or the exchange, has yet to bring.
+    pub awaited: u32,
+    pub offered: u32,
+    /// How many records are offered, and not awaited.
+    pub declined: u32,
+    pub resent: u32,
+    /// See [`Entry::is_to_fetch`].
+    pub to_fetch: u32,
+    pub validation_bytes: u64,
+    pub validation_missing_bytes: u64,
+    pub validation_missing_samples: u32,
 }
 
 impl Totals {
@@ -36,95 +46,6 @@ impl Totals {
     pub fn replace(&mut self, before: &Entry, after: &Entry) {
         self.count(before, -1);
         self.count(after, 1);
-    }
-
-    pub fn used_bytes(&self) -> u64 {
-        self.used_bytes
-    }
-
-    /// The part of what is used that would be given up for nothing.
-    pub fn idle_bytes(&self) -> u64 {
-        self.idle_bytes
-    }
-
-    /// The same, and what is spent.
-    pub fn dispensable_bytes(&self) -> u64 {
-        self.dispensable_bytes
-    }
-
-    /// What is held of the coming slice, and until its next owner has it.
-    pub fn exchanging_bytes(&self) -> u64 {
-        self.exchanging_bytes
-    }
-
-    pub fn pinned_kept_bytes(&self) -> u64 {
-        self.pinned_kept_bytes
-    }
-
-    /// Also of copies that no worker will come for.
-    pub fn pinned_handed_over_bytes(&self) -> u64 {
-        self.pinned_handed_over_bytes
-    }
-
-    pub fn pinned_bytes(&self) -> u64 {
-        self.pinned_bytes
-    }
-
-    pub fn pinned_samples(&self) -> u32 {
-        self.pinned_samples
-    }
-
-    /// Samples of the readable slice that the coming layout has no place for.
-    pub fn outgoing_samples(&self) -> u32 {
-        self.outgoing_samples
-    }
-
-    /// Of the coming slice.
-    pub fn incoming_bytes(&self) -> u64 {
-        self.incoming_bytes
-    }
-
-    pub fn slice_samples(&self) -> u32 {
-        self.slice_samples
-    }
-
-    pub fn slice_missing(&self) -> u32 {
-        self.slice_missing
-    }
-
-    /// How many records the stream, or the exchange, has yet to bring.
-    pub fn awaited(&self) -> u32 {
-        self.awaited
-    }
-
-    pub fn offered(&self) -> u32 {
-        self.offered
-    }
-
-    /// Offered, and not awaited.
-    pub fn declined(&self) -> u32 {
-        self.declined
-    }
-
-    pub fn resent(&self) -> u32 {
-        self.resent
-    }
-
-    /// See [`Entry::is_to_fetch`].
-    pub fn to_fetch(&self) -> u32 {
-        self.to_fetch
-    }
-
-    pub fn validation_bytes(&self) -> u64 {
-        self.validation_bytes
-    }
-
-    pub fn validation_missing_bytes(&self) -> u64 {
-        self.validation_missing_bytes
-    }
-
-    pub fn validation_missing_samples(&self) -> u32 {
-        self.validation_missing_samples
     }
 
     #[inline(always)]

@@ -12,11 +12,11 @@ impl DiskPlan {
     }
 
     pub fn validation_bytes(&self) -> u64 {
-        self.totals().validation_bytes()
+        self.totals().validation_bytes
     }
 
     /// Whether the part fits beside what trainers still read. If not, to fetch it would be in vain.
     pub fn validation_fits(&self) -> bool {
-        self.totals().pinned_bytes().saturating_add(self.totals().validation_bytes()) <= self.limit()
+        self.totals().pinned_bytes.saturating_add(self.totals().validation_bytes) <= self.limit()
     }
 }

@@ -47,7 +47,7 @@ impl DiskPlan {
                 self.accounts.update(record, offer) == Some(true)
             });
         }
-        let (limit, mut restorable) = (self.expected_limit(), self.totals().slice_samples());
+        let (limit, mut restorable) = (self.expected_limit(), self.totals().slice_samples);
         let mut ration = self.ration_bytes();
         let (missing, beyond_limit) = self.divide_layout(limit);
         for record in missing {
@@ -92,11 +92,11 @@ impl DiskPlan {
     /// mean slice loses much of it beside a light one, and all of that at once could cost over half of uncoded delivery.
     fn ration_bytes(&self) -> u64 {
         let (corpus_bytes, workers) =
-            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.totals().slice_samples().max(1)));
+            (self.sizes.bytes(), self.sizes.samples() / u64::from(self.totals().slice_samples.max(1)));
         let has_shrunk = self.stream == Stream::Everything
-            && self.limits.budget().bytes(0) < corpus_bytes
+            && self.limits.budget.bytes(0) < corpus_bytes
             && self.sizes.slice_deviation(workers as u32) > UNEVEN_DEVIATION
-            && self.totals().used_bytes() > corpus_bytes / 3;
+            && self.totals().used_bytes > corpus_bytes / 3;
         if has_shrunk { corpus_bytes / RATION_DIVISOR } else { u64::MAX }
     }
 
@@ -114,10 +114,10 @@ impl DiskPlan {
             return self.needs_by_segment(is_usable);
         }
         let (accounts, totals) = (&self.accounts, self.totals());
-        let wanted = if self.is_round_of_steps || totals.awaited() * 2 <= totals.offered() {
-            Wanted::Only(accounts.sorted_if_any(totals.awaited(), |entry| entry.awaited))
+        let wanted = if self.is_round_of_steps || totals.awaited * 2 <= totals.offered {
+            Wanted::Only(accounts.sorted_if_any(totals.awaited, |entry| entry.awaited))
         } else {
-            Wanted::AllBut(accounts.sorted_if_any(totals.declined(), |it| it.offered && !it.awaited))
+            Wanted::AllBut(accounts.sorted_if_any(totals.declined, |it| it.offered && !it.awaited))
         };
         let is_lacked =
             |&(record, it): &(_, Entry)| it.uses > 0 && !(it.held && !it.is_forgone && is_usable(record));
@@ -137,7 +137,7 @@ impl DiskPlan {
     /// What the stream will not bring and so must be fetched plain: what trainers are waiting to read,
     /// then the validation part, then the coming slice, then lasting copies.
     pub fn to_fetch(&self) -> Vec<SampleId> {
-        let mut samples = self.accounts.sorted_if_any(self.totals().to_fetch(), Entry::is_to_fetch);
+        let mut samples = self.accounts.sorted_if_any(self.totals().to_fetch, Entry::is_to_fetch);
         samples.sort_by_cached_key(|&record| (!self.entry(record).pinned, self.entry(record).place));
         samples.into_iter().filter_map(RecordId::sample).collect()
     }
@@ -173,7 +173,7 @@ impl DiskPlan {
 
     /// Nothing more will come from the stream.
     pub fn end_stream(&mut self) {
-        if self.totals().awaited() == 0 {
+        if self.totals().awaited == 0 {
             return;
         }
         for record in self.accounts.sorted(|entry| entry.awaited) {

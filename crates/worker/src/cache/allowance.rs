@@ -8,7 +8,7 @@
 
 use reshuffle_store::Store;
 
-use super::contents::Contents;
+use super::Policy;
 
 const BYTES_A_SAMPLE: f64 = 128.0;
 /// A longer key adds its excess to the allowance.
@@ -42,54 +42,54 @@ pub enum Growth {
 }
 
 /// By how much the index would pass its allowance, once it has grown so.
-pub fn index_excess_bytes(contents: &Contents, growth: Growth) -> u64 {
-    let samples = budget_samples(contents);
-    let affordable = (contents.plan.spare_bytes() / GROWTH_DIVISOR / samples.max(1)).max(AFFORDABLE_GROWTH);
-    let bytes_a_sample = allowed_bytes_a_sample(&contents.store) - affordable.min(growth as u64) as f64;
+pub fn index_excess_bytes(policy: &Policy, growth: Growth) -> u64 {
+    let samples = budget_samples(policy);
+    let affordable = (policy.plan.spare_bytes() / GROWTH_DIVISOR / samples.max(1)).max(AFFORDABLE_GROWTH);
+    let bytes_a_sample = allowed_bytes_a_sample(&policy.store) - affordable.min(growth as u64) as f64;
     let allowed_bytes = BYTES_AN_INDEX + (samples as f64 * bytes_a_sample) as u64;
-    contents.store.index_bytes().saturating_sub(allowed_bytes)
+    policy.store.index_bytes().saturating_sub(allowed_bytes)
 }
 
 /// What even the coming slice must leave of the budget, for the index to grow a little. Zero if the spare covers that.
-pub fn overdraft_bytes(contents: &Contents) -> u64 {
-    let present = present_overdraft_bytes(contents);
-    let foreseen = present + Growth::Imminent as u64 * budget_samples(contents);
-    if present > 0 && foreseen > contents.plan.spare_bytes() { foreseen } else { 0 }
+pub fn overdraft_bytes(policy: &Policy) -> u64 {
+    let present = present_overdraft_bytes(policy);
+    let foreseen = present + Growth::Imminent as u64 * budget_samples(policy);
+    if present > 0 && foreseen > policy.plan.spare_bytes() { foreseen } else { 0 }
 }
 
 /// By how much the index is longer than the allowance can bear.
-pub fn present_overdraft_bytes(contents: &Contents) -> u64 {
-    index_excess_bytes(contents, Growth::None).saturating_sub(BYTES_BEFORE_A_REPACK)
+pub fn present_overdraft_bytes(policy: &Policy) -> u64 {
+    index_excess_bytes(policy, Growth::None).saturating_sub(BYTES_BEFORE_A_REPACK)
 }
 
 /// A spare that would do, if the slice's records outweigh the allowance and the present spare even after a repack.
-pub fn lacking_spare_bytes(contents: &Contents) -> Option<u64> {
-    let Contents { store, plan, .. } = contents;
+pub fn lacking_spare_bytes(policy: &Policy) -> Option<u64> {
+    let Policy { store, plan, .. } = policy;
     let (slice_samples, allowed) = (u64::from(plan.slice_progress().1), allowed_bytes_a_sample(store));
-    let needed = uncut_record_bytes(contents);
+    let needed = uncut_record_bytes(policy);
     // Only the keys that have come are known.
     let excess_bytes = (needed - allowed) * store.held_samples().min(slice_samples) as f64;
-    let spare_bytes = plan.spare_bytes() as f64 * (1.0 + allowed / mean_bytes(contents));
+    let spare_bytes = plan.spare_bytes() as f64 * (1.0 + allowed / mean_bytes(policy));
     (excess_bytes > spare_bytes + BYTES_AN_INDEX as f64).then_some(AMPLE_EXCESS_BYTES * slice_samples)
 }
 
 /// Whether the coming slice could be cut so often, to fit around what is held, that only a repack would keep the index
 /// within its allowance and the spare. Samples of one size are never cut.
-pub fn may_need_a_repack(contents: &Contents) -> bool {
-    let Contents { store, plan, sizes, .. } = contents;
+pub fn may_need_a_repack(policy: &Policy) -> bool {
+    let Policy { store, plan, sizes, .. } = policy;
     if store.held_samples() == 0 || sizes.largest().saturating_mul(sizes.samples()) == sizes.bytes() {
         return false;
     }
-    let uncut_bytes = (uncut_record_bytes(contents) * f64::from(plan.slice_progress().1)) as u64;
+    let uncut_bytes = (uncut_record_bytes(policy) * f64::from(plan.slice_progress().1)) as u64;
     let index_bytes = uncut_bytes.max(store.index_bytes()) + Growth::OfAnEpoch as u64 * store.held_samples();
-    let allowed_bytes = (budget_samples(contents) as f64 * allowed_bytes_a_sample(store)) as u64;
+    let allowed_bytes = (budget_samples(policy) as f64 * allowed_bytes_a_sample(store)) as u64;
     index_bytes.saturating_sub(allowed_bytes + BYTES_AN_INDEX + BYTES_BEFORE_A_REPACK) > plan.spare_bytes()
 }
 
 /// The mean length of a record whose sample lies in one piece.
-fn uncut_record_bytes(contents: &Contents) -> f64 {
-    let Contents { store, plan, sizes, .. } = contents;
-    let extent = (plan.slice_bytes(), mean_bytes(contents) as u64);
+fn uncut_record_bytes(policy: &Policy) -> f64 {
+    let Policy { store, plan, sizes, .. } = policy;
+    let extent = (plan.slice_bytes(), mean_bytes(policy) as u64);
     let copies = FORESEEN_EPOCHS * u64::from(plan.slice_progress().1);
     store.mean_record_bytes_with(sizes.samples().into(), extent, copies)
 }
@@ -98,14 +98,14 @@ fn allowed_bytes_a_sample(store: &Store) -> f64 {
     BYTES_A_SAMPLE + (store.mean_key_bytes() - KEY_BYTES).max(0.0)
 }
 
-fn mean_bytes(Contents { sizes, .. }: &Contents) -> f64 {
+fn mean_bytes(Policy { sizes, .. }: &Policy) -> f64 {
     (sizes.bytes() as f64 / sizes.samples() as f64).max(1.0)
 }
 
 /// How many samples the allowance is for. The number held falls and rises within an epoch, while the index keeps its length.
-fn budget_samples(contents: &Contents) -> u64 {
-    let Contents { plan, sizes, .. } = contents;
-    let samples_in = |bytes: u64| (bytes as f64 / mean_bytes(contents)) as u64;
+fn budget_samples(policy: &Policy) -> u64 {
+    let Policy { plan, sizes, .. } = policy;
+    let samples_in = |bytes: u64| (bytes as f64 / mean_bytes(policy)) as u64;
     let by_weight = samples_in(plan.budget_bytes()).min(sizes.samples());
     // A slice that happens to be heavy has no more samples for that.
     let by_count = samples_in(plan.spare_bytes().saturating_add(plan.validation_bytes()))

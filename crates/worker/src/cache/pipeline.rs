@@ -1,192 +1,245 @@
-//! Starts the cache's tasks, in the order that keeps them out of each other's way, and takes their outcomes.
+//! The cache's pipeline: blocks go in, and durable, verified samples come out.
+//!
+//! ```text
+//! accept ─> backlog ─> decode task ─> place ─> write task ─> sync task ─> durable ─> check task
+//!                      (several)      (loop)   (one)         (one)                   (several)
+//! ```
+//!
+//! The pipeline decides when each step runs. It asks the [`Policy`] what is worth writing, and the [`Reservation`]
+//! whether more room is coming. Callers follow their blocks by [`Mark`]s, and see nothing of the steps between.
 
-use reshuffle_node::Time;
+mod backlog;
+mod checks;
+mod syncs;
 
-use super::{COMPLAIN_FOR, Mode, SampleCache, reservation::is_out_of_room};
-use crate::tasks::{CacheDone, DiskPool, Priority, Task};
+use std::{io, mem, time::Duration};
+
+use reshuffle_node::{Memory, Time};
+use reshuffle_plan::RecordId;
+use reshuffle_store::tasks::{Synced, Written};
+use reshuffle_wire::pool::Pool;
+
+use self::{backlog::Backlog, checks::Checks, syncs::Syncs};
+use super::{Demands, Policy, Reservation};
+use crate::tasks::{Arrived, Decoded, DiskPool, Priority, Task};
 
 /// The most that one write takes out of the backlog.
 const WRITE_BYTES: u64 = 16 << 20;
 /// So tiny samples do not make for a long turn of the loop.
 const LEAST_BYTES_A_PIECE: u64 = 1 << 10;
 
-impl SampleCache {
-    /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
-    pub fn poll(&mut self, now: Time, mode: Mode, pool: &mut dyn DiskPool) -> Option<Time> {
-        self.checks.keep_time(now);
-        self.syncs.free_more(&mut self.contents);
-        if !self.store().is_writing() {
-            self.note_all_written(now);
-            match self.next_change_of_the_files(now, mode) {
-                Some(task) => pool.submit(task),
-                None => self.note_all_written(now),
-            }
+pub struct Pipeline {
+    backlog: Backlog,
+    syncs: Syncs,
+    pub checks: Checks,
+    /// The demands of the last poll.
+    demands: Demands,
+    /// The samples of the coming slice in the write that is under way, and in those that have ended.
+    arriving: Vec<RecordId>,
+    arrived: Vec<RecordId>,
+}
+
+/// A point in the series of blocks that the pipeline has accepted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark(u64);
+
+/// The interface for transports and trainers.
+impl Pipeline {
+    /// Takes a block whose labels have been checked. A transport should bring no more while [`Self::is_full`].
+    pub fn accept(&mut self, block: Arrived) {
+        self.backlog.accept(block);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full_with(self.demands.unrepaired_bytes)
+    }
+
+    /// As [`Self::is_full`], with a newer figure for [`Demands::unrepaired_bytes`] than the last poll had.
+    pub fn is_full_with(&self, unrepaired_bytes: u64) -> bool {
+        self.backlog.is_full_with(unrepaired_bytes)
+    }
+
+    /// Memory for the next blocks, which earlier ones have left behind.
+    pub fn buffers(&self) -> &Pool {
+        &self.backlog.buffers
+    }
+
+    /// The point behind all blocks so far.
+    pub fn mark(&self) -> Mark {
+        Mark(self.backlog.accepted)
+    }
+
+    /// Whether all that the blocks before the mark yield has been written, or given up.
+    pub fn has_written(&self, mark: Mark) -> bool {
+        self.syncs.written_blocks() >= mark.0
+    }
+
+    /// As [`Self::has_written`], and durable too.
+    pub fn has_synced(&self, mark: Mark) -> bool {
+        self.syncs.durable_blocks >= mark.0
+    }
+
+    pub fn sync_soon(&mut self) {
+        self.syncs.sync_soon();
+    }
+
+    /// The samples of the coming slice that have been written since the last call, in that order.
+    pub fn take_arrivals(&mut self) -> Vec<RecordId> {
+        mem::take(&mut self.arrived)
+    }
+
+    /// Drops the blocks that are left over once the cache is drained.
+    pub fn drop_undecoded_blocks(&mut self) {
+        self.backlog.clear();
+    }
+}
+
+/// The interface for the rest of the cache. A turn is [`Self::begin_turn`], then [`Self::place_blocks`] if the files
+/// are free for that, and then [`Self::end_turn`].
+impl Pipeline {
+    pub(super) fn new(memory: Memory, trust_hashes_for: Duration) -> Self {
+        let (backlog, checks) = (Backlog::new(memory), Checks::new(trust_hashes_for));
+        let (syncs, demands, arriving, arrived) = Default::default();
+        Self { backlog, syncs, checks, demands, arriving, arrived }
+    }
+
+    /// Whether no task reads side information or syncs, so that samples may be moved.
+    pub(super) fn is_quiet(&self, policy: &Policy) -> bool {
+        !self.backlog.is_decoding() && !policy.store.is_syncing()
+    }
+
+    pub(super) fn is_drained(&self, policy: &Policy) -> bool {
+        let is_idle = self.is_quiet(policy) && !policy.store.is_writing() && !self.backlog.has_decoded();
+        is_idle && policy.store.is_all_durable()
+    }
+
+    pub(super) fn begin_plan(&mut self, now: Time, policy: &Policy) {
+        self.syncs.begin_plan();
+        self.checks.schedule(now, policy);
+    }
+
+    pub(super) fn begin_turn(&mut self, now: Time, demands: Demands, policy: &mut Policy) {
+        self.checks.follow(now, mem::replace(&mut self.demands, demands), demands);
+        self.syncs.free_more(policy);
+        if !policy.store.is_writing() {
+            self.note_all_written(now, policy);
         }
-        if mode == Mode::Drain {
+    }
+
+    /// Starts the syncs, decodes and checks that are due. Returns when the next is, if no task ends before.
+    pub(super) fn end_turn(
+        &mut self,
+        now: Time,
+        is_moving: bool,
+        policy: &mut Policy,
+        pool: &mut dyn DiskPool,
+    ) -> Option<Time> {
+        if self.demands.must_drain {
             self.syncs.sync_soon();
         }
-        if let Some(task) = self.syncs.begin_if_due(now, &mut self.contents) {
+        if let Some(task) = self.syncs.begin_if_due(now, policy) {
             pool.submit(Task::Sync(task));
         }
         // A decode would lose its side information to a move.
-        while mode == Mode::Run
-            && !self.reservation.is_shrinking()
-            && let Some(task) = self.backlog.begin_decode(now, pool.width(), &self.contents)
+        while !self.demands.must_drain
+            && !is_moving
+            && let Some(task) = self.backlog.begin_decode(now, pool.width(), policy)
         {
             pool.submit(Task::Decode(task));
         }
-        let has_more_to_list = self.checks.continue_schedule(&self.contents.store);
+        let has_more_to_list = self.checks.continue_schedule(&policy.store);
         if !self.checks.are_paused(now) {
-            if let Some(task) = self.checks.begin_urgent(&self.contents.store) {
+            if let Some(task) = self.checks.begin_urgent(&policy.store) {
                 pool.submit(Task::Check(Priority::Urgent, task));
             }
-            while let Some((priority, task)) = self.checks.begin_background(now, pool.width(), &self.contents)
+            while !self.demands.is_being_listed
+                && let Some((priority, task)) = self.checks.begin_background(now, pool.width(), policy)
             {
                 pool.submit(Task::Check(priority, task));
             }
         }
-        [self.reservation.room_check_at(), self.backlog.decode_at]
-            .into_iter()
-            .flatten()
-            .filter(|&at| at > now)
-            .chain((has_more_to_list || self.syncs.has_more_to_free()).then_some(now))
-            .min()
+        let has_more = has_more_to_list || self.syncs.has_more_to_free();
+        has_more.then_some(now).or(self.decode_at().filter(|&at| at > now))
     }
 
-    fn note_all_written(&mut self, now: Time) {
+    /// When the blocks that wait are decoded, however few they are.
+    pub(super) fn decode_at(&self) -> Option<Time> {
+        self.backlog.decode_at
+    }
+
+    /// No write is under way, so all blocks that have left the backlog have had their effect.
+    pub(super) fn note_all_written(&mut self, now: Time, policy: &mut Policy) {
         self.backlog.note_all_written();
-        self.syncs.note_all_written(now, self.backlog.taken, &mut self.contents);
+        self.syncs.note_all_written(now, self.backlog.taken, policy);
     }
 
-    /// Takes the outcome of a task that [`Self::poll`] began.
-    pub fn finish(&mut self, now: Time, done: CacheDone) {
-        let contents = &mut self.contents;
-        let outcome = match done {
-            CacheDone::Decode(decoded) => {
-                for &suspect in decoded.blocks.iter().flat_map(|block| &block.suspects) {
-                    self.checks.check_urgently(suspect);
-                }
-                self.backlog.finish_decode(decoded);
-                Ok(())
-            }
-            CacheDone::Write(written) => {
-                self.backlog.note_all_written();
-                let outcome = contents.store.finish_write(written);
-                self.arrived.append(&mut self.arriving);
-                self.erasure.finish_write(outcome.is_err());
-                outcome.map_err(|error| {
-                    contents.lose(&error.lost);
-                    self.reservation.note_failure(&error.source);
-                    error.source
-                })
-            }
-            CacheDone::Sync(synced) => self.syncs.finish(synced, contents).map_err(|error| {
-                self.erasure.note_failed_sync();
-                self.reservation.note_failure(&error.source);
-                error.source
-            }),
-            CacheDone::Grow(grown) => self.reservation.finish_room_check(now, grown, contents),
-            CacheDone::Shrink(shrunk) => {
-                self.reservation.finish_shrink_step(now, shrunk, contents).map_err(|error| error.source)
-            }
-            CacheDone::Check(priority, checked) => {
-                if let Some(error) = self.checks.finish(now, priority, checked, contents) {
-                    self.complain(now, format!("cannot read its disk: {error}; check the disk"));
-                }
-                Ok(())
-            }
-        };
-        if let Err(error) = outcome {
-            if is_out_of_room(&error) && self.plan().lacks_pinned() {
-                self.starved_until = now + COMPLAIN_FOR;
-            }
-            let remedy = if is_out_of_room(&error) { "make room on it" } else { "check the disk" };
-            self.complain(now, format!("cannot write to its disk: {error}; {remedy}"));
+    pub(super) fn finish_decode(&mut self, decoded: Decoded) {
+        for &suspect in decoded.blocks.iter().flat_map(|block| &block.suspects) {
+            self.checks.check_urgently(suspect);
         }
+        self.backlog.finish_decode(decoded);
     }
 
-    /// A shrink comes first, then a room check, then the blocks that are decoded.
-    fn next_change_of_the_files(&mut self, now: Time, mode: Mode) -> Option<Task> {
-        if mode == Mode::Run {
-            self.reservation.repack_if_due(&mut self.contents, self.checks.trust.is_asked_for());
-        }
-        if mode == Mode::Run && self.reservation.is_shrinking() {
-            if self.store().is_syncing() || self.backlog.is_decoding() || self.is_being_read {
-                return None;
-            }
-            if let Some(task) = self.reservation.begin_shrink_step(now, &mut self.contents) {
-                return Some(Task::Shrink(self.erasure.guard(task)));
-            }
-        }
-        if self.erasure.take_due() {
-            return Some(Task::Write(self.contents.store.begin_scrub()));
-        }
-        let room_check_is_due = |this: &Self| this.reservation.room_check_at().is_some_and(|at| now >= at);
-        if !room_check_is_due(self) {
-            self.place_decoded_blocks(now, mode);
-            if let Some(task) = self.contents.store.begin_write() {
-                return Some(Task::Write(task));
-            }
-        }
-        room_check_is_due(self).then(|| Task::Grow(self.reservation.begin_room_check(&mut self.contents)))
+    pub(super) fn finish_write(&mut self, written: Written, policy: &mut Policy) -> io::Result<()> {
+        self.backlog.note_all_written();
+        self.arrived.append(&mut self.arriving);
+        let outcome = policy.store.finish_write(written).inspect_err(|error| policy.lose(&error.lost));
+        policy.erasure.finish_write(outcome.is_err());
+        outcome.map_err(|error| error.source)
     }
 
-    /// Fills the next write. Stops early at a block for which a room check or a sync is about to bring room.
-    fn place_decoded_blocks(&mut self, now: Time, mode: Mode) {
+    pub(super) fn finish_sync(&mut self, synced: Synced, policy: &mut Policy) -> io::Result<()> {
+        self.syncs.finish(synced, policy).inspect_err(|_| policy.erasure.note_failed_sync())
+    }
+
+    /// Fills the store's next write. Stops early at a block for which a room check or a sync is about to bring room.
+    pub(super) fn place_blocks(&mut self, now: Time, policy: &mut Policy, reservation: &mut Reservation) {
         let most_pieces = (WRITE_BYTES / LEAST_BYTES_A_PIECE) as usize;
-        self.contents.store.expect_in_write(self.backlog.decoded_pieces().min(most_pieces));
+        policy.store.expect_in_write(self.backlog.decoded_pieces.min(most_pieces));
         let mut bytes = 0;
         while bytes < WRITE_BYTES
-            && let Some(block) = self.backlog.next_decoded(&mut self.contents)
+            && let Some(block) = self.backlog.next_decoded(policy)
         {
-            let contents = &mut self.contents;
-            let segment =
-                block.pieces.iter().find_map(|piece| contents.plan.segment_of(piece.label().record));
-            if segment.is_some_and(|it| contents.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room()
-            {
+            let segment = block.pieces.iter().find_map(|piece| policy.plan.segment_of(piece.label().record));
+            if segment.is_some_and(|it| policy.plan.cohort_has_left_by(it)) && self.syncs.holds_back_room() {
                 self.syncs.sync_soon();
             }
-            if self.reservation.make_way_for_index(contents) {
+            if reservation.make_way_for_index(policy) {
                 return;
             }
-            let wanted_bytes = contents.room_wanted_for(block);
-            if wanted_bytes > 0 && !contents.plan.has_room(wanted_bytes) {
+            let wanted_bytes = policy.room_wanted_for(block);
+            if wanted_bytes > 0 && !policy.plan.has_room(wanted_bytes) {
                 if self.syncs.has_more_to_free() {
-                    self.syncs.free_more(contents);
+                    self.syncs.free_more(policy);
                     continue;
                 }
-                if self.reservation.grow_soon(contents) {
+                if reservation.grow_soon(policy) {
                     return;
                 }
                 if self.syncs.holds_back_room() {
                     self.syncs.sync_soon();
                     // Waiting is free only for as long as it does not hold up the stream, or the next plan.
-                    if mode == Mode::Run && !self.backlog.is_half_full() {
+                    if !self.demands.must_drain
+                        && !self.backlog.is_half_full_with(self.demands.unrepaired_bytes)
+                    {
                         return;
                     }
-                    self.syncs.free_early(contents);
+                    self.syncs.free_early(policy);
                 }
             }
             let block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
             self.checks.note_arrival(now, wanted_bytes);
-            let placed_before = contents.store.placed().len();
-            for completed in contents.place(block, self.checks.trust.round()) {
+            let placed_before = policy.store.placed().len();
+            for completed in policy.place(block, self.checks.trust.round()) {
                 self.checks.check_arrival(completed);
             }
-            for (sample, offset) in contents.store.placed_from(placed_before) {
-                if contents.plan.is_in_slice(sample) {
-                    self.checks.note_placed(sample, offset, &contents.store);
+            for (sample, offset) in policy.store.placed_from(placed_before) {
+                if policy.plan.is_in_slice(sample) {
+                    self.checks.note_placed(sample, offset, &policy.store);
                     self.arriving.push(sample);
                 }
             }
         }
-    }
-
-    fn complain(&mut self, now: Time, line: String) {
-        if self.problem(now).is_none() {
-            tracing::warn!("this worker {line}");
-        }
-        self.failure = Some((line, now));
     }
 }

@@ -18,17 +18,17 @@ use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_store::{
-    DiskError, FileSystem, IndexGrowth, Repack,
+    FileSystem, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
 };
 use reshuffle_wire::control::DataFile;
 
 use super::{
+    Policy,
     allowance::{
         Growth, headroom_bytes, index_excess_bytes, may_need_a_repack, overdraft_bytes,
         present_overdraft_bytes,
     },
-    contents::Contents,
 };
 
 const CHECK_ROOM_EVERY: Duration = ms(250);
@@ -61,15 +61,16 @@ pub struct Reservation {
     pub disk_capacity_bytes: Option<u64>,
     pub data_file: Option<DataFile>,
     repacking: Repacking,
-    /// As foreseen when the plan began.
-    may_need_a_repack: bool,
-    /// As the master's goal says.
-    pub yields_room: bool,
+    /// Whether a repack was foreseen when the plan began. An early start would leave no time for one. With rounds none is
+    /// needed: the index takes its excess from the room of the second round.
+    pub may_need_a_repack: bool,
+    /// See [`Demands::yields_room`](super::Demands).
+    pub(super) yields_room: bool,
 }
 
 /// A repack moves every sample. So it comes after trainers have left their slice, and before they get the next.
 enum Repacking {
-    /// It is due if there is an overdraft.
+    /// A repack is due if there is an overdraft.
     NotYet,
     /// Until the file is short enough, and has so many bytes free.
     MakingRoom(u64),
@@ -90,7 +91,7 @@ enum Phase {
 }
 
 impl Reservation {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             phase: Phase::Unplanned,
             ceiling_bytes: None,
@@ -110,55 +111,51 @@ impl Reservation {
     }
 
     /// No repack can come before trainers get a slice that they `read_as_it_comes`.
-    pub fn begin_plan(&mut self, contents: &mut Contents, read_as_it_comes: bool) {
+    pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool) {
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
-        self.headroom_bytes = headroom_bytes(&contents.store);
+        self.headroom_bytes = headroom_bytes(&policy.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
-        self.may_need_a_repack = !contents.plan.has_rounds() && may_need_a_repack(contents);
+        self.may_need_a_repack = !policy.plan.has_rounds() && may_need_a_repack(policy);
         self.overdraft_bytes = 0;
-        self.tell_plan(contents);
+        self.tell_plan(policy);
     }
 
-    /// With rounds it never does: the index takes its excess from the room of the second round.
-    pub fn may_need_a_repack(&self) -> bool {
-        self.may_need_a_repack
-    }
-
-    pub fn awaits_repack(&self) -> bool {
+    pub(super) fn awaits_repack(&self) -> bool {
         self.overdraft_bytes > 0
     }
 
     /// Trainers that ask for the coming slice while they still read cannot wait for a repack.
-    pub fn repack_if_due(&mut self, contents: &mut Contents, is_asked_for: bool) {
+    pub(super) fn repack_if_due(&mut self, policy: &mut Policy, is_asked_for: bool) {
         let is_due = matches!(self.repacking, Repacking::NotYet) && self.awaits_repack();
-        if !is_due || self.room_check_at().is_none() || contents.plan.awaits_stream() {
+        if !is_due || self.room_check_at().is_none() || policy.plan.awaits_stream() {
             return;
         }
-        if contents.plan.pinned_bytes() == 0 {
+        if policy.plan.pinned_bytes() == 0 {
             tracing::info!("putting samples that are in many pieces together again");
-            self.overdraft_bytes = self.overdraft_bytes.max(overdraft_bytes(contents));
-            self.repacking = Repacking::MakingRoom(REPACK_ROOMS * contents.store.least_room_to_repack());
+            self.overdraft_bytes = self.overdraft_bytes.max(overdraft_bytes(policy));
+            self.repacking = Repacking::MakingRoom(REPACK_ROOMS * policy.store.least_room_to_repack());
         } else if is_asked_for {
-            self.end_repack(contents);
+            self.end_repack(policy);
         } else {
             return;
         }
         self.phase = Phase::Resting { room_check_at: Time::ZERO };
     }
 
-    pub fn is_shrinking(&self) -> bool {
+    /// Whether samples are being moved, so that their places should not be handed out yet.
+    pub fn is_moving(&self) -> bool {
         self.phase == Phase::Shrinking
     }
 
-    pub fn room_check_at(&self) -> Option<Time> {
+    pub(super) fn room_check_at(&self) -> Option<Time> {
         if let Phase::Resting { room_check_at } = self.phase { Some(room_check_at) } else { None }
     }
 
     /// Brings the next room check forward if the file should be longer than was last asked for. Returns whether it did.
-    pub fn grow_soon(&mut self, contents: &Contents) -> bool {
-        let (needed, wanted) = self.lengths(contents);
+    pub(super) fn grow_soon(&mut self, policy: &Policy) -> bool {
+        let (needed, wanted) = self.lengths(policy);
         let is_news = needed > self.asked_for.0 || wanted > self.asked_for.1;
-        let would_help = is_news && wanted > contents.plan.limit() && self.room_check_at().is_some();
+        let would_help = is_news && wanted > policy.plan.limit() && self.room_check_at().is_some();
         if would_help {
             self.phase = Phase::Resting { room_check_at: Time::ZERO };
         }
@@ -166,29 +163,29 @@ impl Reservation {
     }
 
     /// Brings the next room check forward if the index is about to outgrow what is left to it. Returns whether it did.
-    pub fn make_way_for_index(&mut self, contents: &Contents) -> bool {
+    pub(super) fn make_way_for_index(&mut self, policy: &Policy) -> bool {
         if self.room_check_at().is_none() {
             return false;
         }
-        let excess_bytes = index_excess_bytes(contents, Growth::Imminent);
+        let excess_bytes = index_excess_bytes(policy, Growth::Imminent);
         let mut is_due = excess_bytes > self.for_index_bytes;
         if is_due {
-            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
+            self.for_index_bytes = index_excess_bytes(policy, Growth::OfAnEpoch);
         }
-        if excess_bytes > 0 && present_overdraft_bytes(contents) > self.overdraft_bytes {
-            self.note_overdraft(contents);
+        if excess_bytes > 0 && present_overdraft_bytes(policy) > self.overdraft_bytes {
+            self.note_overdraft(policy);
         }
         // What trainers pinned may have kept the file from giving way.
-        is_due |= self.awaits_repack() && self.lengths(contents).1 < self.asked_for.1;
+        is_due |= self.awaits_repack() && self.lengths(policy).1 < self.asked_for.1;
         if is_due {
             self.phase = Phase::Resting { room_check_at: Time::ZERO };
         }
         is_due
     }
 
-    fn note_overdraft(&mut self, contents: &Contents) {
+    fn note_overdraft(&mut self, policy: &Policy) {
         if matches!(self.repacking, Repacking::NotYet) {
-            self.overdraft_bytes = overdraft_bytes(contents);
+            self.overdraft_bytes = overdraft_bytes(policy);
         }
     }
 
@@ -201,19 +198,25 @@ impl Reservation {
         });
     }
 
+    /// Gives back side information at the next room check, if any write of the worker has found the disk full.
     pub fn note_failure(&mut self, error: &io::Error) {
         self.was_refused |= is_out_of_room(error);
     }
 
-    pub fn begin_room_check(&mut self, contents: &mut Contents) -> GrowTask {
-        self.asked_for = self.lengths(contents);
-        contents.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
+    pub(super) fn begin_room_check(&mut self, policy: &mut Policy) -> GrowTask {
+        self.asked_for = self.lengths(policy);
+        policy.store.begin_grow(self.asked_for.0, self.asked_for.1, self.margin_bytes)
     }
 
     /// Fails if the file cannot hold the slices, or the disk is broken.
-    pub fn finish_room_check(&mut self, now: Time, grown: Grown, contents: &mut Contents) -> io::Result<()> {
-        contents.store.finish_grow(&grown);
-        let (capacity, (needed, _)) = (contents.store.capacity_bytes(), self.lengths(contents));
+    pub(super) fn finish_room_check(
+        &mut self,
+        now: Time,
+        grown: Grown,
+        policy: &mut Policy,
+    ) -> io::Result<()> {
+        policy.store.finish_grow(&grown);
+        let (capacity, (needed, _)) = (policy.store.capacity_bytes(), self.lengths(policy));
         self.note_room(capacity, grown.free_bytes, grown.file_system);
         let is_short = grown.free_bytes.is_some_and(|free| free < LAST_ROOM_BYTES);
         if (std::mem::take(&mut self.was_refused) || is_short) && capacity > needed {
@@ -225,14 +228,14 @@ impl Reservation {
             self.ceiling_bytes =
                 Some(self.ceiling_bytes.unwrap_or(capacity).min(capacity).saturating_sub(step));
         }
-        self.tell_plan(contents);
-        if contents.plan.used_bytes() > contents.plan.limit() {
-            let plan = &mut contents.plan;
+        self.tell_plan(policy);
+        if policy.plan.used_bytes() > policy.plan.limit() {
+            let plan = &mut policy.plan;
             let spares_the_slice = !self.yields_room && !self.awaits_repack();
             let shed = if spares_the_slice { plan.shed_side_information() } else { plan.shed_excess() };
-            contents.lose(&shed);
+            policy.lose(&shed);
         }
-        let is_too_long = capacity > self.length_to_shrink_to(contents);
+        let is_too_long = capacity > self.length_to_shrink_to(policy);
         self.phase = if is_too_long || matches!(self.repacking, Repacking::MakingRoom(_)) {
             Phase::Shrinking
         } else {
@@ -242,93 +245,93 @@ impl Reservation {
     }
 
     /// Absent once the file is short enough, which ends the phase.
-    pub fn begin_shrink_step(&mut self, now: Time, contents: &mut Contents) -> Option<ShrinkTask> {
+    pub(super) fn begin_shrink_step(&mut self, now: Time, policy: &mut Policy) -> Option<ShrinkTask> {
         if let Repacking::UnderWay(repack) = &mut self.repacking {
-            if contents.plan.pinned_bytes() == 0
-                && let Some(step) = contents.store.next_repack_step(repack)
+            if policy.plan.pinned_bytes() == 0
+                && let Some(step) = policy.store.next_repack_step(repack)
             {
                 return Some(step);
             }
-            self.end_repack(contents);
+            self.end_repack(policy);
         }
-        let length = self.length_to_shrink_to(contents);
-        if contents.store.drafts().next().is_some() {
-            let mut drafts = contents.store.samples_beyond(length);
-            drafts.retain(|&sample| contents.is_draft(sample));
-            contents.lose(&drafts);
+        let length = self.length_to_shrink_to(policy);
+        if policy.store.drafts().next().is_some() {
+            let mut drafts = policy.store.samples_beyond(length);
+            drafts.retain(|&sample| policy.is_draft(sample));
+            policy.lose(&drafts);
         }
-        let step = contents.store.begin_shrink(length, self.index_growth);
+        let step = policy.store.begin_shrink(length, self.index_growth);
         if step.is_none() && matches!(self.repacking, Repacking::MakingRoom(_)) {
             // Trainers may read the validation part at any time, so that stays.
-            let repack = contents.store.begin_repack(|it| it.greatest_sample().0 < contents.sizes.samples());
+            let repack = policy.store.begin_repack(|it| it.greatest_sample().0 < policy.sizes.samples());
             self.repacking = Repacking::UnderWay(repack);
-            return self.begin_shrink_step(now, contents);
+            return self.begin_shrink_step(now, policy);
         }
         if step.is_none() {
-            let is_stuck = contents.store.capacity_bytes() > length;
+            let is_stuck = policy.store.capacity_bytes() > length;
             if is_stuck {
                 // No hole in the index fits their records. Fetched again, these samples fill the holes below.
-                let mut in_the_way = contents.store.samples_beyond(length);
-                in_the_way.retain(|&sample| !contents.plan.is_pinned(sample));
-                contents.lose(&in_the_way);
+                let mut in_the_way = policy.store.samples_beyond(length);
+                in_the_way.retain(|&sample| !policy.plan.is_pinned(sample));
+                policy.lose(&in_the_way);
             }
             self.phase =
                 Phase::Resting { room_check_at: if is_stuck { now + CHECK_ROOM_EVERY } else { now } };
             self.index_growth = IndexGrowth::Allowed;
             // Only now is the index as short as it will get.
-            self.for_index_bytes = index_excess_bytes(contents, Growth::OfAnEpoch);
-            self.note_overdraft(contents);
-            self.tell_plan(contents);
+            self.for_index_bytes = index_excess_bytes(policy, Growth::OfAnEpoch);
+            self.note_overdraft(policy);
+            self.tell_plan(policy);
         }
         step
     }
 
-    pub fn finish_shrink_step(
+    pub(super) fn finish_shrink_step(
         &mut self,
         now: Time,
         shrunk: Shrunk,
-        contents: &mut Contents,
-    ) -> Result<(), DiskError> {
-        let outcome = contents.store.finish_shrink(shrunk).inspect_err(|error| {
-            contents.lose(&error.lost);
-            self.end_repack(contents);
+        policy: &mut Policy,
+    ) -> io::Result<()> {
+        let outcome = policy.store.finish_shrink(shrunk).inspect_err(|error| {
+            policy.lose(&error.lost);
+            self.end_repack(policy);
             if is_out_of_room(&error.source) && self.index_growth == IndexGrowth::Allowed {
                 self.index_growth = IndexGrowth::Refused;
             } else {
                 self.phase = Phase::Resting { room_check_at: now + CHECK_ROOM_EVERY };
             }
         });
-        self.tell_plan(contents);
-        for sample in outcome? {
-            contents.lose_damaged(sample);
+        self.tell_plan(policy);
+        for sample in outcome.map_err(|error| error.source)? {
+            policy.lose_damaged(sample);
         }
         Ok(())
     }
 
-    fn end_repack(&mut self, contents: &mut Contents) {
+    fn end_repack(&mut self, policy: &mut Policy) {
         if self.awaits_repack() {
             (self.repacking, self.overdraft_bytes) = (Repacking::Over, 0);
-            contents.note_shortage();
+            policy.note_shortage();
         }
     }
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
-    fn lengths(&self, contents: &Contents) -> (u64, u64) {
-        let most = contents.plan.budget_bytes().min(contents.plan.most_useful_bytes());
-        let needed = self.needed_bytes(contents).min(most);
-        (needed, self.side_information_limit(contents).clamp(needed, most))
+    fn lengths(&self, policy: &Policy) -> (u64, u64) {
+        let most = policy.plan.budget_bytes().min(policy.plan.most_useful_bytes());
+        let needed = self.needed_bytes(policy).min(most);
+        (needed, self.side_information_limit(policy).clamp(needed, most))
     }
 
     /// How long side information may make the data file, if that is less than the budget.
-    fn side_information_limit(&self, contents: &Contents) -> u64 {
+    fn side_information_limit(&self, policy: &Policy) -> u64 {
         let beside_index = match self.for_index_bytes {
             0 => u64::MAX,
-            bytes => contents.plan.budget_bytes().saturating_sub(bytes),
+            bytes => policy.plan.budget_bytes().saturating_sub(bytes),
         };
         beside_index.min(self.ceiling_bytes.unwrap_or(u64::MAX))
     }
 
-    fn needed_bytes(&self, Contents { plan, .. }: &Contents) -> u64 {
+    fn needed_bytes(&self, Policy { plan, .. }: &Policy) -> u64 {
         if self.yields_room {
             return plan.pinned_bytes();
         }
@@ -344,22 +347,22 @@ impl Reservation {
         if let Repacking::MakingRoom(bytes) = self.repacking { bytes } else { 0 }
     }
 
-    fn length_to_shrink_to(&self, contents: &Contents) -> u64 {
-        self.lengths(contents).1.max(contents.store.used_bytes())
+    fn length_to_shrink_to(&self, policy: &Policy) -> u64 {
+        self.lengths(policy).1.max(policy.store.used_bytes())
     }
 
-    fn tell_plan(&self, contents: &mut Contents) {
-        let file_bytes = contents.store.capacity_bytes();
+    fn tell_plan(&self, policy: &mut Policy) {
+        let file_bytes = policy.store.capacity_bytes();
         let usable_bytes =
-            file_bytes.min(self.side_information_limit(contents)).saturating_sub(self.headroom_bytes);
-        let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(contents)));
+            file_bytes.min(self.side_information_limit(policy)).saturating_sub(self.headroom_bytes);
+        let capacity = file_bytes.min(usable_bytes.max(self.needed_bytes(policy)));
         let capacity = capacity.saturating_sub(self.repack_room_bytes());
         // The segment limit goes by the most that samples may weigh, which can add up to more than the whole corpus.
-        let may_fill_up = capacity < contents.sizes.all_bytes() || contents.plan.has_xors();
+        let may_fill_up = capacity < policy.sizes.all_bytes() || policy.plan.has_xors();
         let capacity = if may_fill_up { capacity } else { u64::MAX };
-        let limit = contents.plan.limit();
-        contents.plan.set_capacity(capacity);
-        contents.changes += u64::from(contents.plan.limit() != limit);
+        let limit = policy.plan.limit();
+        policy.plan.set_capacity(capacity);
+        policy.changes += u64::from(policy.plan.limit() != limit);
     }
 }
 

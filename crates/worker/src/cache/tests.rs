@@ -3,7 +3,10 @@ mod erasure;
 mod placement;
 mod read_back;
 
-use reshuffle_plan::{Arrival, DiskLimit, Holding, JobId, JobSpec, Label, Membership, Portion, Stream};
+use reshuffle_plan::{
+    Arrival, Budget, DiskLimit, Holding, JobId, JobSpec, Label, Membership, Pace, Portion, RecordId,
+    SEGMENTS, Share, Stream,
+};
 use reshuffle_store::{BlockingStore, File, MemoryDisk};
 use reshuffle_wire::block::{Header, encode};
 
@@ -77,6 +80,7 @@ pub struct Rig {
     /// The most that all files together have taken after any task.
     peak_bytes: u64,
     now: Time,
+    demands: Demands,
     tasks: Vec<Task>,
 }
 
@@ -98,7 +102,15 @@ impl Rig {
     fn with_sizes(disk: MemoryDisk, sizes: SizeProfile) -> Self {
         let (store, size) = (Store::open(&disk, JOB, "w0", 1).unwrap(), sizes.estimate(0) as usize);
         let cache = SampleCache::new(store, sizes, Memory { bytes: 1 << 30 }, TRUST);
-        Self { cache, disk, size, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() }
+        Self {
+            cache,
+            disk,
+            size,
+            peak_bytes: 0,
+            now: Time::ZERO,
+            demands: Demands::default(),
+            tasks: Vec::new(),
+        }
     }
 
     /// On an empty disk with room for everything.
@@ -117,7 +129,7 @@ impl Rig {
     fn follow_within(&mut self, share: Share, budget: Budget, readable: &[u64]) {
         let readable = &Vec::from_iter(readable.iter().copied().map(SampleId));
         let outgoing_bytes = (readable.len() * self.size) as u64;
-        self.cache.distrust_hashes(self.now);
+        self.cache.pipeline.checks.distrust_hashes(self.now);
         self.cache.switch_plan(
             self.now,
             DiskPlanInput {
@@ -139,9 +151,11 @@ impl Rig {
     fn run_only(&mut self, may_run: impl Fn(&Task) -> bool) -> usize {
         let mut syncs = 0;
         loop {
-            self.cache.poll(self.now, Mode::Run, &mut self.tasks);
+            self.cache.poll(self.now, self.demands, &mut self.tasks);
             let Some(at) = self.tasks.iter().rposition(&may_run) else {
-                let Some(at) = self.cache.backlog.decode_at.filter(|&at| at > self.now) else { return syncs };
+                let Some(at) = self.cache.pipeline.decode_at().filter(|&at| at > self.now) else {
+                    return syncs;
+                };
                 self.now = at;
                 continue;
             };
@@ -175,7 +189,7 @@ impl Rig {
             into.copy_from_slice(&bytes[index][offset as usize..][..into.len()]);
             Ok(())
         });
-        self.cache.accept(block.unwrap().to_vec()).unwrap();
+        self.cache.accept(block.unwrap().to_vec().into(), 0).unwrap();
     }
 
     pub fn deliver(&mut self, id: u64, stripe: u32) {
@@ -256,8 +270,8 @@ fn what_a_failed_write_or_sync_carried_is_fetched_again() {
 #[test]
 fn a_sample_that_came_before_the_last_release_is_read_back_and_mended_before_the_next() {
     let mut rig = Rig::wanting(layout([(0, 0), (1, 1), (2, 1)]), 3, 100);
-    rig.cache.contents.plan.pin(1);
-    rig.cache.contents.plan.pin(2);
+    rig.cache.policy.plan.pin(1);
+    rig.cache.policy.plan.pin(2);
     (0..3).for_each(|id| rig.deliver(id, 0));
     rig.flip_a_byte_of(2);
 
@@ -265,7 +279,7 @@ fn a_sample_that_came_before_the_last_release_is_read_back_and_mended_before_the
     rig.run_only(|task| !is_check(task));
     assert!(!rig.cache.is_ready());
     rig.settle();
-    assert_eq!((rig.cache.is_ready(), rig.cache.damaged_samples(), rig.to_fetch()), (false, 1, vec![2]));
+    assert_eq!((rig.cache.is_ready(), rig.cache.policy.damaged_samples, rig.to_fetch()), (false, 1, vec![2]));
     rig.deliver(2, 0);
     assert!(rig.cache.is_ready());
 }
@@ -277,7 +291,7 @@ fn reading_back_keeps_step_with_the_stream_unless_that_is_idle() {
         rig.deliver(id, 0);
     }
     rig.follow(slice_of(12), u64::MAX, &[]);
-    let released_in = rig.cache.checks.trust.round();
+    let released_in = rig.cache.pipeline.checks.trust.round();
     let read_back =
         |rig: &Rig| (0..8).filter(|&id| rig.cache.store().verified_in(id) >= Some(released_in)).count();
     rig.settle();
@@ -295,11 +309,14 @@ fn after_a_restart_side_information_is_lacking_until_it_is_verified() {
     rig.follow(step_with_side_information(3), u64::MAX, &[]);
     rig.run_only(|task| !is_check(task));
     assert_eq!(
-        (rig.cache.needs().lacks, rig.cache.verified_until()),
+        (rig.cache.policy.needs().lacks, rig.cache.policy.verified_until()),
         (vec![0.into(), 1.into(), 2.into()], 0)
     );
     rig.settle();
-    assert_eq!((rig.cache.needs().lacks, rig.cache.verified_until()), (vec![1.into()], SEGMENTS));
+    assert_eq!(
+        (rig.cache.policy.needs().lacks, rig.cache.policy.verified_until()),
+        (vec![1.into()], SEGMENTS)
+    );
 }
 
 #[test]
@@ -323,7 +340,7 @@ fn a_bad_sector_does_not_count_towards_a_later_outage() {
     rig.settle();
     for (sample, seconds) in [(0, 6), (1, 2)] {
         rig.disk.fail_reads(true);
-        rig.cache.check_urgently(SampleId(sample));
+        rig.cache.pipeline.checks.check_urgently(SampleId(sample).into());
         rig.wait(seconds);
         rig.disk.fail_reads(false);
         rig.wait(8);
@@ -336,10 +353,10 @@ fn a_bad_sector_is_given_up_in_time_though_other_checks_succeed() {
     let mut rig = Rig::new(disk_with(0..2, 100), 2, 100);
     rig.follow(layout([(0, 1), (1, 0)]), u64::MAX, &[]);
     rig.settle();
-    rig.cache.check_urgently(SampleId(0));
+    rig.cache.pipeline.checks.check_urgently(SampleId(0).into());
     for _ in 0..12 {
-        rig.cache.distrust_hashes(rig.now);
-        rig.cache.checks.schedule(rig.now, &rig.cache.contents);
+        rig.cache.pipeline.checks.distrust_hashes(rig.now);
+        rig.cache.pipeline.checks.schedule(rig.now, &rig.cache.policy);
         rig.disk.fail_reads(true);
         rig.run_only(|task| matches!(task, Task::Check(Priority::Urgent, _)));
         rig.disk.fail_reads(false);
@@ -357,35 +374,36 @@ fn side_information_that_spoils_a_decode_is_checked() {
     rig.flip_a_byte_of(0);
     rig.accept(&[0, 1], 0);
     rig.settle();
-    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (1, vec![0, 1]));
+    assert_eq!((rig.cache.policy.damaged_samples, rig.to_fetch()), (1, vec![0, 1]));
 }
 
 #[test]
 fn blocks_that_are_being_written_or_repaired_count_towards_the_backlog() {
     let mut rig = Rig::wanting(slice_of(20), 20, MIB);
-    rig.cache.set_unrepaired_bytes(60 << 20);
-    assert!(!rig.cache.backlog_is_full(), "the repairs would never be read");
-    rig.cache.set_unrepaired_bytes(16 << 20);
+    rig.demands.unrepaired_bytes = 60 << 20;
+    rig.settle();
+    assert!(!rig.cache.pipeline.is_full(), "the repairs would never be read");
+    rig.demands.unrepaired_bytes = 16 << 20;
     (0..20).for_each(|sample| rig.accept(&[sample], 0));
     rig.run_only(|task| !matches!(task, Task::Write(_)));
-    assert!(rig.cache.backlog_is_full());
+    assert!(rig.cache.pipeline.is_full());
     rig.settle();
-    assert!(!rig.cache.backlog_is_full());
+    assert!(!rig.cache.pipeline.is_full());
 }
 
 #[test]
 fn a_disk_that_stalls_fills_the_backlog_and_then_loses_nothing() {
     let mut rig = Rig::wanting(slice_of(100), 100, MIB);
     let mut accepted = 0;
-    while !rig.cache.backlog_is_full() {
+    while !rig.cache.pipeline.is_full() {
         rig.accept(&[accepted], 0);
         accepted += 1;
         rig.run_only(|task| !matches!(task, Task::Write(_)));
     }
     assert!(accepted < 36, "{accepted} MiB wait in memory");
-    assert!(!rig.cache.has_written(rig.cache.mark()));
+    assert!(!rig.cache.pipeline.has_written(rig.cache.pipeline.mark()));
     rig.settle();
-    assert!(rig.cache.has_written(rig.cache.mark()) && !rig.cache.backlog_is_full());
+    assert!(rig.cache.pipeline.has_written(rig.cache.pipeline.mark()) && !rig.cache.pipeline.is_full());
     assert_eq!(rig.held(), Vec::from_iter(0..accepted));
 }
 
@@ -395,7 +413,10 @@ fn the_whole_budget_is_reserved_before_any_sample_has_come() {
     rig.disk.set_capacity(Some(rig.disk.bookkeeping_bytes() + (5 << 20)));
     rig.follow(slice_of(10), 3000, &[]);
     rig.settle();
-    assert_eq!((rig.disk.file_len(File::Data), rig.cache.disk_capacity_bytes()), (3000, Some(5 << 20)));
+    assert_eq!(
+        (rig.disk.file_len(File::Data), rig.cache.reservation.disk_capacity_bytes),
+        (3000, Some(5 << 20))
+    );
 }
 
 #[test]
@@ -425,7 +446,7 @@ fn on_a_disk_too_small_for_the_coming_slice_that_makes_way_for_what_trainers_rea
     rig.disk.set_capacity(Some(3 << 19));
     rig.follow(slice_of(2), u64::MAX, &[]);
     rig.deliver(0, 0);
-    rig.cache.pin(SampleId(2));
+    rig.cache.policy.pin(SampleId(2));
     rig.deliver(2, 0);
     assert_eq!(rig.held(), [2]);
 }
@@ -437,8 +458,8 @@ fn only_a_worker_whose_trainers_wait_for_room_is_starved() {
     rig.follow(slice_of(2), u64::MAX, &[]);
     rig.wait(1);
     assert!(rig.cache.problem(rig.now).is_some() && !rig.cache.is_starved(rig.now));
-    rig.cache.pin(SampleId(2));
-    rig.cache.pin(SampleId(3));
+    rig.cache.policy.pin(SampleId(2));
+    rig.cache.policy.pin(SampleId(3));
     rig.wait(1);
     assert!(rig.cache.is_starved(rig.now));
     rig.disk.set_capacity(None);
@@ -452,7 +473,7 @@ fn the_coming_slice_is_given_back_only_when_asked_and_only_on_a_full_disk() {
         let mut rig = Rig::new(disk_with(0..3, MIB), 3, MIB);
         rig.disk.set_capacity(Some(capacity_bytes));
         rig.follow(slice_of(2), u64::MAX, &[2]);
-        rig.cache.set_yields_room(yields_room);
+        rig.demands.yields_room = yields_room;
         rig.wait(2);
         rig.held()
     };
@@ -493,12 +514,12 @@ fn a_sample_at_the_end_of_a_hollow_data_file_does_not_starve_the_index() {
 #[test]
 fn side_information_that_has_come_in_part_is_still_lacking() {
     let mut rig = Rig::wanting(step_with_side_information(1), 2, 5 * MIB);
-    rig.cache.pin(SampleId(0));
+    rig.cache.policy.pin(SampleId(0));
     rig.deliver(0, 0);
-    assert_eq!((rig.held(), rig.cache.needs().lacks), (vec![0], vec![0.into()]));
+    assert_eq!((rig.held(), rig.cache.policy.needs().lacks), (vec![0], vec![0.into()]));
     rig.deliver(0, 1);
     rig.wait(9);
-    assert!(rig.cache.needs().lacks.is_empty());
+    assert!(rig.cache.policy.needs().lacks.is_empty());
 }
 
 /// Workers on one file system, each with a layout of three slices that it takes whole at every epoch.
@@ -595,7 +616,7 @@ fn a_sample_whose_record_a_shrink_finds_damaged_is_counted_and_fetched_again() {
     rig.disk.flip_byte(File::Index, last_key as u64);
     rig.follow(slice_of(1), 100, &[]);
     rig.run_only(|task| !is_check(task));
-    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (1, vec![0]));
+    assert_eq!((rig.cache.policy.damaged_samples, rig.to_fetch()), (1, vec![0]));
 }
 
 #[test]
@@ -667,7 +688,15 @@ fn a_large_sample_that_trainers_read_is_not_dropped_for_want_of_large_holes() {
     let sizes = SizeProfile::of(SAMPLES + 1, |id| if id == 0 { 2_000_000 } else { 100 });
     let cache =
         SampleCache::new(Store::open(&disk, JOB, "w0", 1).unwrap(), sizes, Memory { bytes: 1 << 30 }, TRUST);
-    let mut rig = Rig { cache, disk, size: 100, peak_bytes: 0, now: Time::ZERO, tasks: Vec::new() };
+    let mut rig = Rig {
+        cache,
+        disk,
+        size: 100,
+        peak_bytes: 0,
+        now: Time::ZERO,
+        demands: Demands::default(),
+        tasks: Vec::new(),
+    };
     rig.follow(layout((2..=SAMPLES).step_by(2).map(|id| (id, 0))), 4_000_000, &[0]);
     rig.wait(5);
     assert!(rig.held().contains(&0), "what trainers read was dropped");
@@ -680,7 +709,7 @@ fn a_sample_that_comes_in_wrong_parts_is_fetched_again_and_not_held_against_the_
     rig.accept_labelled(vec![(label, bytes.iter().map(|byte| !byte).collect())], 0);
     rig.settle();
     rig.deliver(0, 1);
-    assert_eq!((rig.cache.damaged_samples(), rig.to_fetch()), (0, vec![0]));
+    assert_eq!((rig.cache.policy.damaged_samples, rig.to_fetch()), (0, vec![0]));
 }
 
 #[test]

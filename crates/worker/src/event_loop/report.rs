@@ -85,27 +85,27 @@ impl Worker {
             asking,
             resuming: resuming.flatten(),
             asks_early: self.trainers.early_start().is_some()
-                && cache.is_none_or(SampleCache::allows_an_early_start),
+                && cache.is_none_or(|cache| !cache.reservation.may_need_a_repack),
             asked_ago: self.trainers.asked_ago(now),
             read_wait: self.trainers.read_wait(now),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
-            disk_capacity_bytes: cache.and_then(SampleCache::disk_capacity_bytes),
+            disk_capacity_bytes: cache.and_then(|cache| cache.reservation.disk_capacity_bytes),
             is_capacity_to_come: cache.is_none(),
-            data_file: cache.and_then(SampleCache::data_file),
+            data_file: cache.and_then(|cache| cache.reservation.data_file),
             disk_tasks: self.pool.cache_tasks,
-            damaged_samples: cache.map_or(0, SampleCache::damaged_samples),
+            damaged_samples: cache.map_or(0, |cache| cache.policy.damaged_samples),
             problem: shortfall
                 .clone()
                 .or_else(|| self.storage.problem(now))
                 .or_else(|| self.trainers.problem())
                 .or_else(|| self.pool.problem())
-                .or_else(|| self.receiver.transport.problem(now))
+                .or_else(|| self.receiver.upstream.problem(now))
                 .or_else(|| self.record.problem(now)),
             is_blocked: shortfall.is_some(),
-            unicast_cause: self.receiver.transport.unicast_cause(),
+            unicast_cause: self.receiver.upstream.unicast_cause(),
             has_handed_out: self.trainers.has_handed_out,
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),
             address: self.server.address(),

@@ -28,7 +28,7 @@ impl Worker {
         let is_due = |state: &mut EpochState| is_drained && state.is_directed() && state.awaits_drain();
         if let Some(state) = self.state.take_if(is_due) {
             let (cache, vouchers) =
-                (self.storage.lend(), std::mem::take(&mut self.receiver.transport.vouchers));
+                (self.storage.lend(), std::mem::take(&mut self.receiver.upstream.vouchers));
             self.pool.submit(Task::Turn(Box::new(TurnTask { now, state, cache, vouchers })));
             self.turning = Some(Vec::new());
         }
@@ -56,7 +56,7 @@ impl Worker {
     fn catch_up(&mut self, now: Time, turned: TurnTask, out: &mut Outbox) {
         let events = self.turning.take().unwrap_or_default();
         (self.state, self.storage) = (Some(turned.state), Storage::Open(turned.cache));
-        self.receiver.transport.vouchers = turned.vouchers;
+        self.receiver.upstream.vouchers = turned.vouchers;
         self.master.excuse_silence(now);
         // All parts must follow the new plan before any hears a message.
         self.advance(now, out);

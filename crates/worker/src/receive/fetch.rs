@@ -106,7 +106,7 @@ struct Fetch {
 
 impl Fetcher {
     pub fn transport_has_ended(&mut self, id: RequestId, cache: &SampleCache) {
-        self.fetches.get_mut(&id).expect("only our fetches end").ended_at = Some(cache.mark());
+        self.fetches.get_mut(&id).expect("only our fetches end").ended_at = Some(cache.pipeline.mark());
     }
 
     /// The room that is promised to the fetches under way.
@@ -152,18 +152,23 @@ impl Fetcher {
         transport: &mut Upstream,
         out: &mut Outbox,
     ) -> Option<Time> {
-        let is_over = |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.has_written(mark));
+        let is_over =
+            |_: &_, fetch: &mut Fetch| fetch.ended_at.is_some_and(|mark| cache.pipeline.has_written(mark));
         for (_, fetch) in self.fetches.extract_if(.., is_over).collect::<Vec<_>>() {
             for &sample in &fetch.samples {
                 if cache.plan().wants(sample) {
-                    cache.give_up_if_dropped(now, sample);
+                    cache.policy.give_up_if_dropped(now, sample);
                 }
             }
             self.judge(now, &fetch, cache);
         }
-        if self.to_fetch_throttle.due_at(cache.shortages()).is_some_and(|at| now >= at) {
+        if self.to_fetch_throttle.due_at(cache.policy.shortages).is_some_and(|at| now >= at) {
             self.to_fetch = reading.to_fetch(cache.plan()).into();
-            self.to_fetch_throttle.note_pass(now, cache.shortages(), cache.pause_between_passes());
+            self.to_fetch_throttle.note_pass(
+                now,
+                cache.policy.shortages,
+                cache.policy.pause_between_passes(),
+            );
         }
         self.hasten(reading, cache);
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
@@ -198,13 +203,13 @@ impl Fetcher {
             self.fetches.insert(transport.fetch(FetchList { planned, ..wanted }, out), fetch);
         }
         self.hurry_first_read(reading, transport, out);
-        let list_at = self.to_fetch_throttle.due_at(cache.shortages());
+        let list_at = self.to_fetch_throttle.due_at(cache.policy.shortages);
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
     }
 
     /// With millions of samples the list is made anew only every few seconds, which a read should not wait for.
     fn hasten(&mut self, reading: Reading, cache: &SampleCache) {
-        let is_outdated = self.to_fetch_throttle.due_at(cache.shortages()).is_some();
+        let is_outdated = self.to_fetch_throttle.due_at(cache.policy.shortages).is_some();
         let waits_at = reading.waits_at.first().copied().filter(|_| is_outdated);
         let is_new = std::mem::replace(&mut self.hastened_position, waits_at) != waits_at;
         let Some(position) = waits_at.filter(|_| is_new) else { return };

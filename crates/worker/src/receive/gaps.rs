@@ -47,9 +47,9 @@ impl GapFinder {
                     Phase::Probing(std::mem::take(&mut self.announced))
                 }
                 Phase::Probing(segments) if !transport.is_probing(Probe::Crossed) => {
-                    Phase::Writing(segments, cache.mark())
+                    Phase::Writing(segments, cache.pipeline.mark())
                 }
-                Phase::Writing(segments, mark) if cache.has_written(mark) => {
+                Phase::Writing(segments, mark) if cache.pipeline.has_written(mark) => {
                     passed.extend(segments);
                     Phase::Idle
                 }

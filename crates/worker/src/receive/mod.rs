@@ -2,8 +2,9 @@
 //!
 //! | module | knows |
 //! |---|---|
-//! | `multicast` | the groups, and the blocks that come as datagrams |
+//! | `transport` | the trait of `upstream` and `peers`, by which the event loop serves their links |
 //! | `upstream` | the connections to relays or senders, which blocks travel by or are announced on |
+//! | `multicast` | the groups, and the datagrams of the blocks that `upstream` hears announced |
 //! | `fetch` | which samples to ask for plain, and how many at once |
 //! | `backoff`, `retries` | what follows fetches that bring nothing |
 //! | `labels` | asking for labels alone |
@@ -20,18 +21,18 @@ mod peers;
 mod retries;
 #[cfg(test)]
 mod tests;
+mod transport;
 mod upstream;
 mod vouchers;
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
-use reshuffle_node::{Outbox, Time};
+use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
-pub use self::vouchers::Vouchers;
 use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
-pub use self::{fetch::Reading, upstream::Probe};
+pub use self::{fetch::Reading, transport::Transport, upstream::Probe, vouchers::Vouchers};
 use super::{
     cache::{Mark, SampleCache},
     epoch::EpochState,
@@ -44,12 +45,12 @@ const HELD_UP_FOR: Duration = Duration::from_secs(5);
 const REPEAT_WAIT: Duration = Duration::from_millis(1500);
 
 pub struct Receiver {
-    pub transport: Upstream,
+    pub upstream: Upstream,
     pub peers: PeerTransport,
     fetcher: Fetcher,
     labels: LabelFetcher,
     stream: StreamPhase,
-    gaps: GapFinder,
+    pub gaps: GapFinder,
     held_up_since: Option<Time>,
     repeat_awaited_since: Option<Time>,
 }
@@ -74,7 +75,7 @@ enum StreamPhase {
 impl Receiver {
     pub fn new() -> Self {
         Self {
-            transport: Upstream::new(),
+            upstream: Upstream::new(),
             peers: PeerTransport::default(),
             fetcher: Fetcher::default(),
             labels: LabelFetcher::default(),
@@ -83,6 +84,21 @@ impl Receiver {
             held_up_since: None,
             repeat_awaited_since: None,
         }
+    }
+
+    pub fn transports(&mut self) -> [&mut dyn Transport; 2] {
+        [&mut self.upstream, &mut self.peers]
+    }
+
+    /// The transport whose link this is.
+    pub fn transport_of(&mut self, link: LinkId) -> Option<&mut dyn Transport> {
+        self.transports().into_iter().find(|transport| transport.has(link))
+    }
+
+    /// Whether the link brings samples, and its other end can wait for a slow disk.
+    pub fn can_hold_back(&self, link: LinkId) -> bool {
+        let transports: [&dyn Transport; 2] = [&self.upstream, &self.peers];
+        transports.iter().any(|transport| transport.has(link) && transport.can_hold_back(link))
     }
 
     /// A stream has begun, or begun again under a new master.
@@ -97,10 +113,6 @@ impl Receiver {
         }
     }
 
-    pub fn segments_have_crossed(&mut self, segments: Range<u32>) {
-        self.gaps.segments_have_crossed(segments);
-    }
-
     /// Has what the stream passed over fetched now, so that a trainer need not wait for its end.
     /// `slice` is in training order, and the cache must follow the plan that fills it.
     pub fn fill_gaps(
@@ -111,8 +123,8 @@ impl Receiver {
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
-        for segments in self.gaps.poll(now, &mut self.transport, cache, out) {
-            let give_up = |position: usize| cache.stop_awaiting(slice[position]);
+        for segments in self.gaps.poll(now, &mut self.upstream, cache, out) {
+            let give_up = |position: usize| cache.policy.stop_awaiting(slice[position]);
             match (state.arriving_steps(), state.interleaved_slice()) {
                 (Some(steps), _) => steps.positions(segments).for_each(give_up),
                 (_, Some(slice)) => slice.positions(segments).for_each(give_up),
@@ -136,9 +148,9 @@ impl Receiver {
         let is_held_up = is_starting && (!has_master || !cache.plan().awaits_stream());
         self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(now));
         if self.held_up_since.is_some_and(|since| now >= since + HELD_UP_FOR) {
-            cache.stop_awaiting_repeats();
+            cache.policy.stop_awaiting_repeats();
             if awaits_stream && state.released_rest().is_some() {
-                cache.end_stream();
+                cache.policy.end_stream();
             }
         }
     }
@@ -149,13 +161,13 @@ impl Receiver {
             Vec::from_iter(awaited.iter().filter(|&&it| cache.plan().is_left_to_the_repeats(it.into())));
         self.repeat_awaited_since = repeats.first().map(|_| self.repeat_awaited_since.unwrap_or(now));
         if self.repeat_awaited_since.take_if(|since| now >= *since + REPEAT_WAIT).is_some() {
-            repeats.into_iter().for_each(|&sample| cache.pin_a_repeat(sample));
+            repeats.into_iter().for_each(|&sample| cache.policy.pin_a_repeat(sample));
         }
     }
 
-    /// They come to the cache, as blocks with no packets.
+    /// The labels come to the cache, as blocks with no packets.
     pub fn fetch_labels(&mut self, now: Time, samples: &[SampleId], out: &mut Outbox) {
-        self.labels.poll(now, samples, &mut self.transport, out);
+        self.labels.poll(now, samples, &mut self.upstream, out);
     }
 
     pub fn end_is_announced(&mut self) {
@@ -185,26 +197,27 @@ impl Receiver {
 
     /// Whether no block that was sent so far, or is sent from now on, would be missed.
     pub fn has_caught_up(&mut self) -> bool {
-        self.transport.is_listening() && !self.transport.is_probing(Probe::Queued)
+        self.upstream.is_listening() && !self.upstream.is_probing(Probe::Queued)
     }
 
-    /// Keeps the transport going, also while there is no plan to fetch by.
-    pub fn poll_transport(
+    /// Keeps the links up, also with no plan to fetch by. Returns the size of the blocks that await repair.
+    pub fn poll_upstream(
         &mut self,
         now: Time,
         hello: impl Fn() -> ToRelay,
-        cache: &mut SampleCache,
+        cache: &SampleCache,
         out: &mut Outbox,
-    ) {
-        cache.set_unrepaired_bytes(self.transport.unrepaired_bytes());
-        if cache.backlog_is_full() {
-            self.transport.hold_back(now, out);
+    ) -> u64 {
+        let unrepaired_bytes = self.upstream.unrepaired_bytes();
+        if cache.pipeline.is_full_with(unrepaired_bytes) {
+            self.upstream.hold_back(now, out);
         }
-        for fetch in self.transport.poll(now, hello, out) {
+        for fetch in self.upstream.poll(now, hello, out) {
             if !self.labels.has_ended(fetch) {
                 self.fetcher.transport_has_ended(fetch, cache);
             }
         }
+        unrepaired_bytes
     }
 
     /// The cache must follow the plan for the goal. Returns when to be polled again, if nothing happens before.
@@ -215,38 +228,37 @@ impl Receiver {
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) -> Option<Time> {
-        self.transport.set_early_start(reading.early_start);
-        self.transport.set_is_read_waiting(!reading.awaited.is_empty(), cache.plan().has_rounds());
+        self.upstream.follow(reading, cache.plan().has_rounds());
         while let Some(next) = self.next_phase(now, cache, out) {
             tracing::debug!(phase = ?next, "the end of the stream");
             self.stream = next;
         }
-        let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.transport, out);
+        let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.upstream, out);
         self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache, out));
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
         }
-        let fetch_at = self.fetcher.poll(now, &self.peers, reading, cache, &mut self.transport, out);
-        fetch_at.into_iter().chain(ask_at).chain(self.transport.due_at()).min()
+        let fetch_at = self.fetcher.poll(now, &self.peers, reading, cache, &mut self.upstream, out);
+        fetch_at.into_iter().chain(ask_at).chain(self.upstream.due_at()).min()
     }
 
     fn next_phase(&mut self, now: Time, cache: &mut SampleCache, out: &mut Outbox) -> Option<StreamPhase> {
         match self.stream {
-            StreamPhase::Announced if !self.transport.is_connecting(now) => {
+            StreamPhase::Announced if !self.upstream.is_connecting(now) => {
                 if cache.plan().awaits_stream() {
-                    self.transport.probe(Probe::Queued, out);
+                    self.upstream.probe(Probe::Queued, out);
                 }
                 Some(StreamPhase::Probing)
             }
-            StreamPhase::Probing if !self.transport.is_probing(Probe::Queued) => {
-                Some(StreamPhase::Writing(cache.mark()))
+            StreamPhase::Probing if !self.upstream.is_probing(Probe::Queued) => {
+                Some(StreamPhase::Writing(cache.pipeline.mark()))
             }
-            StreamPhase::Writing(mark) if cache.has_written(mark) => {
+            StreamPhase::Writing(mark) if cache.pipeline.has_written(mark) => {
                 Some(if cache.plan().awaits_much() { StreamPhase::MissedMuch } else { StreamPhase::Ending })
             }
             StreamPhase::Ending => {
-                cache.end_stream();
+                cache.policy.end_stream();
                 Some(StreamPhase::Ended)
             }
             _ => None,

@@ -1,4 +1,4 @@
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use reshuffle_node::{Action, LinkId, machine::ms};
 use reshuffle_plan::{Share, Stream};
@@ -16,14 +16,14 @@ use crate::cache::tests::{Rig, slice_of};
 
 impl Receiver {
     pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
-        self.poll_transport(now, || ToRelay::Ping, &mut rig.cache, out);
+        self.poll_upstream(now, || ToRelay::Ping, &rig.cache, out);
         self.poll(now, Reading::default(), &mut rig.cache, out);
     }
 
     /// With one relay, which has answered.
     pub(super) fn connected(rig: &mut Rig) -> Self {
         let (mut receiver, out) = (Self::new(), &mut Outbox::default());
-        receiver.transport.set_relays(
+        receiver.upstream.set_relays(
             Time::ZERO,
             vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(3) }],
             out,
@@ -35,7 +35,7 @@ impl Receiver {
 
     pub(super) fn hear(&mut self, now: Time, message: &FromRelay, rig: &mut Rig) {
         let (body, out) = (&message::encode(message)[LENGTH_BYTES..], &mut Outbox::default());
-        self.transport.receive(now, RELAY, body.to_vec().into(), &mut rig.cache, out);
+        self.upstream.receive(now, RELAY, body.to_vec().into(), &mut rig.cache, out);
     }
 
     fn fetches(&mut self, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
@@ -44,7 +44,7 @@ impl Receiver {
 
     fn fetches_while(&mut self, reading: Reading, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
         let mut out = Outbox::default();
-        self.poll_transport(now, || ToRelay::Ping, &mut rig.cache, &mut out);
+        self.poll_upstream(now, || ToRelay::Ping, &rig.cache, &mut out);
         self.poll(now, reading, &mut rig.cache, &mut out);
         let fetch = |action: &Action| match action {
             Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
@@ -103,7 +103,7 @@ fn a_quiet_relay_is_pinged_only_while_a_read_waits() {
 fn a_read_of_a_lost_sample_does_not_wait_for_a_new_list_of_fetches() {
     let (rig, slice) = (&mut Rig::wanting(Share::NONE, 4, 100), [3, 2, 1, 0].map(SampleId));
     let mut receiver = Receiver::connected(rig);
-    slice[1..3].iter().for_each(|&sample| rig.cache.pin(sample));
+    slice[1..3].iter().for_each(|&sample| rig.cache.policy.pin(sample));
     let reading = Reading { slice: &slice, waits_at: &[1], ..Reading::default() };
     let fetches = receiver.fetches_while(reading, Time::ZERO, rig);
     assert!(matches!(&fetches[..], [(_, wanted)] if wanted.samples == slice[1..3]));
@@ -146,7 +146,7 @@ fn unreadable_samples_hold_up_no_others_and_come_once_they_can_be_read() {
 fn a_read_overtakes_hundreds_of_unreadable_samples_which_are_asked_for_seldom() {
     let (rig, slice) = (&mut Rig::wanting(Share::NONE, 300, 1 << 20), Vec::from_iter((0..300).map(SampleId)));
     let receiver = &mut Receiver::connected(rig);
-    slice.iter().for_each(|&sample| rig.cache.pin(sample));
+    slice.iter().for_each(|&sample| rig.cache.policy.pin(sample));
     let reading = |waits_at| Reading { slice: &slice, waits_at, ..Reading::default() };
     assert!(serve(receiver, rig, reading(&[0]), 0..30, |sample| sample == 299) < 35);
     serve(receiver, rig, reading(&[0, 299]), 30..33, |sample| sample == 299);
@@ -225,7 +225,7 @@ impl Asker {
 
     fn hear(&mut self, message: &[u8]) {
         let (body, out) = (&message[LENGTH_BYTES..], &mut Outbox::default());
-        self.receiver.transport.receive(self.now, RELAY, body.to_vec().into(), &mut self.rig.cache, out);
+        self.receiver.upstream.receive(self.now, RELAY, body.to_vec().into(), &mut self.rig.cache, out);
     }
 
     fn requests_after(&mut self, time: Duration) -> usize {
@@ -264,9 +264,9 @@ fn a_block_is_given_up_when_answers_bring_nothing() {
     let repeats: usize = (0..20).map(|_| asker.requests_on(&FromRelay::Repaired { block: BLOCK })).sum();
     assert_eq!(repeats, 5);
     // A probe ends only once no block is being repaired.
-    asker.receiver.transport.probe(Probe::Queued, &mut Outbox::default());
+    asker.receiver.upstream.probe(Probe::Queued, &mut Outbox::default());
     asker.requests_on(&FromRelay::Probed { number: 1 });
-    assert!(!asker.receiver.transport.is_probing(Probe::Queued));
+    assert!(!asker.receiver.upstream.is_probing(Probe::Queued));
 }
 
 const OTHER_RELAY: LinkId = LinkId(2);
@@ -292,7 +292,7 @@ impl Listener {
         let listed = relays
             .iter()
             .map(|&address| RelayAddress { address: address.into(), incarnation: Incarnation(3) });
-        self.receiver.transport.set_relays(now, listed.collect(), &mut self.out);
+        self.receiver.upstream.set_relays(now, listed.collect(), &mut self.out);
         self.poll(now);
     }
 
@@ -302,14 +302,14 @@ impl Listener {
 
     fn hears(&mut self, link: LinkId) -> bool {
         let body = message::encode(&FromRelay::Probed { number: 0 }).slice(LENGTH_BYTES..);
-        self.receiver.transport.receive(
+        self.receiver.upstream.receive(
             Time::ZERO,
             link,
             body.to_vec().into(),
             &mut self.rig.cache,
             &mut self.out,
         );
-        self.receiver.transport.has(link)
+        self.receiver.upstream.has(link)
     }
 
     fn fetches_through(&self) -> Vec<LinkId> {
@@ -334,7 +334,7 @@ fn a_relay_that_is_slow_to_find_a_new_master_is_heard_throughout() {
     assert!(listener.hears(RELAY));
     listener.is_told_of(ms(5000), &["r1", "r0"]);
     listener.poll(ms(60_000));
-    assert!(listener.receiver.transport.is_listening() && listener.out.actions.is_empty());
+    assert!(listener.receiver.upstream.is_listening() && listener.out.actions.is_empty());
 }
 
 #[test]
@@ -356,7 +356,7 @@ fn a_relay_that_stays_unlisted_is_not_waited_for_and_in_the_end_is_hung_up_on() 
 #[test]
 fn a_fetch_through_a_relay_that_is_no_longer_listed_goes_through_another() {
     let mut listener = Listener::new();
-    listener.rig.cache.end_stream();
+    listener.rig.cache.policy.end_stream();
     listener.poll(ms(100));
     assert_eq!(listener.fetches_through(), [OTHER_RELAY]);
     listener.is_told_of(ms(100), &["r0"]);
@@ -384,10 +384,10 @@ fn a_stream_is_not_over_before_a_relay_that_was_just_dialled_has_had_time_to_ans
 fn a_listed_relay_that_never_answers_is_named() {
     let rig = &mut awaiting_sample_0(100);
     let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
-    receiver.transport.closed(Time::ZERO, RELAY);
+    receiver.upstream.closed(Time::ZERO, RELAY);
     let mut problem_at = |second| {
         receiver.turn(Time::from_secs(second), rig, out);
-        receiver.transport.problem(Time::from_secs(second))
+        receiver.upstream.problem(Time::from_secs(second))
     };
     assert_eq!((1..=20).find_map(&mut problem_at), None);
     assert!(problem_at(21).is_some_and(|line| line.starts_with("cannot reach the relay at r0")));
@@ -422,7 +422,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
     let rig = &mut awaiting_sample_0(100);
     let is_asked_first = |worker: &usize| {
         let (mut relays, out) = (Upstream::new(), &mut Outbox::default());
-        relays.configure(&Default::default(), &format!("w{worker}"), out);
+        relays.welcomed(Time::ZERO, &Default::default(), &format!("w{worker}"), out);
         let listed = (0..2)
             .map(Incarnation)
             .map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
@@ -444,7 +444,12 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
     let rig = &mut awaiting_sample_0(100);
     for (early_start_at, senders_asked) in [(None, 1), (Some(0), 2), (Some(1), 2)] {
         let (mut senders, out) = (Upstream::new(), &mut Outbox::default());
-        senders.configure(&LinkSettings { peers: Some(Default::default()), ..Default::default() }, "w0", out);
+        senders.welcomed(
+            Time::ZERO,
+            &LinkSettings { peers: Some(Default::default()), ..Default::default() },
+            "w0",
+            out,
+        );
         let listed = (0..2)
             .map(Incarnation)
             .map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
@@ -467,9 +472,18 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
         };
         hear(&mut senders, FromRelay::Probed { number: 0 }, out);
         fetch(&mut senders, out);
-        senders.set_early_start(early_start_at.filter(|&at| at == 0).map(|_| EarlyStart::Asked));
+        senders.follow(
+            Reading {
+                early_start: early_start_at.filter(|&at| at == 0).map(|_| EarlyStart::Asked),
+                ..Reading::default()
+            },
+            false,
+        );
         hear(&mut senders, FromRelay::Fetched { number: 1 }, out);
-        senders.set_early_start(early_start_at.map(|_| EarlyStart::Asked));
+        senders.follow(
+            Reading { early_start: early_start_at.map(|_| EarlyStart::Asked), ..Reading::default() },
+            false,
+        );
         let asked = BTreeSet::from([(); 4].map(|()| fetch(&mut senders, out)));
         assert_eq!(asked.len(), senders_asked, "{early_start_at:?}");
     }
@@ -480,7 +494,7 @@ fn a_block_that_has_begun_to_arrive_is_waited_for_longer_but_not_for_ever() {
     let seconds_to_hang_up = |arrived_bytes| {
         let rig = &mut Rig::wanting(slice_of(1), 1, 100);
         let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
-        receiver.transport.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
+        receiver.upstream.receive_part(Time::ZERO, RELAY, arrived_bytes, out);
         receiver.turn(Time::ZERO, rig, out);
         (1..60).find(|&second| {
             receiver.turn(Time::from_secs(second), rig, out);

@@ -1,7 +1,7 @@
 //! A worker's side of the shared link: connections to the relays, blocks put together from frames, and requests for lost frames.
 //!
-//! This is all that a worker knows of how blocks travel. A transport gives whole blocks to the cache, carries
-//! fetches, and says when a fetch or a probe has *ended*: all that it will ever bring has been given to the cache.
+//! This transport gives whole blocks to the cache, carries fetches, and says when a fetch or a probe has *ended*:
+//! all that it will ever bring has been given to the cache.
 //!
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
 //! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
@@ -30,7 +30,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Vouchers,
+    Reading, Transport, Vouchers,
     multicast::{DatagramStream, GroupMember},
 };
 use crate::cache::SampleCache;
@@ -61,7 +61,7 @@ pub struct Upstream {
     first_turn: usize,
     /// Present under multicast.
     member: Option<GroupMember>,
-    /// Of the last datagram.
+    /// The plaintext of the last datagram.
     plaintext: Vec<u8>,
     kind: TransportKind,
     say_busy_at: Time,
@@ -80,7 +80,7 @@ struct Connection {
     /// One of each kind.
     probes: [Option<Request>; 2],
     fetches: Vec<Request>,
-    /// As `consumed_bytes` was when there last were none.
+    /// The value of `consumed_bytes` when no fetch was last pending.
     consumed_before_fetches: u64,
     fruitless: Fruitless,
     /// The last request to check labels, with its answer once that has come.
@@ -120,28 +120,11 @@ impl Upstream {
         }
     }
 
-    /// Takes a master's word on how the stream travels.
-    pub fn configure(&mut self, link: &LinkSettings, worker: &str, out: &mut Outbox) {
-        self.first_turn = address_of(worker) as usize;
-        if self.kind != link.transport() {
-            if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
-                out.close(socket);
-            }
-            self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
-            self.kind = link.transport();
-            self.links.start_over(if link.uses_relays() { Role::Relay } else { Role::Sender }, out);
-        }
-        if let Some(member) = &mut self.member {
-            member.set_loss(&link.loss);
-        }
-    }
-
-    /// Datagrams cannot be held back, so this link is read even while the cache is full.
-    pub fn is_multicast(&self, link: LinkId) -> bool {
+    fn is_multicast(&self, link: LinkId) -> bool {
         self.member.as_ref().is_some_and(|member| member.link() == Some(link))
     }
 
-    pub fn receive_multicast(&mut self, now: Time, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+    fn receive_multicast(&mut self, now: Time, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
         let Some(member) = self.member.as_mut() else { return };
         if !member.has_joined() {
             return member.receive_report(now, &body, out);
@@ -168,7 +151,10 @@ impl Upstream {
         member.forgery.problem().or_else(|| member.reach.problem())
     }
 
-    pub fn set_early_start(&mut self, early_start: Option<EarlyStart>) {
+    /// With rounds, reads wait in the normal course. Otherwise trainers have asked for an early start.
+    pub fn follow(&mut self, Reading { early_start, awaited, .. }: Reading, has_rounds: bool) {
+        self.is_read_waiting = !awaited.is_empty();
+        self.links.set_is_in_a_hurry(self.is_read_waiting && !has_rounds);
         if let Some(member) = &mut self.member {
             member.forgery.starts_early = early_start.is_some();
         }
@@ -180,15 +166,9 @@ impl Upstream {
         }
     }
 
-    /// Of the blocks that have come over a connection with frames missing.
+    /// The size of the blocks that have come over a connection with frames missing.
     pub fn unrepaired_bytes(&mut self) -> u64 {
         self.links.states().map(|connection| connection.assembler.partial_bytes() as u64).sum()
-    }
-
-    /// With rounds, reads wait in the normal course. Otherwise trainers have asked for an early start.
-    pub fn set_is_read_waiting(&mut self, is_read_waiting: bool, has_rounds: bool) {
-        self.is_read_waiting = is_read_waiting;
-        self.links.set_is_in_a_hurry(is_read_waiting && !has_rounds);
     }
 
     /// When a request for lost datagrams may be due.
@@ -196,25 +176,8 @@ impl Upstream {
         self.links.confirmed().filter_map(|link| link.state.datagrams.as_ref()?.due_at()).min()
     }
 
-    /// A new master lists relays one by one, as they find it. Meanwhile they go on with our fetches, and to ask
-    /// another would have those samples sent twice.
-    pub fn expect_new_list(&mut self, now: Time) {
-        self.list_is_whole_at = now + RELAYS_FIND_A_MASTER_WITHIN;
-    }
-
     pub fn set_relays(&mut self, now: Time, relays: Vec<RelayAddress>, out: &mut Outbox) {
         self.links.list_and_overhear(now, relays, out);
-    }
-
-    pub fn has(&self, link: LinkId) -> bool {
-        self.links.has(link)
-    }
-
-    pub fn closed(&mut self, now: Time, link: LinkId) {
-        match self.member.as_mut().filter(|member| member.link() == Some(link)) {
-            Some(member) => member.closed(now),
-            None => _ = self.links.closed(now, link),
-        }
     }
 
     /// Hangs up on the senders that have lost datagrams to repair, since a request cannot be taken back otherwise.
@@ -302,36 +265,6 @@ impl Upstream {
             .map_or(Some(None), |(_, answer)| answer.as_mut().map(mem::take))
     }
 
-    /// `Consumed` only paces the relay. It says nothing of what is on the disk.
-    pub fn receive(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        body: Buffer,
-        cache: &mut SampleCache,
-        out: &mut Outbox,
-    ) {
-        let Some(connection) = self.links.heard(now, link) else { return };
-        if let Err(error) = connection.receive(now, body, self.member.as_mut(), &mut self.vouchers, cache) {
-            tracing::warn!(%error, "hung up on a relay");
-            out.close(link);
-            self.links.closed(now, link);
-        } else if connection.consumed_bytes >= connection.acked_bytes + ACK_BYTES {
-            connection.acked_bytes = connection.consumed_bytes;
-            out.send(link, &ToRelay::Consumed { bytes: connection.consumed_bytes });
-        }
-    }
-
-    /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
-    pub fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
-        let Some(connection) = self.links.heard_part(now, link, bytes) else { return };
-        let bytes = connection.consumed_bytes + bytes as u64;
-        if bytes > connection.acked_bytes {
-            connection.acked_bytes = bytes;
-            out.send(link, &ToRelay::Consumed { bytes });
-        }
-    }
-
     /// Call it at every poll while the worker does not read from the relays. It asks them to wait rather than
     /// drop, and their silence meanwhile says nothing about them.
     pub fn hold_back(&mut self, now: Time, out: &mut Outbox) {
@@ -385,6 +318,82 @@ impl Upstream {
     }
 }
 
+impl Transport for Upstream {
+    fn welcomed(&mut self, now: Time, link: &LinkSettings, worker: &str, out: &mut Outbox) {
+        // A new master lists relays one by one, as they find it. Meanwhile they go on with our fetches, and to ask
+        // another would have those samples sent twice.
+        self.list_is_whole_at = now + RELAYS_FIND_A_MASTER_WITHIN;
+        self.first_turn = address_of(worker) as usize;
+        if self.kind != link.transport() {
+            if let Some(socket) = self.member.as_ref().and_then(GroupMember::link) {
+                out.close(socket);
+            }
+            self.member = link.multicast.map(|settings| GroupMember::new(settings, worker));
+            self.kind = link.transport();
+            self.links.start_over(if link.uses_relays() { Role::Relay } else { Role::Sender }, out);
+        }
+        if let Some(member) = &mut self.member {
+            member.set_loss(&link.loss);
+        }
+    }
+
+    fn has(&self, link: LinkId) -> bool {
+        self.is_multicast(link) || self.links.has(link)
+    }
+
+    fn can_hold_back(&self, link: LinkId) -> bool {
+        !self.is_multicast(link)
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        if self.is_multicast(link) {
+            self.receive_multicast(now, body, cache, out);
+        } else {
+            self.receive_owned(now, link, Vec::from(body).into(), cache, out);
+        }
+    }
+
+    /// `Consumed` only paces the relay. It says nothing of what is on the disk.
+    fn receive_owned(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        body: Buffer,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        if self.is_multicast(link) {
+            return self.receive_multicast(now, body.share(), cache, out);
+        }
+        let Some(connection) = self.links.heard(now, link) else { return };
+        if let Err(error) = connection.receive(now, body, self.member.as_mut(), &mut self.vouchers, cache) {
+            tracing::warn!(%error, "hung up on a relay");
+            out.close(link);
+            self.links.closed(now, link);
+        } else if connection.consumed_bytes >= connection.acked_bytes + ACK_BYTES {
+            connection.acked_bytes = connection.consumed_bytes;
+            out.send(link, &ToRelay::Consumed { bytes: connection.consumed_bytes });
+        }
+    }
+
+    /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
+    fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
+        let Some(connection) = self.links.heard_part(now, link, bytes) else { return };
+        let bytes = connection.consumed_bytes + bytes as u64;
+        if bytes > connection.acked_bytes {
+            connection.acked_bytes = bytes;
+            out.send(link, &ToRelay::Consumed { bytes });
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId) {
+        match self.member.as_mut().filter(|member| member.link() == Some(link)) {
+            Some(member) => member.closed(now),
+            None => _ = self.links.closed(now, link),
+        }
+    }
+}
+
 impl Connection {
     fn receive(
         &mut self,
@@ -405,7 +414,7 @@ impl Connection {
                     && frame.is_intact()
                 {
                     let start = body.len() - frame.content().len();
-                    return Ok(cache.accept_from(body, start)?);
+                    return Ok(cache.accept(body, start)?);
                 }
                 for frame in frames(tail) {
                     let frame = frame?;
@@ -413,8 +422,8 @@ impl Connection {
                         self.datagrams.as_mut().filter(|_| frame.sharding.is_for_datagrams())
                     {
                         stream.accept(now, frame, cache);
-                    } else if let Some(block) = self.assembler.accept(now, frame, cache.buffers()) {
-                        cache.accept(block)?;
+                    } else if let Some(block) = self.assembler.accept(now, frame, cache.pipeline.buffers()) {
+                        cache.accept(cache.pipeline.buffers().lend(block), 0)?;
                     }
                 }
             }
@@ -426,7 +435,7 @@ impl Connection {
                 let (stream, member) =
                     self.datagrams.as_mut().zip(member).ok_or(Malformed("announcement"))?;
                 for announcement in blocks {
-                    member.forgery.count_block(cache.spoilt_blocks());
+                    member.forgery.count_block(cache.policy.spoilt_blocks);
                     self.consumed_bytes += u64::from(announcement.block_bytes);
                     stream.announced(now, announcement, cache)?;
                 }

@@ -13,7 +13,7 @@ pub struct Watchdog {
     pool: Box<dyn DiskPool>,
     now: Time,
     /// For each [`Access`]: how many tasks are under way, and when one last ended or the first began.
-    under_way: [(usize, Time); Access::ALL.len()],
+    under_way: [(usize, Time); Access::KINDS],
     /// How many tasks on its own samples have ended. Room checks do not count, since an idle worker makes them too.
     pub cache_tasks: u64,
 }
@@ -32,16 +32,7 @@ enum Access {
 }
 
 impl Access {
-    const ALL: [Self; 8] = [
-        Self::Decode,
-        Self::Check,
-        Self::List,
-        Self::Serve,
-        Self::Write,
-        Self::Sync,
-        Self::SaveRecord,
-        Self::WriteLease,
-    ];
+    const KINDS: usize = Self::WriteLease as usize + 1;
 
     fn of_task(task: &Task) -> Option<Self> {
         match task {

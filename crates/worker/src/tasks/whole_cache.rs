@@ -22,8 +22,9 @@ impl OpenTask {
         let store =
             Store::open_with(self.read_errors, disk, self.spec.id(), &self.worker, self.fresh_identity)?;
         let mut cache = SampleCache::new(store, self.spec.sizes.clone(), self.memory, self.trust_hashes_for);
-        cache.look_for_unknown_additions(&self.spec);
-        cache.look_at_room(disk);
+        cache.policy.look_for_unknown_additions(&self.spec);
+        // Room checks begin only with a plan, and an eviction may need the figure before that.
+        cache.reservation.note_room(cache.store().capacity_bytes(), disk.free_bytes(), disk.file_system());
         Ok(cache)
     }
 }

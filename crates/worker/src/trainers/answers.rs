@@ -110,7 +110,7 @@ impl TrainerSessions {
         }
         let (plan, slice) = state.released().zip(state.released_samples())?;
         let sample = position_in(&waiter.request).and_then(|position| slice.get(position as usize));
-        if sample.is_some_and(|&sample| cache.is_gone_for_good(sample)) {
+        if sample.is_some_and(|&sample| cache.policy.is_gone_for_good(sample)) {
             return refuse(Refusal::Dropped);
         }
         if let Some((position, slice)) = position_in(&waiter.request).zip(state.arriving_slice())

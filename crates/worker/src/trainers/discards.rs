@@ -113,7 +113,9 @@ impl Discards {
                 self.queued.drain(..self.queued.len().min(PREFETCHED)).collect()
             };
             self.applied_this_turn += positions.len();
-            cache.prefetch(positions.iter().filter_map(|&position| slice.get(position as usize).copied()));
+            cache.plan().prefetch_samples(
+                positions.iter().filter_map(|&position| slice.get(position as usize).copied()),
+            );
             for position in positions.into_iter().map(|it| it as usize) {
                 if !are_restored {
                     self.add(position, slice, cache);
@@ -207,7 +209,7 @@ impl Discards {
                 break;
             }
             if (1..self.pass).contains(&pass) {
-                cache.pin(sample);
+                cache.policy.pin(sample);
             }
         }
     }

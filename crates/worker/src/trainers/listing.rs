@@ -108,7 +108,7 @@ impl Listing {
             positions,
             arrivals: VecDeque::new(),
             rows: 0..0,
-            departures: cache.watch_departures(),
+            departures: cache.policy.store.watch_departures(),
             has_departures_left: false,
             spare_records: len.max(LEAST_SPARE_RECORDS),
             sweep: 0..0,
@@ -275,7 +275,7 @@ impl Listing {
                 requested.iter().zip(ends).flat_map(|(&first, end)| first..end.min(first + POSITIONS_AHEAD));
             has_news |= self.update(self.candidates(ahead), ListCause::Request, cache, pool);
         }
-        if self.sweep.is_empty() && !cache.is_moving() && mem::take(&mut self.is_sweep_due) {
+        if self.sweep.is_empty() && !cache.reservation.is_moving() && mem::take(&mut self.is_sweep_due) {
             (self.sweep, has_news) = (0..self.samples.len(), true);
             let held = cache.store().held_samples() as usize;
             if self.absent > POSITIONS_A_TURN.max(held / 8) {
@@ -389,7 +389,8 @@ impl Listing {
         }
         for Candidate { at, sample, row } in unlisted {
             let (state, Some(row)) = (self.states[at], row) else { continue };
-            let is_servable = || cache.store().is_row_durable(row) && !cache.is_in_doubt(sample);
+            let is_servable =
+                || cache.store().is_row_durable(row) && !cache.pipeline.checks.is_in_doubt(sample.into());
             if (state == EntryState::Named && self.is_full()) || !(is_ahead || is_servable()) {
                 continue;
             }
@@ -414,7 +415,7 @@ impl Listing {
     fn is_still_servable(&self, position: usize, cache: &SampleCache) -> bool {
         let sample = self.samples[position];
         if cache.store().is_all_durable() && !self.is_behind() {
-            return !cache.is_in_doubt(sample);
+            return !cache.pipeline.checks.is_in_doubt(sample.into());
         }
         !self.sweeps_ahead && is_servable(sample, cache)
     }
@@ -435,7 +436,7 @@ fn warn_of_private_list(error: &io::Error) {
 /// Whether the sample is durable, and nothing speaks against it. After a restart that holds before it has been
 /// verified: trainers hash all that they read, and ask again for what fails.
 pub fn is_servable(sample: SampleId, cache: &SampleCache) -> bool {
-    cache.store().is_durable(sample) && !cache.is_in_doubt(sample)
+    cache.store().is_durable(sample) && !cache.pipeline.checks.is_in_doubt(sample.into())
 }
 
 #[cfg(test)]

@@ -44,7 +44,7 @@ impl Lookup<'_> {
         // A sample may have been lost since it was seen.
         let is_unfit = |it: &usize| !self.is_fit(*it) && withdrawn.binary_search(it).is_err();
         let Some(unfit) = (seen..self.slice.len()).chain(0..seen).find(is_unfit) else {
-            return !self.listing.is_behind() && !self.cache.is_moving();
+            return !self.listing.is_behind() && !self.cache.reservation.is_moving();
         };
         if *phase == LookupPhase::New {
             self.listing.sweep();
@@ -106,7 +106,7 @@ impl Lookup<'_> {
             self.check_if_held(sample);
         }
         if let LookupPhase::Checking { was_held } = *phase
-            && !self.cache.is_in_doubt(sample)
+            && !self.cache.pipeline.checks.is_in_doubt(sample.into())
             && !self.cache.plan().is_on_its_way(sample)
         {
             if self.discards.contains(position) {
@@ -124,10 +124,10 @@ impl Lookup<'_> {
     /// Sets going whatever the sample still lacks: its bytes, a sync, or its entry.
     fn make_fit(&mut self, position: usize) {
         let sample = self.slice[position];
-        self.cache.pin(sample);
+        self.cache.policy.pin(sample);
         if self.cache.store().is_written(sample) {
             if !self.cache.store().is_durable(sample) {
-                self.cache.sync_soon();
+                self.cache.pipeline.sync_soon();
             }
             if !self.is_readable(position) && is_servable(sample, self.cache) {
                 self.listing.request(position);
@@ -149,14 +149,14 @@ impl Lookup<'_> {
             }
             // With rounds the disk may have no room for so many.
             if !self.is_held(sample) && !self.discards.contains(position) && !self.cache.plan().has_rounds() {
-                self.cache.pin(sample);
+                self.cache.policy.pin(sample);
             }
         }
     }
 
     fn check_if_held(&mut self, sample: SampleId) {
         if self.is_held(sample) {
-            self.cache.check_urgently(sample);
+            self.cache.pipeline.checks.check_urgently(sample.into());
         }
     }
 

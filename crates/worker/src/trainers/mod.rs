@@ -94,7 +94,7 @@ pub struct TrainerSessions {
     /// A rank may still read an earlier slice than the last release's, and has yet to say.
     awaits_a_rank: bool,
     lease_file: LeaseFile,
-    listings: SliceListings,
+    pub listings: SliceListings,
     /// The positions that have yet to be pinned since a trainer last asked for the whole slice.
     to_pin: Range<usize>,
     /// Kept only with readers, where the master asks it before an addition.
@@ -187,10 +187,6 @@ impl TrainerSessions {
         }
     }
 
-    pub fn read_at_random(&self) -> bool {
-        self.rounds.misses.are_random()
-    }
-
     /// Takes a request that may have to wait. [`Self::serve`] answers it.
     pub fn take(
         &mut self,
@@ -261,10 +257,6 @@ impl TrainerSessions {
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
-    }
-
-    pub fn listings(&mut self) -> impl Iterator<Item = &mut Listing> {
-        self.listings.iter_mut()
     }
 
     pub fn finish_lease_write(&mut self, now: Time, written: Option<LeaseNote>) {
@@ -353,7 +345,7 @@ impl TrainerSessions {
         let has_discards_left = self.apply_discards(state, cache);
         self.discards.end_turn();
         if let Some(slice) = state.arriving_slice() {
-            cache.set_awaited_by_reads(self.waiting_reads(state).into_values().collect());
+            self.rounds.awaited = self.waiting_reads(state).into_values().collect();
             self.rounds.follow(now, slice, self.asking(state).is_some(), &self.discards, cache);
             self.rounds.set_first_read(self.waiting_positions().first().copied());
             let wanted = self.waiters.values().filter_map(|it| {
@@ -404,8 +396,8 @@ impl TrainerSessions {
         for samples in
             Vec::from_iter(kept.filter_map(|position| slice.get(position).copied())).chunks(PREFETCHED)
         {
-            cache.prefetch(samples.iter().copied());
-            samples.iter().for_each(|&sample| cache.pin(sample));
+            cache.plan().prefetch_samples(samples.iter().copied());
+            samples.iter().for_each(|&sample| cache.policy.pin(sample));
         }
     }
 
@@ -561,7 +553,7 @@ impl TrainerSessions {
         };
         if mem::replace(&mut self.slice_use, slice_use) != slice_use && slice_use == SliceUse::GivenUp {
             tracing::debug!(?asked, "trainers have given up their slice");
-            cache.unpin_all();
+            cache.policy.unpin_all();
         }
     }
 }

@@ -35,7 +35,7 @@ impl MissingNames {
         listing: &mut Listing,
         cache: &mut SampleCache,
     ) {
-        let labels = cache.take_labels();
+        let labels = std::mem::take(&mut cache.lone_labels);
         if !labels.is_empty() {
             let labels: FxHashMap<_, _> = labels.iter().map(|it| (it.0.sample, it)).collect();
             listing.name(self.positions.clone().filter_map(|at| Some((at, *labels.get(&slice[at])?))), cache);

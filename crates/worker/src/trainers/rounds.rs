@@ -49,6 +49,8 @@ pub struct Rounds {
     fetches_ahead: bool,
     /// The positions whose reads have found the disk full before any discard.
     cramped_reads: BTreeSet<usize>,
+    /// The samples that reads wait for.
+    pub awaited: Vec<SampleId>,
     pub fillers: Fillers,
     pub misses: Misses,
     /// How many samples to fetch when a discarded one is read. Padding wants only that one, so it starts small.
@@ -121,15 +123,15 @@ impl Rounds {
         self.progress = is;
         let has_fillers = self.fillers.first_if_among(slice.samples.len()).is_some();
         let keeps_room = has_fillers && !has_left && self.waiting_since.is_none();
-        cache.leave_room_for_fillers(if keeps_room { 2 * AHEAD_BYTES } else { 0 });
-        if self.pinned_for.replace((cache.plans(), has_left)) != self.pinned_for {
+        cache.policy.leave_room_for_fillers(if keeps_room { 2 * AHEAD_BYTES } else { 0 });
+        if self.pinned_for.replace((cache.policy.plans, has_left)) != self.pinned_for {
             if has_left {
-                return cache.unpin_all();
+                return cache.policy.unpin_all();
             }
             let positions = (discards.first_heard()..slice.begun)
                 .chain(slice.early.iter().copied())
                 .chain(self.fillers.fetched());
-            cache.pin_only(
+            cache.policy.pin_only(
                 positions.filter(|&it| !discards.contains(it)).map(|it| slice.samples[it]).collect(),
             );
         }
@@ -178,7 +180,7 @@ impl Rounds {
             || cache.plan().is_on_its_way(sample)
             || slice.is_of_a_later_leg(position, discards, cache.plan());
         if is_to_come && self.fillers.first_if_among(position).is_none() && !self.misses.may_be_random() {
-            cache.unpin_discards();
+            cache.policy.unpin_by(DiskPlan::unpin_discards);
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
             if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
@@ -232,9 +234,9 @@ impl Rounds {
                 break;
             }
             if is_to_come && !plan.holds(next) {
-                cache.stop_awaiting(next);
+                cache.policy.stop_awaiting(next);
             }
-            cache.pin(next);
+            cache.policy.pin(next);
             pinned.push(ahead);
         }
         if first_filler.is_some() {
@@ -246,7 +248,7 @@ impl Rounds {
                 .filter(|&it| it >= slice.begun);
             old.map(|it| slice.samples[it])
                 .filter(|it| !just_pinned.contains(it))
-                .for_each(|it| cache.unpin(it));
+                .for_each(|it| cache.policy.unpin(it));
         } else if let Some(&end) = pinned.last().filter(|_| !is_again) {
             self.misses.note(position, end, slice.samples.len());
         }
@@ -266,20 +268,32 @@ impl Rounds {
             self.cramped_reads.insert(position);
         }
         if never_discards && self.cramped_reads.len() > FIRST_BATCH_SAMPLES {
-            cache.unpin(sample);
+            cache.policy.unpin(sample);
             return Admission::NoRoom;
         }
         let end = slice.samples.len();
         let (in_turn, fillers) = slice.samples.split_at(self.fillers.first_if_among(end).unwrap_or(end));
-        cache.unpin_until_all_fits(in_turn.iter().rev().chain(fillers).copied().filter(|&it| it != sample));
+        let others = in_turn.iter().rev().chain(fillers).filter(|&&it| it != sample);
+        self.unpin_until_all_fits(others, cache);
         Admission::Answer
+    }
+
+    /// See [`DiskPlan::unpin_until_all_fits`]. A sample that a read waits for stays. Otherwise two reads whose samples do
+    /// not fit together could each push out the other's before it is durable, for ever.
+    pub fn unpin_until_all_fits<'a>(
+        &self,
+        last_first: impl Iterator<Item = &'a SampleId>,
+        cache: &mut SampleCache,
+    ) {
+        let unawaited = last_first.copied().filter(|it| !self.awaited.contains(it));
+        cache.policy.unpin_by(|plan| plan.unpin_until_all_fits(unawaited));
     }
 }
 
 impl StreamProgress {
     fn of(cache: &SampleCache) -> Self {
         Self {
-            plans: cache.plans(),
+            plans: cache.policy.plans,
             awaited: cache.plan().awaited_records(),
             held: cache.plan().slice_progress().0,
         }
@@ -335,7 +349,7 @@ mod tests {
         rig.follow(Share { has_rounds: true, ..layout((280..360).map(|sample| (sample, 0))) }, 16_000, &[]);
         rig.settle();
         for sample in 200..360 {
-            rig.cache.pin(SampleId(sample));
+            rig.cache.policy.pin(SampleId(sample));
             rig.deliver(sample, 0);
         }
         let mut discards = Discards::default();
@@ -417,7 +431,7 @@ mod tests {
             ArrivingSlice { samples: &[0, 1, 2].map(SampleId), begun: 3, early: &[], open_round_start: None };
         let (mut rounds, mut discards) = (Rounds::default(), Discards::restored(Default::default()));
         let mut wait_for = |positions: &[usize], rig: &mut Rig| {
-            rig.cache.set_awaited_by_reads(positions.iter().map(|&it| slice.samples[it]).collect());
+            rounds.awaited = positions.iter().map(|&it| slice.samples[it]).collect();
             for &position in positions {
                 rounds.admit(position, slice, &mut discards, &mut rig.cache);
             }

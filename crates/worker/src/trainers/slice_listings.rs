@@ -17,13 +17,22 @@ pub struct SliceListings {
     coming: Option<Listing>,
     /// Whether all of the coming slice was on the disk at the last look.
     has_arrived: bool,
+    /// Whether the released slice was still being listed at the last look.
+    pub is_scanning: bool,
     /// Shorter slices are listed only once they have arrived.
     long_slice_samples: usize,
 }
 
 impl SliceListings {
     pub fn new(new_list: NewList, long_slice_samples: usize) -> Self {
-        Self { new_list, released: None, coming: None, has_arrived: false, long_slice_samples }
+        Self {
+            new_list,
+            released: None,
+            coming: None,
+            has_arrived: false,
+            is_scanning: false,
+            long_slice_samples,
+        }
     }
 
     pub fn released(&mut self) -> Option<&mut Listing> {
@@ -54,7 +63,8 @@ impl SliceListings {
             let prepared = self.coming.take_if(|listing| listing.adopt(&plan.samples));
             self.released = prepared.or_else(|| Some(new(plan, cache)));
         }
-        let (coming, arrivals) = (state.coming_slice.as_ref().map(|it| &it.plan), cache.take_arrivals());
+        let (coming, arrivals) =
+            (state.coming_slice.as_ref().map(|it| &it.plan), cache.pipeline.take_arrivals());
         self.coming.take_if(|listing| !coming.is_some_and(|plan| listing.adopt(&plan.samples)));
         let has_arrived =
             state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
@@ -77,7 +87,7 @@ impl SliceListings {
             self.coming.insert(new(plan, cache)).sweep();
         }
         self.iter_mut().for_each(|listing| listing.follow_the_store(cache));
-        cache.set_is_being_listed(self.released.as_ref().is_some_and(Listing::is_scanning_the_store));
+        self.is_scanning = self.released.as_ref().is_some_and(Listing::is_scanning_the_store);
     }
 
     /// As [`Listing::begin_reads`].

@@ -15,6 +15,7 @@ use super::{
     discards::{Discards, SavedDiscards},
     listing::Listing,
     lookup::{Lookup, LookupPhase},
+    rounds::Rounds,
     waiters::Waiters,
 };
 use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::ValidationPart};
@@ -65,7 +66,8 @@ impl ValidationSessions {
     }
 
     /// Answers whoever can be answered. Returns whether it should be called again at once.
-    pub fn serve(&mut self, now: Time, Resources { state, cache, pool, out }: Resources) -> bool {
+    pub fn serve(&mut self, now: Time, rounds: &Rounds, resources: Resources) -> bool {
+        let Resources { state, cache, pool, out } = resources;
         let Some(parts) = state.validation() else { return false };
         self.listings.retain_mut(|(members, listing)| {
             parts.iter().any(|part| part.members == *members && listing.adopt(&part.samples))
@@ -74,21 +76,21 @@ impl ValidationSessions {
         let mut waiters = mem::take(&mut self.waiters);
         waiters.answer_each(out, |_, waiter| self.answer(now, waiter, parts, state, cache));
         self.waiters = waiters;
-        self.make_room(state, cache);
+        self.make_room(rounds, state, cache);
         self.listings().fold(false, |has_more, listing| listing.begin_reads(cache, pool) | has_more)
     }
 
     /// A launch on fewer machines makes the part larger, and its trainers may validate before they ask for an epoch.
     /// They will not read the slice of the earlier launch, so that gives way if the disk cannot hold both.
     /// With rounds, so does what trainers will read last: while they wait here, they discard nothing.
-    fn make_room(&self, state: &EpochState, cache: &mut SampleCache) {
+    fn make_room(&self, rounds: &Rounds, state: &EpochState, cache: &mut SampleCache) {
         let (job, plan) = (&state.job, cache.plan());
         let is_short = !self.waiters.is_empty() && !plan.validation_fits() && plan.pinned_bytes() > 0;
         if is_short && job.release.as_ref().is_some_and(|release| job.roster.launch.overrules(release)) {
             tracing::debug!("an earlier launch's slice makes way for the validation part");
-            cache.unpin_all();
+            cache.policy.unpin_all();
         } else if let Some(slice) = state.arriving_slice().filter(|_| is_short) {
-            cache.unpin_until_all_fits(slice.samples.iter().rev().copied());
+            rounds.unpin_until_all_fits(slice.samples.iter().rev(), cache);
         }
     }
 

@@ -46,22 +46,22 @@ fn with_no_spare(slice_samples: u32, key: &[u8], epochs: u64) -> (u64, u32) {
                 && let Some(read) = unread.pop()
             {
                 rig.cache.discard(SampleId(read), Discard::First);
-                let spent = rig.cache.contents.plan.take_newly_spent();
-                rig.cache.contents.free(spent);
+                let spent = rig.cache.policy.plan.take_newly_spent();
+                rig.cache.policy.free(spent);
             }
             if rig.cache.plan().has_room(size_of(sample)) {
                 deliver(&mut rig, sample);
             }
         }
-        rig.cache.unpin_all();
+        rig.cache.policy.unpin_all();
         slice.iter().for_each(|&sample| deliver(&mut rig, sample));
         rig.wait(1);
         rig.to_fetch().iter().for_each(|&sample| deliver(&mut rig, sample));
         assert!(bytes_of(&sent.take()) < missing_bytes + budget_bytes / 40, "too much was sent twice");
         assert!(
             rig.cache.is_ready()
-                && rig.cache.lacking_spare_bytes().is_none()
-                && rig.cache.damaged_samples() == 0
+                && lacking_spare_bytes(&rig.cache.policy).is_none()
+                && rig.cache.policy.damaged_samples == 0
         );
         repacks += u32::from(epoch > 0 && !rig.cache.store().has_a_cut_in(8));
         let most_bytes = budget_bytes + 128 * u64::from(slice_samples) + (256 << 10);
@@ -122,7 +122,7 @@ fn records_that_no_repack_could_fit_into_the_allowance_call_for_a_spare() {
             rig.accept_labelled(vec![(Label::of(sample, [b'K'; 65], &[0; 200]), vec![0; 200])], 0);
         }
         rig.settle();
-        rig.cache.lacking_spare_bytes()
+        lacking_spare_bytes(&rig.cache.policy)
     };
     assert_eq!(lacking_with(lacking_with(0).unwrap()), None);
 }
@@ -138,10 +138,10 @@ fn only_a_disk_whose_cuts_could_pass_the_allowance_and_the_spare_declines_an_ear
             rig.accept_labelled(vec![(Label::of(SampleId(sample), key, &bytes), bytes)], 0);
         }
         rig.settle();
-        let in_the_first = rig.cache.allows_an_early_start();
+        let in_the_first = !rig.cache.reservation.may_need_a_repack;
         let next = layout((SAMPLES..2 * SAMPLES).map(|sample| (sample, 0)));
         rig.follow_within(next, Budget::SlicePlus(spare_bytes), &Vec::from_iter(0..SAMPLES));
-        [in_the_first, rig.cache.allows_an_early_start()]
+        [in_the_first, !rig.cache.reservation.may_need_a_repack]
     };
     let uneven = |sample| 200 + sample / 10_000;
     assert_eq!(allowed_in_two_epochs(uneven, &KEY, 0), [true, false]);
@@ -186,7 +186,7 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
                 for read in unread.split_off(unread.len().saturating_sub(20)) {
                     rig.cache.discard(SampleId(read), Discard::First);
                 }
-                segment_limit = rig.cache.move_segment_limit(pace);
+                segment_limit = rig.cache.policy.move_segment_limit(pace);
             }
             if rig.cache.plan().wants(sample) {
                 let bytes = vec![0; size_of(sample.0) as usize];
@@ -194,8 +194,8 @@ fn a_disk_that_discards_keep_full_stays_within_its_budget_and_allowance() {
                 rig.settle();
             }
         }
-        rig.cache.unpin_all();
-        rig.cache.sync_soon();
+        rig.cache.policy.unpin_all();
+        rig.cache.pipeline.sync_soon();
         rig.wait(1);
         assert!(rig.peak_bytes <= most_bytes, "{} bytes over in epoch {epoch}", rig.peak_bytes - most_bytes);
         assert_eq!(rig.cache.plan().slice_progress(), (SLICE_SAMPLES, SLICE_SAMPLES));

@@ -20,7 +20,7 @@ fn without(sample: u64, after_serial: Option<u64>) -> JobSpec {
 impl Rig {
     /// As while a master has set no goal.
     fn keep_all_under(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
-        self.cache.follow_the_corpus(spec, readable_serial);
+        self.cache.policy.follow_the_corpus(spec, readable_serial);
         self.follow(Share::keeping(self.cache.plan().held()), u64::MAX, &[]);
         self.settle();
     }
@@ -69,8 +69,8 @@ fn an_xor_that_was_kept_for_want_of_a_goal_is_erased_with_the_first_layout() {
     let (mut rig, spec) = (Rig::new(disk, SAMPLES, SIZE), without(0, Some(1)));
     rig.keep_all_under(&spec, Some(2));
     assert!(rig.has_bytes(&XOR) && !rig.has_bytes_of(0));
-    rig.cache.follow_the_corpus(&spec, Some(2));
-    rig.cache.erase_xors_of_dropped_samples();
+    rig.cache.policy.follow_the_corpus(&spec, Some(2));
+    rig.cache.policy.erase_xors_of_dropped_samples();
     rig.follow(layout([(2, 0), (3, 0)]), u64::MAX, &[]);
     rig.settle();
     assert!(!rig.has_bytes(&XOR));
@@ -105,7 +105,7 @@ fn the_rest_of_an_epoch_keeps_no_xor_of_a_dropped_sample_and_nearly_all_others()
 #[test]
 fn the_room_that_a_shrink_gives_back_keeps_no_sample_that_may_be_dropped() {
     let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
-    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.cache.policy.follow_the_corpus(&without(7, Some(1)), Some(1));
     rig.follow(slice_of(2), 4 << 20, &[]);
     rig.wait(2);
     assert!(rig.disk.file_len(File::Data) <= 4 << 20);
@@ -115,7 +115,7 @@ fn the_room_that_a_shrink_gives_back_keeps_no_sample_that_may_be_dropped() {
 #[test]
 fn a_shrink_gives_back_no_room_that_it_could_not_overwrite() {
     let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
-    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.cache.policy.follow_the_corpus(&without(7, Some(1)), Some(1));
     rig.disk.fail_writes_from(Some(4 << 20));
     rig.follow(slice_of(2), 4 << 20, &[]);
     rig.wait(2);
@@ -128,7 +128,7 @@ fn a_shrink_gives_back_no_room_that_it_could_not_overwrite() {
 #[test]
 fn a_shrink_on_a_full_disk_overwrites_what_lies_behind_a_hole() {
     let mut rig = Rig::new(disk_with(0..SAMPLES, 1 << 20), SAMPLES, 1 << 20);
-    rig.cache.follow_the_corpus(&without(7, Some(1)), Some(1));
+    rig.cache.policy.follow_the_corpus(&without(7, Some(1)), Some(1));
     rig.disk.write_at(File::Data, 5 << 20, &[0; 4096]).unwrap();
     rig.disk.have_holes_from(Some(4 << 20));
     rig.follow(slice_of(2), 4 << 20, &[]);

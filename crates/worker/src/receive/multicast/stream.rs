@@ -129,7 +129,7 @@ impl DatagramStream {
         if !self.awaited.contains_key(&number) && frame.shard < frame.sharding.originals {
             self.unannounced.begin(number, frame.sharding.block_bytes);
         }
-        let Some(block) = self.assembler.accept(now, frame, cache.buffers()) else { return };
+        let Some(block) = self.assembler.accept(now, frame, cache.pipeline.buffers()) else { return };
         match self.awaited.remove(&number) {
             Some(Awaited { announcement, loss, .. }) => {
                 self.heard.extend(
@@ -153,7 +153,7 @@ impl DatagramStream {
             self.heard.push(Heard::Block(sharding.shard_bytes));
             deliver(block, announcement, cache);
         } else {
-            self.assembler.expect(now, self.id(number), sharding, cache.buffers());
+            self.assembler.expect(now, self.id(number), sharding, cache.pipeline.buffers());
             if self.unmended_losses >= MAX_UNMENDED_LOSSES && number % TRY_PARITY_EVERY != 0 {
                 self.assembler.doubt_datagrams(self.id(number));
             }
@@ -244,8 +244,8 @@ fn deliver(block: Vec<u8>, announcement: Announcement, cache: &mut SampleCache) 
     let is_genuine = block.len() == announcement.block_bytes as usize
         && Header::parse(&block)
             .is_ok_and(|(_, end)| header_digest(&block[..end]) == announcement.header_digest);
-    if !is_genuine || cache.accept(block).is_err() {
+    if !is_genuine || cache.accept(cache.pipeline.buffers().lend(block), 0).is_err() {
         tracing::debug!(block = announcement.number, "dropped a block with a forged frame");
-        cache.count_spoilt_block();
+        cache.policy.spoilt_blocks += 1;
     }
 }

@@ -28,7 +28,8 @@ use reshuffle_node::{Action, LinkId, Outbox, Time, machine::ms, pacer::Pacer};
 use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
 use reshuffle_wire::{
     access::Role,
-    peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
+    control::LinkSettings,
+    peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, ToPeer},
 };
 use rustc_hash::FxHashSet;
 
@@ -38,7 +39,7 @@ use self::{
     speeds::Speeds,
     visit::{Heard, Visit},
 };
-use super::upstream::Upstream;
+use super::{Transport, upstream::Upstream};
 use crate::{
     cache::{Mark, SampleCache},
     tasks::{ExchangePlan, Source},
@@ -102,10 +103,6 @@ struct Exchange {
 }
 
 impl PeerTransport {
-    pub fn configure(&mut self, settings: PeerSettings) {
-        self.pacer.bits_per_second = settings.bits_per_second;
-    }
-
     pub fn learn_addresses(&mut self, addresses: Vec<(String, String)>) {
         self.addresses.extend(addresses);
         while self.addresses.len() > Membership::MAX_WORKERS {
@@ -153,73 +150,6 @@ impl PeerTransport {
 
     pub fn is_exchanging(&self) -> bool {
         self.exchange.is_some()
-    }
-
-    pub fn has(&self, link: LinkId) -> bool {
-        self.exchange.as_ref().is_some_and(|exchange| exchange.visits.contains_key(&link))
-    }
-
-    pub fn receive(
-        &mut self,
-        now: Time,
-        link: LinkId,
-        body: &Bytes,
-        cache: &mut SampleCache,
-        out: &mut Outbox,
-    ) {
-        let Some(exchange) = &mut self.exchange else { return };
-        let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        match visit.receive(body, exchange.quarantine.next_number(), cache) {
-            Ok(Heard::Welcome) => {}
-            Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
-            Ok(Heard::Busy) => {
-                out.close(link);
-                let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
-                owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
-                exchange.waiting.push_back(owner);
-            }
-            Ok(Heard::Answer(mut answer)) => {
-                self.received_bytes += body.len() as u64;
-                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
-                let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
-                visit.owner.lag = visit.owner.lag.saturating_sub(due);
-                exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
-                if exchange.plan.owners_may_lack {
-                    exchange.lacked.extend(&answer.lacked);
-                }
-                if let Some((name, _)) = self.given_up_at.remove_entry(&visit.owner.name) {
-                    let owners = exchange.visits.values_mut().map(|it| &mut it.owner);
-                    for owner in owners.chain(&mut exchange.waiting).filter(|it| it.name == name) {
-                        owner.lag = Duration::ZERO;
-                    }
-                }
-                exchange.turn_to_second_holders(link, &mut answer, cache);
-                exchange.quarantine.push(answer);
-            }
-            Err(_) => {
-                tracing::debug!(owner = visit.owner.name, "a peer broke the protocol");
-                out.close(link);
-                self.closed(now, link);
-            }
-        }
-    }
-
-    /// So many bytes of a message have come on this link.
-    pub fn receive_part(&mut self, link: LinkId, bytes: usize) {
-        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
-            && let Some(visit) = visits.get(&link)
-        {
-            speeds.count_part(&visit.owner.name, bytes as u64);
-        }
-    }
-
-    pub fn closed(&mut self, now: Time, link: LinkId) {
-        let Some(exchange) = &mut self.exchange else { return };
-        let Some(mut visit) = exchange.visits.remove(&link) else { return };
-        if !visit.has_idled(now) {
-            visit.owner.put_off(now);
-        }
-        exchange.waiting.push_back(visit.end());
     }
 
     /// Leaves to the senders the last samples of a slow owner, about so many `bytes`. The owner goes on from the first,
@@ -298,7 +228,7 @@ impl PeerTransport {
         exchange.quarantine.release(now, cache, senders);
         exchange.end_visits(now, &self.pacer, cache, out);
         exchange.lacks_room = false;
-        if cache.has_written(exchange.begun_at) {
+        if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
         }
         exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
@@ -308,12 +238,79 @@ impl PeerTransport {
             self.given_up_at.insert(name, now);
         }
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
-            cache.sync_soon();
+            cache.pipeline.sync_soon();
         }
         let are_coming = exchange.visits.values().any(Visit::awaits_owner);
         let ask_at = exchange.quarantine.ask(now, are_coming, senders, out);
         let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
         visits_at.chain([self.pacer.free_at()]).chain(ask_at).filter(|&at| at > now).min()
+    }
+}
+
+impl Transport for PeerTransport {
+    fn welcomed(&mut self, _: Time, settings: &LinkSettings, _: &str, _: &mut Outbox) {
+        if let Some(settings) = settings.peers {
+            self.pacer.bits_per_second = settings.bits_per_second;
+        }
+    }
+
+    fn has(&self, link: LinkId) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.visits.contains_key(&link))
+    }
+
+    fn receive(&mut self, now: Time, link: LinkId, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(visit) = exchange.visits.get_mut(&link) else { return };
+        match visit.receive(&body, exchange.quarantine.next_number(), cache) {
+            Ok(Heard::Welcome) => {}
+            Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
+            Ok(Heard::Busy) => {
+                out.close(link);
+                let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
+                owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
+                exchange.waiting.push_back(owner);
+            }
+            Ok(Heard::Answer(mut answer)) => {
+                self.received_bytes += body.len() as u64;
+                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
+                let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
+                visit.owner.lag = visit.owner.lag.saturating_sub(due);
+                exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
+                if exchange.plan.owners_may_lack {
+                    exchange.lacked.extend(&answer.lacked);
+                }
+                if let Some((name, _)) = self.given_up_at.remove_entry(&visit.owner.name) {
+                    let owners = exchange.visits.values_mut().map(|it| &mut it.owner);
+                    for owner in owners.chain(&mut exchange.waiting).filter(|it| it.name == name) {
+                        owner.lag = Duration::ZERO;
+                    }
+                }
+                exchange.turn_to_second_holders(link, &mut answer, cache);
+                exchange.quarantine.push(answer);
+            }
+            Err(_) => {
+                tracing::debug!(owner = visit.owner.name, "a peer broke the protocol");
+                out.close(link);
+                self.closed(now, link);
+            }
+        }
+    }
+
+    fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
+        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
+            && let Some(visit) = visits.get(&link)
+        {
+            speeds.count_part(&visit.owner.name, bytes as u64);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(mut visit) = exchange.visits.remove(&link) else { return };
+        if !visit.has_idled(now) {
+            visit.owner.put_off(now);
+        }
+        exchange.waiting.push_back(visit.end());
     }
 }
 
@@ -338,7 +335,7 @@ impl Exchange {
             quarantine,
             lacked,
             given_up,
-            begun_at: cache.mark(),
+            begun_at: cache.pipeline.mark(),
             lacks_room: false,
             polled_at: now,
         }
@@ -375,7 +372,7 @@ impl Exchange {
         for visit in self.visits.values_mut() {
             let speed = self.speeds.of(&visit.owner.name);
             // While the cache is full, it is we who do not read.
-            if visit.awaits_owner() && !cache.backlog_is_full() {
+            if visit.awaits_owner() && !cache.pipeline.is_full() {
                 visit.owner.lag += waited;
                 speed.wait(now, waited);
             }
@@ -387,7 +384,7 @@ impl Exchange {
                 if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
             visit.send_receipts(&self.quarantine, cache, out);
         }
-        if !cache.backlog_is_full() {
+        if !cache.pipeline.is_full() {
             let awaited = self.visits.values().filter(|visit| visit.awaits_owner());
             let are_the_last = self.waiting.iter().all(|owner| owner.parts.is_empty());
             self.speeds.wait_for_all(waited, awaited.map(|visit| &*visit.owner.name), are_the_last);
@@ -419,7 +416,7 @@ impl Exchange {
         visits.sort_by_key(|visit| visit.asked_at);
         for _ in 0..MAX_OPEN_REQUESTS {
             for visit in visits.iter_mut().filter(|visit| visit.can_ask() && !visit.is_left_to_senders(now)) {
-                let is_full = cache.backlog_is_full() || self.quarantine.is_full();
+                let is_full = cache.pipeline.is_full() || self.quarantine.is_full();
                 if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || is_full {
                     return;
                 }
@@ -508,7 +505,7 @@ impl Exchange {
         self.waiting = others;
         self.given_up.push(name);
         for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
-            cache.stop_awaiting(part.sample);
+            cache.policy.stop_awaiting(part.sample);
         }
     }
 

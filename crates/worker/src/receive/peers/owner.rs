@@ -70,12 +70,12 @@ impl Owner {
     pub fn new(source: &Source, cache: &mut SampleCache) -> Self {
         let (mut missing, mut held) = (Vec::new(), Vec::new());
         for samples in source.samples.chunks(MAX_REQUEST_SAMPLES) {
-            cache.plan().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
+            cache.plan().prefetch_samples(samples.iter().copied());
             for &sample in samples {
                 if cache.plan().holds(sample) {
                     held.push(sample);
                 } else {
-                    cache.await_from_peer(sample);
+                    cache.policy.plan.await_from_peer(sample);
                     missing.push(sample);
                 }
             }
@@ -84,7 +84,7 @@ impl Owner {
         let part = |sample| Part { sample, stripe: 0, is_last: true };
         let receipt = |samples: &[_]| Receipt {
             in_quarantine: None,
-            mark: cache.mark(),
+            mark: cache.pipeline.mark(),
             samples: samples.to_vec(),
             bytes: 0,
         };
@@ -162,7 +162,7 @@ impl Owner {
             && let Some(part) = self.parts.pop_back_if(|part| part.stripe == 0)
         {
             let sample = part.sample;
-            cache.stop_awaiting(sample);
+            cache.policy.stop_awaiting(sample);
             given_up_bytes += cache.sizes().bounds(sample).1;
             samples.push(sample);
         }

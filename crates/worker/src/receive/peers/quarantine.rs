@@ -10,6 +10,7 @@ use reshuffle_wire::voucher::{Claim, MAX_CLAIMS, Verdict};
 use crate::{
     cache::{Mark, SampleCache},
     receive::upstream::{RequestId, Upstream},
+    tasks::Arrived,
     tasks::PlainSamples,
 };
 
@@ -104,20 +105,24 @@ impl Quarantine {
                 None => self.retry_at = now + ASK_AGAIN_AFTER,
             }
         }
-        while self.judged > 0 && !cache.backlog_is_full() {
+        while self.judged > 0 && !cache.pipeline.is_full() {
             let mut answer = self.answers.pop_front().expect("it has been judged");
             (self.judged, self.first.0) = (self.judged - 1, self.first.0 + 1);
             self.bytes -= answer.memory_bytes();
             for claim in mem::take(&mut answer.claims) {
                 senders.vouchers.keep(claim.sample, claim.voucher, cache.plan());
             }
-            mem::take(&mut answer.blocks).into_iter().for_each(|block| cache.accept_from_peer(block));
-            self.unwritten.push_back((cache.mark(), answer));
+            mem::take(&mut answer.blocks)
+                .into_iter()
+                .for_each(|block| cache.pipeline.accept(Arrived::FromPeer(block)));
+            self.unwritten.push_back((cache.pipeline.mark(), answer));
         }
-        while let Some((_, answer)) = self.unwritten.pop_front_if(|(mark, _)| cache.has_written(*mark)) {
-            cache.plan().prefetch(&Vec::from_iter(answer.ended.iter().map(|&sample| sample.into())));
+        while let Some((_, answer)) =
+            self.unwritten.pop_front_if(|(mark, _)| cache.pipeline.has_written(*mark))
+        {
+            cache.plan().prefetch_samples(answer.ended.iter().copied());
             for sample in answer.ended {
-                cache.stop_awaiting(sample);
+                cache.policy.stop_awaiting(sample);
             }
         }
     }

@@ -6,7 +6,7 @@ use reshuffle_node::Action;
 use reshuffle_plan::{JobSpec, SampleId, SchemeKind, Share, SizeProfile, Stream};
 use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
-    peer::{ExchangeId, FromPeer},
+    peer::{ExchangeId, FromPeer, PeerSettings},
     relay::{FromRelay, ToRelay},
     voucher::VoucherKey,
 };
@@ -52,7 +52,7 @@ fn copy_despite(
 ) -> Vec<Answered> {
     let samples = OWNERS * each;
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(samples, |_| size as u64));
-    let (mut owner, mut server) = (Rig::new(disk_with(0..samples, size), samples, size), PeerServer::new());
+    let (owner, mut server) = (Rig::new(disk_with(0..samples, size), samples, size), PeerServer::new());
     server.configure(PeerSettings { bits_per_second: owner_cap }, &mut Outbox::default());
 
     let (mut taker, mut asked) =
@@ -77,7 +77,7 @@ fn copy_despite(
         unkept: Vec::new(),
         owners_may_lack: false,
     });
-    taker.peers.configure(PeerSettings { bits_per_second: taker_cap });
+    taker.peers.pacer.bits_per_second = taker_cap;
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
     taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);
 
@@ -117,7 +117,7 @@ fn copy_despite(
                 _ => {}
             }
         }
-        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut Default::default(), &mut tasks, &mut served);
+        server.poll(now, Some(EXCHANGE), &owner.cache, &mut Default::default(), &mut tasks, &mut served);
         for task in tasks {
             let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
             server.finish(now, done, &mut served);
@@ -131,7 +131,7 @@ fn copy_despite(
                         link,
                         bytes: body.len(),
                     }));
-                    taker.peers.receive(now, link, &body.into(), &mut rig.cache, &mut asked);
+                    taker.peers.receive(now, link, body.into(), &mut rig.cache, &mut asked);
                 }
                 Action::Close(link) => taker.peers.closed(now, link),
                 _ => {}
@@ -242,7 +242,7 @@ fn a_silent_owner_is_waited_for_in_one_round_and_not_in_each() {
         taker.peers.follow(now, || JobId([0; 16]), Some(&plan), cache, out);
         while cache.plan().awaits(SampleId(0)) {
             now += STEP;
-            taker.peers.poll(now, 0, cache, &mut taker.transport, out);
+            taker.peers.poll(now, 0, cache, &mut taker.upstream, out);
         }
         (now - began_at).as_secs()
     });

@@ -239,7 +239,7 @@ impl Visit {
                 continue;
             };
             let (part, stripes) = (&mut parts[at], header.stripes());
-            if has_come[at] || header.stripe != part.stripe || !cache.may_be_of_the_corpus(label) {
+            if has_come[at] || header.stripe != part.stripe || !cache.policy.may_be_of_the_corpus(label) {
                 tracing::debug!(
                     owner = self.owner.name,
                     sample = label.sample.0,
@@ -265,7 +265,7 @@ impl Visit {
         if !samples.is_empty() {
             self.owner.receipts.push_back(Receipt {
                 in_quarantine: Some(number),
-                mark: cache.mark(),
+                mark: cache.pipeline.mark(),
                 samples,
                 bytes: block_bytes,
             });
@@ -290,10 +290,11 @@ impl Visit {
                 }
                 for receipt in &mut self.owner.receipts {
                     if receipt.in_quarantine.take_if(|answer| quarantine.has_released(*answer)).is_some() {
-                        receipt.mark = cache.mark();
+                        receipt.mark = cache.pipeline.mark();
                     }
                 }
-                let is_due = |it: &mut Receipt| it.in_quarantine.is_none() && cache.has_synced(it.mark);
+                let is_due =
+                    |it: &mut Receipt| it.in_quarantine.is_none() && cache.pipeline.has_synced(it.mark);
                 while let Some(receipt) = self.owner.receipts.pop_front_if(is_due) {
                     out.send(self.link, &ToPeer::Receipt(receipt.samples));
                 }

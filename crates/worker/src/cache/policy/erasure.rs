@@ -9,7 +9,7 @@ use reshuffle_plan::{
 };
 use reshuffle_store::{Store, tasks::ShrinkTask};
 
-use super::SampleCache;
+use super::Policy;
 
 /// Time for a sender to restart.
 const FETCH_A_DROPPED_SAMPLE_FOR: Duration = ms(2000);
@@ -60,11 +60,11 @@ impl Erasure {
     }
 }
 
-impl SampleCache {
+impl Policy {
     /// For a store that has just been opened, and the settings of the record that was saved with it.
     pub fn look_for_unknown_additions(&mut self, spec: &JobSpec) {
         self.erasure.had_unknown_additions =
-            spec.grid.is_some() && records_beyond(spec.sizes.samples(), self.store()).next().is_some();
+            spec.grid.is_some() && records_beyond(spec.sizes.samples(), &self.store).next().is_some();
     }
 
     /// Whether the disk had samples of an addition that its record lacked, as after a save that failed.
@@ -81,8 +81,8 @@ impl SampleCache {
     /// and it is sent for again only while a read waits.
     pub fn give_up_if_dropped(&mut self, now: Time, sample: SampleId) {
         if self.erasure.known_removals.iter().any(|removal| removal.samples.has(sample)) {
-            self.contents.plan.give_up(sample);
-            self.contents.changes += 1;
+            self.plan.give_up(sample);
+            self.changes += 1;
             self.erasure.failed_fetches.entry(sample).or_insert(now..now).end = now;
         }
     }
@@ -93,13 +93,13 @@ impl SampleCache {
             .failed_fetches
             .get(&sample)
             .is_some_and(|it| it.end >= it.start + FETCH_A_DROPPED_SAMPLE_FOR)
-            && self.store().size_of(sample).is_none()
+            && self.store.size_of(sample).is_none()
     }
 
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read
     /// was made without. If there is none yet, it goes by the first.
     pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
-        self.contents.sizes.clone_from(&spec.sizes);
+        self.sizes.clone_from(&spec.sizes);
         self.erasure.cannot_drop = spec.grid.is_none();
         self.erasure.known_removals = spec.removals().into();
         let spec = spec.as_of(readable_serial.unwrap_or(1));
@@ -111,17 +111,16 @@ impl SampleCache {
             trusted_samples -= grid.added().map(|(source, _)| source.samples).sum::<u64>();
         }
         if self.erasure.trusted_additions.is_some() {
-            self.contents.lose(&Vec::from_iter(records_beyond(trusted_samples, self.store())));
+            self.lose(&Vec::from_iter(records_beyond(trusted_samples, &self.store)));
         }
         let dropped = grid.dropped().map(RecordId::from);
-        let held = Vec::from_iter(dropped.filter(|&record| self.store().size_of(record).is_some()));
-        self.contents.lose(&held);
+        let held = Vec::from_iter(dropped.filter(|&record| self.store.size_of(record).is_some()));
+        self.lose(&held);
         // A job whose record was overruled may have as many removals as before, and other ones.
         let carried_out = mem::replace(&mut self.erasure.carried_out, grid.removals.clone());
         if !carried_out.starts_with(&grid.removals) || !held.is_empty() {
             self.erasure.is_due = true;
-            self.erasure.may_hold_their_xors =
-                self.contents.store.samples().any(|(record, _)| record.is_xor());
+            self.erasure.may_hold_their_xors = self.store.samples().any(|(record, _)| record.is_xor());
         }
     }
 

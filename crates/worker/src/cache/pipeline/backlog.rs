@@ -10,8 +10,10 @@ use reshuffle_plan::RecordId;
 use reshuffle_store::PREFETCHED;
 use reshuffle_wire::pool::Pool;
 
-use super::contents::Contents;
-use crate::tasks::{Arrived, DecodeTask, Decoded, DecodedBlock};
+use crate::{
+    cache::Policy,
+    tasks::{Arrived, DecodeTask, Decoded, DecodedBlock},
+};
 
 const MOST_BYTES: u64 = 32 << 20;
 const MOST_SHARE_OF_MEMORY: u64 = 16;
@@ -27,23 +29,21 @@ const IDLE_BUFFER_BYTES: usize = 48 << 20;
 pub struct Backlog {
     waiting: VecDeque<Arrived>,
     waiting_bytes: u64,
-    /// When those are decoded, however few they are.
+    /// When the waiting blocks are decoded, however few they are.
     pub decode_at: Option<Time>,
     /// Batches in order, from number `first_batch` on. Each is absent until its task has ended.
     decoding: VecDeque<Option<Vec<DecodedBlock>>>,
     first_batch: u64,
     decoded: VecDeque<DecodedBlock>,
-    decoded_pieces: usize,
+    pub decoded_pieces: usize,
     /// For so many decoded blocks, the plan has learnt the sizes.
     announced: usize,
-    /// Of the blocks that have yet to leave.
+    /// The size of the blocks that have yet to leave.
     bytes: u64,
-    /// Of those that have left for the write that is under way.
+    /// The size of those that have left for the write that is under way.
     writing_bytes: u64,
-    /// Of those that the transport holds until their lost frames come.
-    unrepaired_bytes: u64,
     most_bytes: u64,
-    buffers: Pool,
+    pub buffers: Pool,
     /// How many blocks have ever come in, and left.
     pub accepted: u64,
     pub taken: u64,
@@ -62,7 +62,6 @@ impl Backlog {
             announced: 0,
             bytes: 0,
             writing_bytes: 0,
-            unrepaired_bytes: 0,
             most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
@@ -71,13 +70,9 @@ impl Backlog {
     }
 
     /// Unrepaired blocks alone never fill it, since their repairs have to be read.
-    pub fn is_full(&self) -> bool {
+    pub fn is_full_with(&self, unrepaired_bytes: u64) -> bool {
         let bytes_for_the_disk = self.bytes + self.writing_bytes;
-        bytes_for_the_disk > 0 && bytes_for_the_disk + self.unrepaired_bytes >= self.most_bytes
-    }
-
-    pub fn set_unrepaired_bytes(&mut self, bytes: u64) {
-        self.unrepaired_bytes = bytes;
+        bytes_for_the_disk > 0 && bytes_for_the_disk + unrepaired_bytes >= self.most_bytes
     }
 
     /// No write holds a block any longer.
@@ -85,16 +80,12 @@ impl Backlog {
         self.writing_bytes = 0;
     }
 
-    pub fn is_half_full(&self) -> bool {
-        self.bytes + self.unrepaired_bytes >= self.most_bytes / 2
+    pub fn is_half_full_with(&self, unrepaired_bytes: u64) -> bool {
+        self.bytes + unrepaired_bytes >= self.most_bytes / 2
     }
 
     pub fn is_decoding(&self) -> bool {
         !self.decoding.is_empty()
-    }
-
-    pub fn buffers(&self) -> &Pool {
-        &self.buffers
     }
 
     pub fn accept(&mut self, block: Arrived) {
@@ -105,7 +96,7 @@ impl Backlog {
     }
 
     /// Absent if too little waits, or enough is being decoded.
-    pub fn begin_decode(&mut self, now: Time, at_once: usize, contents: &Contents) -> Option<DecodeTask> {
+    pub fn begin_decode(&mut self, now: Time, at_once: usize, policy: &Policy) -> Option<DecodeTask> {
         if self.waiting.is_empty() || self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once
         {
             return None;
@@ -123,8 +114,8 @@ impl Backlog {
                 records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
             }
         }
-        contents.prefetch(&records);
-        let blocks = self.waiting.drain(..count).map(|block| contents.to_decode(block)).collect();
+        policy.prefetch(&records);
+        let blocks = self.waiting.drain(..count).map(|block| policy.to_decode(block)).collect();
         self.waiting_bytes -= bytes;
         self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;
@@ -149,16 +140,12 @@ impl Backlog {
         (self.bytes, self.waiting_bytes, self.decode_at, self.taken) = (0, 0, None, self.accepted);
     }
 
-    pub fn decoded_pieces(&self) -> usize {
-        self.decoded_pieces
-    }
-
     pub fn has_decoded(&self) -> bool {
         !self.decoded.is_empty()
     }
 
     /// The next block to place. The plan learns sizes only a little ahead of that, so that one prefetch serves for both.
-    pub fn next_decoded(&mut self, contents: &mut Contents) -> Option<&DecodedBlock> {
+    pub fn next_decoded(&mut self, policy: &mut Policy) -> Option<&DecodedBlock> {
         if self.announced == 0 {
             let mut records = Vec::new();
             while records.len() < PREFETCHED
@@ -167,9 +154,9 @@ impl Backlog {
                 records.extend(block.pieces.iter().map(|piece| piece.label().record));
                 self.announced += 1;
             }
-            contents.prefetch(&records);
+            policy.prefetch(&records);
             for piece in self.decoded.range(..self.announced).flat_map(|block| &block.pieces) {
-                contents.plan.learn_size(piece.label().record, piece.label().size);
+                policy.plan.learn_size(piece.label().record, piece.label().size);
             }
         }
         self.decoded.front()

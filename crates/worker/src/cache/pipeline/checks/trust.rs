@@ -26,9 +26,9 @@ pub struct Trust {
     trusted_from: Round,
     /// The round that began as trainers asked for the coming slice.
     asked_in: Option<Round>,
-    has_said_ready: bool,
-    epoch_end: EpochEnd,
-    /// Of about the last slice's worth of reading.
+    pub has_said_ready: bool,
+    pub epoch_end: EpochEnd,
+    /// The speed of about the last slice's worth of reading.
     speed: Speed,
 }
 
@@ -80,20 +80,8 @@ impl Trust {
         self.epoch_end.note_request(now);
     }
 
-    pub fn is_asked_for(&self) -> bool {
-        self.asked_in.is_some()
-    }
-
     pub fn end_request(&mut self) {
         self.asked_in = None;
-    }
-
-    pub fn set_has_said_ready(&mut self, has_said_ready: bool) {
-        self.has_said_ready = has_said_ready;
-    }
-
-    pub fn note_discard(&mut self) {
-        self.epoch_end.note_discard();
     }
 
     pub fn note_read(&mut self, bytes: u64, plan: &DiskPlan) {

@@ -1,71 +1,13 @@
-//! The store, which knows where samples lie, and the disk plan, which knows what each is worth. Every change
-//! of what is held goes through here, so the two always agree.
+//! What the pipeline asks of the policy for each block: which of its samples to decode, and which to write.
 
-use reshuffle_plan::{DiskPlan, Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel, SizeProfile};
-use reshuffle_store::{Round, Store};
+use reshuffle_plan::{Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel};
+use reshuffle_store::Round;
 use smallvec::SmallVec;
 
+use super::Policy;
 use crate::tasks::{Arrived, ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
 
-pub struct Contents {
-    pub store: Store,
-    pub plan: DiskPlan,
-    pub sizes: SizeProfile,
-    /// Rises whenever the segment limit may have moved.
-    pub changes: u64,
-    /// Rises whenever something may have to be fetched that did not before.
-    pub shortages: u64,
-    pub damaged_samples: u64,
-    /// Those that were changed on their way here.
-    pub spoilt_blocks: u64,
-}
-
-impl Contents {
-    /// Keeps all that the store holds, until there is a plan.
-    pub fn new(store: Store, sizes: SizeProfile) -> Self {
-        let plan = DiskPlan::keeping(store.samples(), &sizes);
-        Self {
-            damaged_samples: store.recovery().dropped as u64,
-            store,
-            plan,
-            sizes,
-            changes: 0,
-            shortages: 0,
-            spoilt_blocks: 0,
-        }
-    }
-
-    pub fn note_shortage(&mut self) {
-        self.changes += 1;
-        self.shortages += 1;
-    }
-
-    /// Gives up samples or drafts that may still be wanted. The store may have dropped them already.
-    pub fn lose(&mut self, samples: &[RecordId]) {
-        if samples.is_empty() {
-            return;
-        }
-        self.store.remove_all(samples);
-        for &record in samples {
-            self.plan.removed(record);
-        }
-        self.note_shortage();
-    }
-
-    pub fn lose_damaged(&mut self, record: RecordId) {
-        tracing::warn!(%record, "a sample on this disk is damaged; dropped it");
-        self.damaged_samples += 1;
-        self.lose(&[record]);
-    }
-
-    /// Frees those of the samples that are still of no use.
-    pub fn free(&mut self, mut spent: Vec<RecordId>) {
-        self.plan.prefetch(&spent);
-        self.plan.remove_if_spent(&mut spent);
-        self.store.remove_all(&spent);
-        self.changes += u64::from(!spent.is_empty());
-    }
-
+impl Policy {
     /// Makes the next questions about these records quick.
     pub fn prefetch(&self, records: &[RecordId]) {
         self.plan.prefetch(records);
@@ -76,7 +18,7 @@ impl Contents {
         self.store.first_gap(record).is_some()
     }
 
-    pub fn wants(&self, record: RecordId) -> bool {
+    fn wants(&self, record: RecordId) -> bool {
         self.plan.wants(record) || self.is_draft(record)
     }
 
@@ -102,7 +44,7 @@ impl Contents {
         BlockToDecode::Group(GroupToDecode { block, wants, side_information })
     }
 
-    /// It reads only records that the plan keeps for these wants. Any other might be overwritten meanwhile.
+    /// A braid reads only records that the plan keeps for these wants. Any other might be overwritten meanwhile.
     fn braid_to_decode(&self, block: ArrivedBlock) -> BraidToDecode {
         let (mut wants, mut side_information) = (SmallVec::new(), SmallVec::new());
         for (want, uses) in block.header.labels.iter().flat_map(|it| self.plan.awaited_with(it.sample)) {

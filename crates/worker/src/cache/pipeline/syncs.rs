@@ -2,16 +2,13 @@
 //! it yielded is durable, so that after a crash the same blocks could be decoded again; unless its room is needed
 //! sooner, in which case a crash costs the plain sends of what it yielded.
 
-use std::{mem, time::Duration};
+use std::{io, mem, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::RecordId;
-use reshuffle_store::{
-    DiskError,
-    tasks::{SyncTask, Synced},
-};
+use reshuffle_store::tasks::{SyncTask, Synced};
 
-use super::contents::Contents;
+use crate::cache::Policy;
 
 /// Bounds what a crash costs. A sync cuts short every run that is being written, so they are kept few.
 const SYNC_WITHIN: Duration = ms(8000);
@@ -47,18 +44,18 @@ impl Syncs {
     }
 
     /// Frees the spent samples without waiting. A crash before the next sync costs the plain sends of what they yielded.
-    pub fn free_early(&mut self, contents: &mut Contents) {
+    pub fn free_early(&mut self, policy: &mut Policy) {
         self.to_free.append(&mut self.written.spent);
         self.to_free.append(&mut self.syncing.spent);
-        self.free_more(contents);
+        self.free_more(policy);
     }
 
     pub fn has_more_to_free(&self) -> bool {
         !self.to_free.is_empty()
     }
 
-    pub fn free_more(&mut self, contents: &mut Contents) {
-        contents.free(self.to_free.split_off(self.to_free.len().saturating_sub(FREED_A_TURN)));
+    pub fn free_more(&mut self, policy: &mut Policy) {
+        policy.free(self.to_free.split_off(self.to_free.len().saturating_sub(FREED_A_TURN)));
         self.to_free.shrink_to_fit();
     }
 
@@ -73,35 +70,35 @@ impl Syncs {
     }
 
     /// Call it whenever no write is under way: all that has been placed, out of so many blocks, is written.
-    pub fn note_all_written(&mut self, now: Time, blocks: u64, contents: &mut Contents) {
+    pub fn note_all_written(&mut self, now: Time, blocks: u64, policy: &mut Policy) {
         self.written.blocks = blocks;
-        self.written.spent.extend(contents.plan.take_newly_spent());
-        if !contents.store.has_unsynced() {
+        self.written.spent.extend(policy.plan.take_newly_spent());
+        if !policy.store.has_unsynced() {
             (self.due_at, self.durable_blocks) = (None, blocks);
             self.to_free.extend(mem::take(&mut self.written.spent));
-            self.free_more(contents);
-        } else if contents.plan.is_complete() {
+            self.free_more(policy);
+        } else if policy.plan.is_complete() {
             self.sync_soon();
         } else {
             self.due_at.get_or_insert(now + SYNC_WITHIN);
         }
     }
 
-    pub fn begin_if_due(&mut self, now: Time, contents: &mut Contents) -> Option<SyncTask> {
-        if contents.store.is_syncing() || !contents.store.has_unsynced() {
+    pub fn begin_if_due(&mut self, now: Time, policy: &mut Policy) -> Option<SyncTask> {
+        if policy.store.is_syncing() || !policy.store.has_unsynced() {
             return None;
         }
         self.due_at.take_if(|at| now >= *at)?;
         self.syncing = Covered { blocks: self.written.blocks, spent: mem::take(&mut self.written.spent) };
         tracing::debug!(to_free = self.syncing.spent.len(), "syncing");
-        Some(contents.store.begin_sync())
+        Some(policy.store.begin_sync())
     }
 
-    pub fn finish(&mut self, synced: Synced, contents: &mut Contents) -> Result<(), DiskError> {
-        let outcome = contents.store.finish_sync(synced).inspect_err(|error| contents.lose(&error.lost));
+    pub fn finish(&mut self, synced: Synced, policy: &mut Policy) -> io::Result<()> {
+        let outcome = policy.store.finish_sync(synced).inspect_err(|error| policy.lose(&error.lost));
         self.durable_blocks = self.durable_blocks.max(self.syncing.blocks);
         self.to_free.extend(mem::take(&mut self.syncing.spent));
-        self.free_more(contents);
-        outcome
+        self.free_more(policy);
+        outcome.map_err(|error| error.source)
     }
 }

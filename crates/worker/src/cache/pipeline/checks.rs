@@ -33,8 +33,10 @@ use reshuffle_store::{
 };
 
 use self::{queue::CheckQueue, rounds::EXPIRED, trust::Trust};
-use super::contents::Contents;
-use crate::tasks::Priority;
+use crate::{
+    cache::{Demands, Policy},
+    tasks::Priority,
+};
 
 const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const BATCH_BYTES: u64 = 8 << 20;
@@ -48,9 +50,7 @@ const STREAM_IS_IDLE_AFTER: Duration = ms(1000);
 const DISK_HANGS_AFTER: Duration = ms(5000);
 
 pub struct Checks {
-    pub trust: Trust,
-    /// Nothing is read back meanwhile, since that would take most of each turn of the loop.
-    pub yields_to_listing: bool,
+    pub(in crate::cache) trust: Trust,
     urgent: BTreeSet<RecordId>,
     urgent_running: BTreeSet<RecordId>,
     /// Drafts that have been completed, and have yet to pass their hash.
@@ -82,10 +82,9 @@ enum Running {
 }
 
 impl Checks {
-    pub fn new(trust_hashes_for: Duration) -> Self {
+    pub(super) fn new(trust_hashes_for: Duration) -> Self {
         Self {
             trust: Trust::new(trust_hashes_for),
-            yields_to_listing: false,
             urgent: BTreeSet::new(),
             urgent_running: BTreeSet::new(),
             arrived: BTreeSet::new(),
@@ -102,13 +101,28 @@ impl Checks {
         }
     }
 
-    pub fn keep_time(&mut self, now: Time) {
+    /// Ages the hashes. Old ones expire from the trainers' request until the worker has said that it is ready.
+    pub(super) fn follow(&mut self, now: Time, earlier: Demands, demands: Demands) {
+        self.trust.has_said_ready = demands.has_said_ready;
+        self.keep_time(now);
+        if earlier.asked_for != demands.asked_for {
+            if demands.asked_for.is_some() { self.trust.note_request(now) } else { self.trust.end_request() }
+        }
+    }
+
+    /// There has been a release, so no hash that was made until now vouches for a sample.
+    pub fn distrust_hashes(&mut self, now: Time) {
+        self.keep_time(now);
+        self.trust.note_release(now);
+    }
+
+    fn keep_time(&mut self, now: Time) {
         let is_reading = self.running.values().any(|check| matches!(check, Running::Slice { .. }));
         self.trust.keep_time(now, is_reading && now < self.slice_read_at + DISK_HANGS_AFTER);
     }
 
     /// Lists what the new plan needs checked.
-    pub fn schedule(&mut self, now: Time, Contents { store, plan, .. }: &Contents) {
+    pub fn schedule(&mut self, now: Time, Policy { store, plan, .. }: &Policy) {
         (self.credit_bytes, self.follows_stream_until) = (0, now + STREAM_IS_IDLE_AFTER);
         self.slice = CheckQueue::of(plan.held_of_slice());
         (self.side_information, self.afterwards) = if store.has_unverified() {
@@ -118,8 +132,8 @@ impl Checks {
         };
     }
 
-    /// Goes on with that, for a long slice takes several turns. Returns whether there is more to do.
-    pub fn continue_schedule(&mut self, store: &Store) -> bool {
+    /// Goes on with the schedule, which takes several turns for a long slice. Returns whether there is more to do.
+    pub(super) fn continue_schedule(&mut self, store: &Store) -> bool {
         if self.slice.has_unfiled() {
             let counts = |round: &Round| *round >= self.trust.trusted_from();
             self.slice.file_more(store, |hashed_in| Some(hashed_in.filter(counts).unwrap_or(EXPIRED)));
@@ -130,23 +144,23 @@ impl Checks {
         self.slice.has_unfiled() || self.afterwards.has_unfiled()
     }
 
-    pub fn note_arrival(&mut self, now: Time, bytes: u64) {
+    pub(super) fn note_arrival(&mut self, now: Time, bytes: u64) {
         self.credit_bytes += CREDIT_PER_BYTE * bytes;
         self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
     }
 
     /// For a sample of the coming slice. One that has no hash yet must be [checked on arrival](Self::check_arrival).
-    pub fn note_placed(&mut self, sample: RecordId, offset: u64, store: &Store) {
+    pub(super) fn note_placed(&mut self, sample: RecordId, offset: u64, store: &Store) {
         self.slice.file(sample, offset, store.verified_in(sample).unwrap_or(self.trust.round()));
     }
 
-    /// Checks a held sample ahead of all others, however recently it was hashed, and as its readers see it.
+    /// Checks a held sample ahead of all others, as its readers see it. The sample is dropped if it has gone bad.
     pub fn check_urgently(&mut self, sample: RecordId) {
         self.urgent.insert(sample);
     }
 
     /// As [`Self::check_urgently`], for a sample that has just come in parts. If that fails, the disk is not to blame.
-    pub fn check_arrival(&mut self, sample: RecordId) {
+    pub(super) fn check_arrival(&mut self, sample: RecordId) {
         self.arrived.insert(sample);
         self.check_urgently(sample);
     }
@@ -171,11 +185,11 @@ impl Checks {
     }
 
     /// Whether checks wait for the disk to come back.
-    pub fn are_paused(&self, now: Time) -> bool {
+    pub(super) fn are_paused(&self, now: Time) -> bool {
         now < self.paused_until
     }
 
-    pub fn begin_urgent(&mut self, store: &Store) -> Option<CheckTask> {
+    pub(super) fn begin_urgent(&mut self, store: &Store) -> Option<CheckTask> {
         if !self.urgent_running.is_empty() {
             return None;
         }
@@ -187,24 +201,24 @@ impl Checks {
     }
 
     /// Absent if nothing is due, or so many checks as may run `at_once` do.
-    pub fn begin_background(
+    pub(super) fn begin_background(
         &mut self,
         now: Time,
         at_once: usize,
-        contents: &Contents,
+        policy: &Policy,
     ) -> Option<(Priority, CheckTask)> {
-        if self.running.len() >= at_once || self.yields_to_listing {
+        if self.running.len() >= at_once {
             return None;
         }
-        let (batch, check) = self.next_batch(now, contents)?;
+        let (batch, check) = self.next_batch(now, policy)?;
         self.begun += 1;
         self.running.insert(self.begun, check);
-        let task = contents.store.begin_check(&batch, Source::Device, self.trust.round());
+        let task = policy.store.begin_check(&batch, Source::Device, self.trust.round());
         Some((Priority::Background { number: self.begun }, task))
     }
 
-    fn next_batch(&mut self, now: Time, contents: &Contents) -> Option<(Vec<RecordId>, Running)> {
-        let store = &contents.store;
+    fn next_batch(&mut self, now: Time, policy: &Policy) -> Option<(Vec<RecordId>, Running)> {
+        let store = &policy.store;
         store.prefetch(&Vec::from_iter(self.side_information.iter().copied().take(BATCH_SAMPLES)));
         let unverified = iter::from_fn(|| self.side_information.pop_front())
             .filter(|&sample| store.is_written(sample) && store.verified_in(sample).is_none());
@@ -215,7 +229,7 @@ impl Checks {
         if self.running.values().any(|check| matches!(check, Running::SideInformation)) {
             return None;
         }
-        self.next_of_slice(now, contents).or_else(|| {
+        self.next_of_slice(now, policy).or_else(|| {
             let has_turn = self.running.values().all(|check| matches!(check, Running::Afterwards));
             let next =
                 || has_turn.then(|| self.afterwards.pop_older_than(EXPIRED.saturating_add(1), store))?;
@@ -223,8 +237,8 @@ impl Checks {
         })
     }
 
-    fn next_of_slice(&mut self, now: Time, contents: &Contents) -> Option<(Vec<RecordId>, Running)> {
-        let (Contents { store, plan, .. }, trust) = (contents, &self.trust);
+    fn next_of_slice(&mut self, now: Time, policy: &Policy) -> Option<(Vec<RecordId>, Running)> {
+        let (Policy { store, plan, .. }, trust) = (policy, &self.trust);
         let renew_before = trust.renew_before(now, plan);
         let due_before = renew_before.unwrap_or(trust.trusted_from());
         self.slice.oldest().filter(|&round| round < due_before)?;
@@ -250,7 +264,7 @@ impl Checks {
         now: Time,
         priority: Priority,
         checked: Checked,
-        contents: &mut Contents,
+        policy: &mut Policy,
     ) -> Option<String> {
         self.keep_time(now);
         let check = match priority {
@@ -258,8 +272,8 @@ impl Checks {
             Priority::Background { number } => self.running.remove(&number),
         };
         let mut read_error = None;
-        let verdicts = contents.store.finish_check(checked);
-        contents.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
+        let verdicts = policy.store.finish_check(checked);
+        policy.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
         for (sample, verdict) in verdicts {
             let since = self.unreadable_since.remove(&sample).unwrap_or(now);
             if let Verdict::Unreadable(error) = &verdict {
@@ -268,28 +282,28 @@ impl Checks {
             }
             match (verdict, check) {
                 (Verdict::Intact(()), Some(Running::Slice { .. })) => {
-                    self.file_again(sample, contents.store.verified_in(sample), contents)
+                    self.file_again(sample, policy.store.verified_in(sample), policy)
                 }
                 (Verdict::Intact(()), _) => {}
                 (Verdict::Damaged, _) if self.arrived.contains(&sample) => {
                     tracing::info!(%sample, "a sample that came in parts fails its hash; dropped it");
-                    contents.lose(&[sample])
+                    policy.lose(&[sample])
                 }
-                (Verdict::Damaged, _) => contents.lose_damaged(sample),
+                (Verdict::Damaged, _) => policy.lose_damaged(sample),
                 (Verdict::Unreadable(_), _) if now >= since + READ_ERRORS_MAY_LAST => {
-                    contents.lose_damaged(sample)
+                    policy.lose_damaged(sample)
                 }
                 (_, None) => self.check_urgently(sample),
-                (_, Some(Running::Slice { .. })) => self.file_again(sample, None, contents),
+                (_, Some(Running::Slice { .. })) => self.file_again(sample, None, policy),
                 (_, Some(_)) => self.side_information.push_front(sample),
             }
         }
-        self.unreadable_since.retain(|&sample, _| contents.store.size_of(sample).is_some());
+        self.unreadable_since.retain(|&sample, _| policy.store.size_of(sample).is_some());
         match check {
             None => self.urgent_running.clear(),
             Some(Running::Slice { bytes, .. }) => {
                 self.slice_read_at = now;
-                self.trust.note_read(bytes, &contents.plan);
+                self.trust.note_read(bytes, &policy.plan);
             }
             Some(_) => {}
         }
@@ -297,8 +311,8 @@ impl Checks {
         read_error
     }
 
-    fn file_again(&mut self, sample: RecordId, hashed_in: Option<Round>, contents: &Contents) {
-        if let Some(offset) = contents.store.offset_of(sample).filter(|_| contents.plan.is_in_slice(sample)) {
+    fn file_again(&mut self, sample: RecordId, hashed_in: Option<Round>, policy: &Policy) {
+        if let Some(offset) = policy.store.offset_of(sample).filter(|_| policy.plan.is_in_slice(sample)) {
             self.slice.file(sample, offset, hashed_in.unwrap_or(EXPIRED));
         }
     }
