@@ -7,10 +7,12 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, assert_whole, write_corpus
 
 PRELUDE = """
 import ctypes, mmap, os, threading
@@ -20,6 +22,39 @@ file = os.open("file", os.O_RDWR | os.O_CREAT)
 os.write(file, b"old!")
 sync("file"), sync("."), sync("..")
 """
+# `direct` is the file again, opened for direct I/O. `block` is an aligned buffer that holds NEW.
+DIRECT = """
+import ctypes, mmap, os, platform, struct
+libc, word = ctypes.CDLL(None), ctypes.c_long
+SETUP, DESTROY, EVENTS, SUBMIT = (206, 207, 208, 209) if platform.machine() == "x86_64" else (0, 1, 4, 2)
+READ, WRITE, SYNC, WRITEV = 0, 1, 3, 8
+file, direct = os.open("file", os.O_RDWR), os.open("file", os.O_RDWR | os.O_DIRECT)
+block, context, requests = mmap.mmap(-1, 4096), word(), []
+block.write(b"n" * 4096)
+address = ctypes.addressof(ctypes.c_char.from_buffer(block))
+parts = (word * 2)(address, 4096)
+assert libc.syscall(SETUP, word(8), ctypes.byref(context)) == 0
+def submit(kind, *offsets, flags=0, by=libc):
+    buffer = (ctypes.addressof(parts), 1) if kind == WRITEV else (address, 4096)
+    packed = (struct.pack("QIIHhIQQq16x", 0, 0, flags, kind, 0, direct, *buffer, at) for at in offsets)
+    requests.extend(map(ctypes.create_string_buffer, packed))
+    batch = (word * len(offsets))(*map(ctypes.addressof, requests[-len(offsets) :]))
+    assert by.syscall(SUBMIT, context, word(len(batch)), batch) == len(batch)
+def complete():
+    event = (word * 4)()
+    assert libc.syscall(EVENTS, context, word(1), word(1), event, None) == 1
+    if event[2] != 4096:
+        raise OSError(os.strerror(-event[2]))
+def await_the_kernel(offset):
+    while os.pread(file, 4096, offset) != block[:]: pass
+"""
+OLD, NEW = b"o" * 4096, b"n" * 4096
+DIRECT_WRITES = [
+    "os.pwrite(direct, block, 0)",
+    "os.pwritev(direct, [block], 0)",
+    "submit(WRITE, 0); complete()",
+    "submit(WRITEV, 0); complete()",
+]
 
 
 @pytest.fixture
@@ -158,3 +193,102 @@ def test_writes_fail_on_request(disks, folder, call):
 )
 def test_another_way_to_sync_ends_the_process(disks, folder, code):
     assert run(disks, folder, code).returncode == -signal.SIGSYS
+
+
+def run_direct(disks, folder, code):
+    (folder / "file").write_bytes(OLD + OLD)
+    disks.make_durable(folder)
+    return run(disks, folder, code, DIRECT)
+
+
+@pytest.mark.parametrize("write", DIRECT_WRITES)
+@pytest.mark.parametrize(("then", "left"), [("", OLD), ("os.fdatasync(file)", NEW)], ids=["alone", "synced"])
+def test_a_direct_write_is_durable_only_after_a_sync(disks, folder, write, then, left):
+    assert run_direct(disks, folder, f"{write}\n{then}").returncode == 0
+    assert (folder / "file").read_bytes() == NEW + OLD
+    assert after_a_cut(disks, folder) == {"file": left + OLD}
+
+
+@pytest.mark.parametrize(
+    ("then", "left"),
+    [
+        ("", OLD),
+        ("complete()", OLD),
+        ("complete(); os.fdatasync(file)", NEW),
+        ("libc.syscall(DESTROY, context); os.fdatasync(file)", NEW),
+    ],
+    ids=["never completed", "completed later", "synced again", "waited for by io_destroy"],
+)
+def test_a_sync_does_not_cover_a_write_in_flight(disks, folder, then, left):
+    code = "os.pwrite(direct, block, 0); submit(WRITE, 4096); await_the_kernel(4096); os.fdatasync(file)\n"
+    assert run_direct(disks, folder, code + then).returncode == 0
+    assert after_a_cut(disks, folder) == {"file": NEW + left}
+
+
+def test_a_cut_may_lose_keep_or_tear_writes_in_flight(disks, folder):
+    kinds = set()
+    for seed in range(20):
+        code = "submit(WRITE, 0, 4096); await_the_kernel(0); await_the_kernel(4096); os.fdatasync(direct)"
+        assert run_direct(disks, folder, code).returncode == 0
+        kinds.add(frozenset(after_a_cut(disks, folder, random.Random(seed))["file"].decode()))
+    assert kinds == {frozenset("o"), frozenset("n"), frozenset("no")}
+
+
+@pytest.mark.parametrize("write", DIRECT_WRITES)
+def test_direct_writes_fail_on_request_and_write_nothing(disks, folder, write):
+    with disks.failing_writes(folder, errno.EIO):
+        assert b"Input/output error" in run_direct(disks, folder, write).stderr
+    assert (folder / "file").read_bytes() == OLD + OLD
+
+
+def test_an_asynchronous_write_finds_the_disk_full(disks, folder):
+    disks.set_capacity(folder, 3 * 4096)
+    code = "submit(WRITE, 8192); complete(); submit(WRITE, 12288); complete()"
+    assert b"No space left" in run_direct(disks, folder, code).stderr
+    assert (folder / "file").read_bytes() == OLD + OLD + NEW
+
+
+def test_an_asynchronous_read_is_real_and_fails_on_request(disks, folder):
+    code = "submit(READ, 0); complete(); os.write(1, block)"
+    assert run_direct(disks, folder, code).stdout == OLD
+    with disks.intercepting_async_reads(folder, lambda: errno.EIO):
+        assert b"Input/output error" in run_direct(disks, folder, code).stderr
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "submit(SYNC, 0)",
+        "submit(WRITE, 0, flags=os.RWF_DSYNC)",
+        "submit(WRITE, 0, by=ctypes.CDLL('libc.so.6'))",
+    ],
+)
+def test_an_asynchronous_sync_or_an_unseen_request_ends_the_process(disks, folder, code):
+    assert run_direct(disks, folder, code).returncode == -signal.SIGSYS
+
+
+def test_a_worker_outlives_a_power_cut_during_its_asynchronous_read_back(disks, up, tmp_path):
+    """A worker reads back asynchronously only in long reads, and only while it has writes to sync."""
+    corpus = write_corpus(tmp_path / "large", 64, 1 << 20)
+    cluster = up(4, "--spare", 1, corpus=tmp_path / "large", environment=disks.environment)
+    folder = Path(cluster.nodes["w1"]["dir"]).resolve()
+    has_read, is_cut = threading.Event(), threading.Event()
+
+    def hold_the_read():
+        has_read.set()
+        is_cut.wait(PATIENCE_S)
+
+    def train_until_the_cut():
+        for epoch in range(20):
+            assert_whole(cluster.epoch(epoch), corpus)
+            if is_cut.is_set():
+                return epoch
+
+    with disks.intercepting_async_reads(folder, hold_the_read), ThreadPoolExecutor() as threads:
+        training = threads.submit(train_until_the_cut)
+        assert has_read.wait(PATIENCE_S), "no read-back was asynchronous"
+        with disks.power_cut([folder], random.Random(1)):
+            cluster.kill("w1")
+        is_cut.set()
+        cluster.restart("w1")
+        assert_whole(cluster.epoch(training.result() + 1), corpus)

@@ -2,8 +2,9 @@
 
 The real files stand for the page cache. A preloaded library (crates/test-disk) hands each sync to `Disks`,
 which copies the file or the folder's listing as it is when the sync begins, and takes the copy for durable
-when it ends. A power cut rewrites the folder from those copies. So it never matters how a write was made.
-A process that finds another way to sync dies of SIGSYS.
+when it ends. A power cut rewrites the folder from those copies. So a buffered, a mapped and a direct write
+are all lost, or torn, unless a sync began after them. An asynchronous write counts as made only once the
+program has taken its completion. A process that finds another way to sync dies of SIGSYS.
 """
 
 import contextlib
@@ -46,8 +47,9 @@ class Disks:
         self.environment = {"LD_PRELOAD": str(library), "TEST_DISK_SOCKET": name}
         self._lock = threading.Lock()
         self._inodes, self._sync_hooks, self._cuts, self._unpowered = {}, {}, Counter(), set()
-        self._server = _Server(f"\0{name}", _SyncHandler)
-        self._server.sync = self._sync
+        self._read_hooks = {}
+        self._server = _Server(f"\0{name}", _Handler)
+        self._server.calls = {b"sync": self._sync, b"read": self._finish_read}
 
     def __enter__(self):
         threading.Thread(target=self._server.serve_forever, args=[0.05]).start()
@@ -58,14 +60,13 @@ class Disks:
         self._server.server_close()
         self._inodes.clear()
 
-    @contextlib.contextmanager
     def intercepting_syncs(self, folder, during_sync):
         """Each sync there calls `during_sync`, which may take its time, and may return an errno."""
-        self._sync_hooks[folder] = during_sync
-        try:
-            yield
-        finally:
-            del self._sync_hooks[folder]
+        return _hooked(self._sync_hooks, folder, during_sync)
+
+    def intercepting_async_reads(self, folder, during_read):
+        """As `intercepting_syncs`, for each asynchronous read there that the kernel has carried out."""
+        return _hooked(self._read_hooks, folder, during_read)
 
     @contextlib.contextmanager
     def failing_writes(self, folder, errno):
@@ -103,8 +104,15 @@ class Disks:
         with self._lock:
             self._make_durable(folder)
 
-    def _sync(self, pid, descriptor):
-        """Returns an errno, 0, or None for a sync that never ends."""
+    def _finish_read(self, pid, descriptor):
+        folder = Path(os.readlink(f"/proc/{pid}/fd/{descriptor}")).parent
+        return self._read_hooks.get(folder, lambda: 0)() or 0
+
+    def _sync(self, pid, descriptor, *in_flight):
+        """Returns an errno, 0, or None for a sync that never ends.
+
+        `in_flight` has the start and the end of each write that the sync does not cover.
+        """
         with self._lock:
             inode = self._inode(f"/proc/{pid}/fd/{descriptor}")
             folder = inode.path.resolve() if inode.is_folder else inode.path.resolve().parent
@@ -116,6 +124,9 @@ class Disks:
         with self._lock:
             if self._cuts[folder] != cuts:
                 return None
+            for start, end in zip(in_flight[::2], in_flight[1::2], strict=True):
+                old = inode.durable[start:end].ljust(end - start, b"\0")
+                content = (content[:start] + old + content[end:])[: len(content)]
             if errno and not inode.is_folder:
                 _forget_dirty_sectors(inode, content)
             elif not errno and number > inode.durable_as_of:
@@ -177,6 +188,15 @@ class Disks:
             file.durable = self._read(file)
 
 
+@contextlib.contextmanager
+def _hooked(hooks, folder, hook):
+    hooks[folder] = hook
+    try:
+        yield
+    finally:
+        del hooks[folder]
+
+
 def _differing_sectors(old, new):
     sectors = (slice(at, min(at + SECTOR_BYTES, len(new))) for at in range(0, len(new), SECTOR_BYTES))
     return [sector for sector in sectors if old[sector] != new[sector]]
@@ -199,13 +219,13 @@ class _Server(socketserver.ThreadingUnixStreamServer):
     request_queue_size = 256
 
 
-class _SyncHandler(socketserver.StreamRequestHandler):
+class _Handler(socketserver.StreamRequestHandler):
     def handle(self):
         # Ignore these errors, each of which means that the process was killed meanwhile.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError, ConnectionError):
             if not (request := self.rfile.readline().split()):
                 return
-            errno = self.server.sync(*map(int, request))
+            errno = self.server.calls[request[0]](*map(int, request[1:]))
             if errno is None:
                 self.rfile.read()
             else:

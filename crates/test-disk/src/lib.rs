@@ -1,11 +1,12 @@
 //! Loaded with `LD_PRELOAD`, this puts a test between a program and its disk. `tests/faults/power.py` is the
 //! other half, and keeps what has been synced.
 //!
-//! Writes go to the real files, which stand for the page cache, so it does not matter how or from which
-//! thread they are made. A sync goes to the test instead of the kernel.
+//! Writes go to the real files, which stand for the page cache and the device's own cache. So a direct write is no
+//! more durable than a buffered one. A sync goes to the test instead of the kernel.
 
+mod aio;
 mod capacity;
-mod syncs;
+mod requests;
 mod unmodelled;
 mod writes;
 

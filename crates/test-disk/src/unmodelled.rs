@@ -2,7 +2,13 @@
 //! keeps. So the kernel is told to end the process with SIGSYS at the first attempt, whether or not that
 //! goes through the C library. This needs no privilege.
 
-use std::{collections::BTreeMap, env::consts::ARCH, error::Error, ffi::c_int, process};
+use std::{
+    collections::BTreeMap,
+    env::consts::ARCH,
+    error::Error,
+    ffi::{c_int, c_long},
+    process,
+};
 
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
@@ -25,6 +31,10 @@ const FLAGS: [(i64, u8, c_int); 3] = [
     (libc::SYS_pwritev2, 5, libc::RWF_SYNC),
 ];
 
+/// Asynchronous I/O is allowed only by way of [`crate::aio`], which passes this as a sixth argument. The kernel ignores it.
+pub const FOLLOWED: c_long = 0x7465_7374;
+const AIO_CALLS: [i64; 2] = [libc::SYS_io_submit, libc::SYS_io_getevents];
+
 pub extern "C" fn forbid() {
     if let Err(error) = install_filter() {
         eprintln!("the test's disk cannot watch this process's system calls: {error}");
@@ -39,12 +49,11 @@ fn install_filter() -> Result<(), Box<dyn Error>> {
         let condition = SeccompCondition::new(argument, SeccompCmpArgLen::Dword, is_set, flag as u64)?;
         rules.entry(call).or_default().push(SeccompRule::new(vec![condition])?);
     }
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Trap, ARCH.try_into()?)?;
-    // A worker asks for asynchronous I/O to read with, and does without if it is refused. No write can go that way then.
-    let (aio, refusal) =
-        (BTreeMap::from([(libc::SYS_io_setup, Vec::new())]), SeccompAction::Errno(libc::ENOSYS as u32));
-    for filter in [filter, SeccompFilter::new(aio, SeccompAction::Allow, refusal, ARCH.try_into()?)?] {
-        seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?;
+    for call in AIO_CALLS {
+        let condition = SeccompCondition::new(5, SeccompCmpArgLen::Qword, SeccompCmpOp::Ne, FOLLOWED as u64)?;
+        rules.insert(call, vec![SeccompRule::new(vec![condition])?]);
     }
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Trap, ARCH.try_into()?)?;
+    seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?;
     Ok(())
 }

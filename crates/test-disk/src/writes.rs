@@ -12,7 +12,7 @@ use std::{
 use libc::{iovec, off64_t};
 
 /// `end` is how far into the file the write reaches.
-fn failure(descriptor: c_int, end: impl FnOnce() -> off64_t) -> Option<c_int> {
+pub fn failure(descriptor: c_int, end: impl FnOnce() -> off64_t) -> Option<c_int> {
     let file = crate::path_of(descriptor)?;
     let is_full = || crate::capacity::overflows(&file, end().max(0) as u64);
     failure_in(file.parent()?).or_else(|| is_full().then_some(libc::ENOSPC))
@@ -20,7 +20,7 @@ fn failure(descriptor: c_int, end: impl FnOnce() -> off64_t) -> Option<c_int> {
 
 /// # Safety
 /// There must be `count` parts.
-unsafe fn total_len(parts: *const iovec, count: c_int) -> off64_t {
+pub unsafe fn total_len(parts: *const iovec, count: c_int) -> off64_t {
     // SAFETY: as above.
     (0..count as usize).map(|index| unsafe { (*parts.add(index)).iov_len } as off64_t).sum()
 }
