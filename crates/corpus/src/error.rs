@@ -68,8 +68,9 @@ pub enum CorpusError {
     OtherSelection { path: PathBuf, made_with: String, wanted: String },
 
     #[error(
-        "cannot write {}: {cause}; make room there, or choose a folder that you can write to",
-        shown(path)
+        "cannot write {}: {cause}; make room there, or choose a folder that you can write to{}",
+        shown(path),
+        how_to_choose(path)
     )]
     Write { path: PathBuf, cause: io::Error },
 
@@ -179,6 +180,10 @@ impl fmt::Display for Change {
             Self::Truncated => "changed (it was truncated)",
         })
     }
+}
+
+fn how_to_choose(path: &Path) -> &'static str {
+    if path.starts_with(crate::manifest::manifest_cache()) { " by setting XDG_CACHE_HOME" } else { "" }
 }
 
 pub(crate) fn shown(path: &Path) -> String {

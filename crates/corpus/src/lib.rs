@@ -10,7 +10,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `key`, `seal`, `error`, `doubt`, `mount`, `progress`, `parallel` | keys, checksummed records, errors, file systems, progress, threads |
+//! | `key`, `seal`, `error`, `doubt`, `mount`, `lock`, `progress`, `parallel` | keys, checksummed records, errors, file systems, locks, progress, threads |
 //! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
 //! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
@@ -31,6 +31,7 @@ mod hashing;
 mod index;
 mod key;
 mod location;
+mod lock;
 mod manifest;
 mod mixture;
 mod mount;
@@ -55,8 +56,8 @@ pub use index::{
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    Manifest, SharedManifest, default_manifest_path, default_staging_root, earlier_manifest_paths, key_under,
-    locate, staging_path,
+    Manifest, SharedManifest, default_manifest_path, default_staging_root, earlier_manifest_paths,
+    keep_cache_under_at_worst, key_under, locate, staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;

@@ -7,6 +7,8 @@ pub struct Mount {
     pub kind: String,
     /// A device, a server's share, or the name that a FUSE program gives itself.
     pub source: String,
+    /// The file system's own options, separated by commas.
+    pub options: String,
 }
 
 impl Mount {
@@ -18,6 +20,6 @@ impl Mount {
         let table = String::from_utf8_lossy(&table);
         let row = table.lines().find(|row| row.split(' ').next() == Some(id))?;
         let mut fields = row.split_once(" - ")?.1.split(' ').map(String::from);
-        Some(Self { kind: fields.next()?, source: fields.next()? })
+        Some(Self { kind: fields.next()?, source: fields.next()?, options: fields.next()? })
     }
 }

@@ -1,7 +1,7 @@
 //! Progress, counted from many threads and reported at a pace that a person can read.
 
 use std::{
-    fs, io,
+    io,
     path::Path,
     sync::{
         Mutex,
@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use reshuffle_folder::{create_parents, open_or_create};
+use crate::lock::Lock;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum IndexStage {
@@ -93,14 +93,8 @@ impl<'a> ProgressMeter<'a> {
     }
 
     /// Takes the lock on this file, and reports if that means waiting. It is held until dropped.
-    pub fn lock(&self, path: &Path) -> io::Result<fs::File> {
-        create_parents(path)?;
-        let file = open_or_create(path, fs::File::options().write(true))?;
-        if file.try_lock().is_err() {
-            self.begin(IndexStage::Waiting, 0, 0);
-            file.lock()?;
-        }
-        Ok(file)
+    pub fn lock(&self, path: &Path) -> io::Result<Lock> {
+        Lock::exclusive(path, || self.begin(IndexStage::Waiting, 0, 0))
     }
 
     pub fn report(&self) {

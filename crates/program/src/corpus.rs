@@ -14,7 +14,8 @@ use clap::{
 };
 use reshuffle_corpus::{
     Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow,
-    Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
+    Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
+    keep_cache_under_at_worst, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -116,6 +117,7 @@ impl SelectionFlags {
     }
 
     pub fn of(&self, location: &Location) -> CorpusSpec {
+        self.staging.as_deref().inspect(|folder| keep_cache_under_at_worst(folder));
         let selection = Selection {
             format: self.general_format().unwrap_or_default(),
             exclude: self.exclude.iter().cloned().collect(),

@@ -18,7 +18,7 @@ use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
     default_manifest_path,
     error::shown,
-    manifest::{Origin, Part, beside, write_mixture},
+    manifest::{Origin, Part, beside, read_only_twin, write_mixture},
     mixture::staging_of,
     progress::ProgressMeter,
     source::{self, Patience, Storage},
@@ -193,6 +193,13 @@ pub fn open_or_make(
 
     location.refuse_path_inside("manifest", manifest_path)?;
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
+    if let Some(twin) =
+        read_only_twin(manifest_path).filter(|it| !manifest_path.exists() && Manifest::open(it).is_ok())
+    {
+        // This only spares the corpus a second reading.
+        let draft = beside(manifest_path, ".unfinished");
+        _ = reshuffle_folder::copy(&twin, &draft).and_then(|_| fs::rename(&draft, manifest_path));
+    }
     let old = existing(manifest_path)?;
     if let Some(old) = old.as_ref().filter(|_| !options.refresh)
         && is_current(old, &options.selection)?

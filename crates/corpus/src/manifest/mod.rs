@@ -17,7 +17,8 @@ pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedC
 pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};
 pub use paths::{
-    default_manifest_path, default_staging_root, earlier_manifest_paths, manifest_cache, staging_path,
+    default_manifest_path, default_staging_root, earlier_manifest_paths, keep_cache_under_at_worst,
+    manifest_cache, read_only_twin, staging_path,
 };
 pub use read::Manifest;
 pub(crate) use read::batches_of_ids;

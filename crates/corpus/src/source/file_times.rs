@@ -96,8 +96,9 @@ mod tests {
 
     #[test]
     fn only_known_file_systems_are_trusted_in_whole_seconds() {
-        let on =
-            |kind: &str, source: &str| Trusted::on(Some(Mount { kind: kind.into(), source: source.into() }));
+        let on = |kind: &str, source: &str| {
+            Trusted::on(Some(Mount { kind: kind.into(), source: source.into(), options: String::new() }))
+        };
         assert_eq!([on("lustre", "mds@tcp:/fs"), on("fuse", "mountpoint-s3")], [Trusted::All; 2]);
         assert_eq!([on("fuse.squashfuse", "lustre"), Trusted::on(None)], [Trusted::WithFraction; 2]);
         assert_eq!(on("erofs", "/dev/loop0"), Trusted::None);

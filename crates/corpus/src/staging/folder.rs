@@ -7,17 +7,16 @@ use std::{
     os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
-use reshuffle_folder::{
-    belongs_to_another_user, create_folder, create_parents, no_follow, refuse_planted, withhold,
-};
+use reshuffle_folder::{belongs_to_another_user, create_folder, create_parents, refuse_planted, withhold};
 use rustc_hash::FxHashSet;
 
 use super::{LEAST_FREE_CORPORA, contents};
 use crate::{
     CorpusError, Location,
+    lock::Lock,
     manifest::{StagedCopy, StagedFile},
     parallel::unique_number,
     progress::ProgressMeter,
@@ -27,6 +26,8 @@ use crate::{
 const COPY_EXTENSION: &str = "samples";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
+/// Where locks cannot show that nobody is writing a copy, it must have lain unchanged for so long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct StagingFolder {
     path: PathBuf,
@@ -37,7 +38,7 @@ pub struct StagingFolder {
 /// Only one process or thread has this at a time, unless all have it [shared](StagingFolder::lock_shared).
 pub struct LockedFolder<'a> {
     pub folder: &'a StagingFolder,
-    lock: fs::File,
+    lock: Lock,
 }
 
 impl StagingFolder {
@@ -98,30 +99,29 @@ impl StagingFolder {
     /// Waits for whoever else is staging here, and clears away what a process that died left unfinished.
     pub fn lock(&self, corpus: &Location, meter: &ProgressMeter) -> Result<LockedFolder<'_>, CorpusError> {
         self.create(corpus)?;
-        let lock = meter.lock(&self.path.join("lock")).map_err(CorpusError::writing(&self.path))?;
+        let lock = meter.lock(&self.lock_path()).map_err(CorpusError::writing(&self.path))?;
         let locked = LockedFolder { folder: self, lock };
-        locked.remove_files(UNFINISHED_EXTENSION, |_| true);
+        locked.remove_files(UNFINISHED_EXTENSION, |path| is_abandoned(path, &locked.lock));
         Ok(locked)
     }
 
     /// For making one copy, beside others who do so.
     pub fn lock_shared(&self, corpus: &Location) -> Result<LockedFolder<'_>, CorpusError> {
         self.create(corpus)?;
-        let lock = self.open_lock().and_then(|lock| lock.lock_shared().map(|()| lock));
+        let lock = Lock::shared(&self.lock_path());
         Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.path))? })
     }
 
     /// Clears away what processes that died left unfinished, unless somebody is staging here.
     pub fn remove_abandoned(&self) -> io::Result<()> {
-        let lock = self.open_lock()?;
-        if lock.try_lock().is_err() {
-            return Ok(());
-        }
-        entries(&self.path).filter(|it| is_unfinished(it)).try_for_each(fs::remove_file)
+        let Some(lock) = Lock::if_free(&self.lock_path())? else { return Ok(()) };
+        entries(&self.path)
+            .filter(|it| is_unfinished(it) && is_abandoned(it, &lock))
+            .try_for_each(fs::remove_file)
     }
 
-    fn open_lock(&self) -> io::Result<fs::File> {
-        no_follow().read(true).write(true).create(true).truncate(false).open(self.path.join("lock"))
+    fn lock_path(&self) -> PathBuf {
+        self.path.join("lock")
     }
 
     fn create(&self, corpus: &Location) -> Result<(), CorpusError> {
@@ -178,7 +178,7 @@ impl LockedFolder<'_> {
     }
 
     pub fn check_room(&self, bytes: u64) -> Result<(), CorpusError> {
-        match free_bytes(&self.lock) {
+        match free_bytes(&self.lock.file) {
             Some(free) if free < bytes => {
                 Err(self.no_room(format!("it takes {bytes} bytes more, and {free} are free")))
             }
@@ -210,7 +210,13 @@ impl LockedFolder<'_> {
     }
 }
 
-/// Only by a name that [`LockedFolder::unfinished_path`] gives, since a user's own folders may lie under `--staging`.
+/// Whether nobody is still writing this unfinished copy, as far as a holder of `lock` can tell.
+fn is_abandoned(path: &Path, lock: &Lock) -> bool {
+    let age = || fs::metadata(path).ok()?.modified().ok()?.elapsed().ok();
+    lock.excludes_sharers || age() >= Some(ABANDONED_AFTER)
+}
+
+/// Goes only by a name that [`LockedFolder::unfinished_path`] gives, since a user's own folders may lie under `--staging`.
 /// Release 0.2.0 gave 32 digits.
 pub(super) fn is_unfinished(path: &Path) -> bool {
     let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();

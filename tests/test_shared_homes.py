@@ -1,0 +1,81 @@
+"""A home folder that is read-only, or shared with poor locks, ends no launch."""
+
+import ctypes
+import errno
+import gzip
+import os
+import struct
+import subprocess
+import sys
+
+import pytest
+
+from cluster import PATIENCE_S, in_parallel
+from test_corpus_lists import write
+
+COUNT = "import reshuffle; print(len(reshuffle.connect().epoch(0)))"
+
+
+def answering_flock(code):
+    """A `preexec_fn` after which `flock` locks nothing, and gives this error number."""
+    number, libc = {"x86_64": 73, "aarch64": 32}[os.uname().machine], ctypes.CDLL(None)
+    load_call, if_equal, answer, with_errno, allow = 0x20, 0x15, 6, 0x50000, 0x7FFF0000
+    steps = [(load_call, 0, 0, 0), (if_equal, 0, 1, number), (answer, 0, 0, with_errno | code), (answer, 0, 0, allow)]
+    rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+
+    def install():
+        no_new_privileges, seccomp, as_filter = 38, 22, 2
+        assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
+        assert libc.prctl(seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(rules)), 0, 0) == 0
+
+    return install
+
+
+@pytest.mark.parametrize("code", [0, errno.ENOLCK, errno.ENOSYS], ids=["local", "nolock", "noflock"])
+@pytest.mark.parametrize("manifests", [["same"] * 4, list("abcd")], ids=["one manifest", "one staging folder"])
+def test_machines_that_share_a_cache_take_turns_without_locks(tmp_path, folder, code, manifests):
+    rows = b"".join(b'{"id": %d}\n' % it for it in range(2000))
+    write(folder, {f"{name}.jsonl.gz": gzip.compress(rows) for name in "abcdefghijklmnop"})
+
+    def index(name):
+        argv = ["reshuffle", "index", folder, "--manifest", tmp_path / name]
+        return subprocess.run(argv, capture_output=True, text=True, preexec_fn=answering_flock(code), timeout=PATIENCE_S)
+
+    for done in in_parallel(index, manifests):
+        assert done.stdout.startswith("32000 samples"), done.stderr
+    assert len(list((tmp_path / "cache").rglob("*.samples"))) == 16
+    assert not [*tmp_path.rglob("*.lease"), *tmp_path.rglob("*.unfinished")]
+
+
+def test_a_copy_that_another_machine_may_be_writing_is_left_until_it_is_old(tmp_path, folder):
+    def index(name):
+        write(folder, {name: b"{}"})
+        subprocess.run(["reshuffle", "index", folder], check=True, preexec_fn=answering_flock(0))
+
+    index("a.jsonl")
+    (staged,) = (tmp_path / "cache/reshuffle/staged").iterdir()
+    for name in "0", "1":
+        (staged / f"{name * 16}.unfinished").touch()
+    os.utime(staged / f"{'0' * 16}.unfinished", (0, 0))
+    index("b.jsonl")
+    assert [it.stem for it in staged.glob("*.unfinished")] == ["1" * 16]
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("temporary", ["tmp", "cache"], ids=["writable /tmp", "read-only /tmp"])
+def test_a_read_only_home_ends_no_launch(tmp_path, folder, monkeypatch, temporary):
+    write(folder, {"a.jsonl": b"{}\n" * 8})
+    for name in "tmp", "cache":
+        (tmp_path / name).mkdir(exist_ok=True)
+    monkeypatch.setenv("TMPDIR", str(tmp_path / temporary))
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "home", tmp_path / "cache"], check=True)
+    try:
+        flags = ["--corpus", folder, "--dir", tmp_path / "disk"]
+        flags += ["--staging", tmp_path / "staged"] * (temporary == "cache")
+        argv = ["reshuffle", "run", *flags, "--", sys.executable, "-c", COUNT]
+        done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert (done.returncode, done.stdout) == (0, "8\n"), done.stderr
+        if temporary == "cache":
+            assert "XDG_CACHE_HOME" in subprocess.run(["reshuffle", "index", folder], capture_output=True, text=True).stderr
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path / "cache"], check=True)
