@@ -20,26 +20,38 @@ def answering_flock(code):
     """A `preexec_fn` after which `flock` locks nothing, and gives this error number."""
     number, libc = {"x86_64": 73, "aarch64": 32}[os.uname().machine], ctypes.CDLL(None)
     load_call, if_equal, answer, with_errno, allow = 0x20, 0x15, 6, 0x50000, 0x7FFF0000
-    steps = [(load_call, 0, 0, 0), (if_equal, 0, 1, number), (answer, 0, 0, with_errno | code), (answer, 0, 0, allow)]
+    steps = [
+        (load_call, 0, 0, 0),
+        (if_equal, 0, 1, number),
+        (answer, 0, 0, with_errno | code),
+        (answer, 0, 0, allow),
+    ]
     rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
 
     def install():
         no_new_privileges, seccomp, as_filter = 38, 22, 2
         assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
-        assert libc.prctl(seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(rules)), 0, 0) == 0
+        assert (
+            libc.prctl(seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(rules)), 0, 0) == 0
+        )
 
     return install
 
 
 @pytest.mark.parametrize("code", [0, errno.ENOLCK, errno.ENOSYS], ids=["local", "nolock", "noflock"])
-@pytest.mark.parametrize("manifests", [["same"] * 4, list("abcd")], ids=["one manifest", "one staging folder"])
+@pytest.mark.parametrize(
+    "manifests", [["same"] * 4, list("abcd")], ids=["one manifest", "one staging folder"]
+)
 def test_machines_that_share_a_cache_take_turns_without_locks(tmp_path, folder, code, manifests):
-    rows = b"".join(b'{"id": %d}\n' % it for it in range(2000))
-    write(folder, {f"{name}.jsonl.gz": gzip.compress(rows) for name in "abcdefghijklmnop"})
+    for shard in range(16):
+        rows = b"".join(b'{"id": [%d, %d]}\n' % (shard, it) for it in range(2000))
+        write(folder, {f"{shard}.jsonl.gz": gzip.compress(rows)})
 
     def index(name):
         argv = ["reshuffle", "index", folder, "--manifest", tmp_path / name]
-        return subprocess.run(argv, capture_output=True, text=True, preexec_fn=answering_flock(code), timeout=PATIENCE_S)
+        return subprocess.run(
+            argv, capture_output=True, text=True, preexec_fn=answering_flock(code), timeout=PATIENCE_S
+        )
 
     for done in in_parallel(index, manifests):
         assert done.stdout.startswith("32000 samples"), done.stderr
@@ -76,6 +88,9 @@ def test_a_read_only_home_ends_no_launch(tmp_path, folder, monkeypatch, temporar
         done = subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)
         assert (done.returncode, done.stdout) == (0, "8\n"), done.stderr
         if temporary == "cache":
-            assert "XDG_CACHE_HOME" in subprocess.run(["reshuffle", "index", folder], capture_output=True, text=True).stderr
+            assert (
+                "XDG_CACHE_HOME"
+                in subprocess.run(["reshuffle", "index", folder], capture_output=True, text=True).stderr
+            )
     finally:
         subprocess.run(["umount", "--lazy", tmp_path / "cache"], check=True)
