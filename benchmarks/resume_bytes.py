@@ -39,7 +39,7 @@ def link_bytes(folder, corpus, before, after, flags, resumes):
         cluster.command(
             "members", *(["add", *then[before:]] if before < after else ["remove", *first[after:]])
         )
-        checkpoint = reshuffle.checkpoint(first, half) if resumes else None
+        checkpoint = reshuffle.checkpoint(first, half, epoch=INTERRUPTED_EPOCH) if resumes else None
         parts = cluster.epoch(INTERRUPTED_EPOCH, then, members=then, checkpoint=checkpoint)
         assert_whole(parts, {key: sample for key, sample in corpus.items() if key not in trained})
         for epoch in range(LATER_EPOCHS):

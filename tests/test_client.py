@@ -20,6 +20,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
+from as_saved import only_as_saved
 from cluster import PATIENCE_S, in_parallel, wait_until, write_corpus
 
 
@@ -405,7 +406,9 @@ def test_a_checkpoint_is_refused_in_another_epoch(up):
     for stale in saved, rest.checkpoint:
         with pytest.raises(reshuffle.StateMismatch, match="only for epoch 0"):
             worker.epoch(1, checkpoint=stale)
-    assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10))) == len(rest)
+    assert len(worker.epoch(1, checkpoint=reshuffle.checkpoint(["w0"], 10, job=rest.job, epoch=1))) == len(
+        rest
+    )
 
 
 def test_a_checkpoint_names_its_epoch_though_the_slice_was_opened_again(up):
@@ -425,6 +428,6 @@ def test_a_checkpoint_that_is_read_again_skips_nothing_in_the_next_epoch(up, cor
         with pytest.raises(AssertionError, match="give --epoch 0"):
             job.command("slice", "--epoch", 1, "--worker", "w0", "--checkpoint", text)
     # Neither a count of 0 nor members that were kept from an earlier epoch tie a text to that one.
-    for count in 0, 10:
-        text = reshuffle.checkpoint(rest.members, count)
-        assert len(job.connect("w0").epoch(1, checkpoint=text)) == len(corpus) - count
+    assert len(job.connect("w0").epoch(1, checkpoint=reshuffle.checkpoint(rest.members, 0))) == len(corpus)
+    text = reshuffle.checkpoint(rest.members, 10)
+    assert len(only_as_saved(job.connect("w0").epoch, 1, checkpoint=text)) == len(corpus) - 10

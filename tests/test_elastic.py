@@ -13,6 +13,7 @@ from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
+from as_saved import only_as_saved, switched_on
 from cluster import PATIENCE_S, Cluster, assert_whole, in_parallel, run_group, wait_until, write_corpus
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 from test_dataset import keys_of
@@ -161,7 +162,7 @@ def test_only_the_lost_machines_unread_samples_cross_the_link(up, tmp_path):
     cluster = up(8, "--disk", 6_000_000, corpus=tmp_path / "large")
     cluster.epoch(0)
     unread = {name: list(part.keys)[50:] for name, part in cluster.epoch(1).items()}
-    checkpoint = reshuffle.checkpoint(cluster.workers, 50)
+    checkpoint = reshuffle.checkpoint(cluster.workers, 50, epoch=1)
     cluster.kill("w3")
     cluster.command("members", "remove", "w3")
     survivors = [name for name in cluster.workers if name != "w3"]
@@ -181,7 +182,7 @@ def test_only_the_lost_machines_unread_samples_cross_the_link(up, tmp_path):
 def test_a_new_job_resumes_a_rest_and_then_lays_its_layout_in_one_pass(up, tmp_path):
     corpus = write_corpus(tmp_path / "large", samples=800, sample_bytes=10_000)
     cluster = up(8, corpus=tmp_path / "large")
-    parts = cluster.epoch(5, checkpoint=reshuffle.checkpoint(["a", "b"], {"a": 400, "b": 200}))
+    parts = only_as_saved(cluster.epoch, 5, checkpoint=reshuffle.checkpoint(["a", "b"], {"a": 400, "b": 200}))
     assert sum(map(len, parts.values())) == 200
     for epoch in (6, 7, 8):
         assert_whole(cluster.epoch(epoch), corpus)
@@ -191,7 +192,7 @@ def test_a_new_job_resumes_a_rest_and_then_lays_its_layout_in_one_pass(up, tmp_p
 def test_a_rest_is_released_only_to_those_that_all_ask_for_it(up):
     cluster = up(3)
     whole = list(cluster.epoch(0)["w2"].keys)
-    ours, other = (reshuffle.checkpoint(cluster.workers, count) for count in (10, 20))
+    ours, other = (reshuffle.checkpoint(cluster.workers, count, epoch=0) for count in (10, 20))
     for name, checkpoint in [("w0", ours), ("w1", ours), ("w2", other)]:
         with pytest.raises(reshuffle.Timeout):
             cluster.connect(name).epoch(0, 0, checkpoint=checkpoint)
@@ -455,30 +456,30 @@ def test_members_that_were_kept_from_long_ago_still_tie_a_checkpoint_to_its_job(
     assert reshuffle.checkpoint(members, 20) == reshuffle.checkpoint(["w0"], 20, job=job)
 
 
-def test_a_process_that_reads_several_jobs_has_none_of_its_checkpoints_refused(up):
+def test_a_process_that_reads_several_jobs_resumes_a_checkpoint_of_either_only_as_saved(up):
     jobs = [up(1, "--seed", seed) for seed in range(3)]
     parts = [job.epoch(0)["w0"] for job in jobs[:2]]
     assert [reshuffle.checkpoint(part.members, 5) for part in parts] == [f"w0:5@{it.job}@0" for it in parts]
     either = reshuffle.checkpoint(["w0"], 5)
     for job in jobs[:2]:
-        job.epoch(0, checkpoint=either)
+        only_as_saved(job.epoch, 0, checkpoint=either)
         job.command("slice", "--epoch", "0", "--worker", "w0", "--checkpoint", either)
         job.stop()
-    with pytest.raises(reshuffle.StateMismatch):
+    with switched_on(), pytest.raises(reshuffle.StateMismatch):
         jobs[2].epoch(0, checkpoint=either)
     # Jobs that have ended say nothing of the next.
-    jobs[2].epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5))
+    only_as_saved(jobs[2].epoch, 0, checkpoint=reshuffle.checkpoint(["w0"], 5))
 
 
 def test_a_process_resumes_two_jobs_one_after_the_other_from_names_that_it_has_saved(up):
     for worker in [up(1, "--seed", seed).connect("w0") for seed in range(2)]:
-        worker.epoch(0, PATIENCE_S, checkpoint=reshuffle.checkpoint(["w0"], 5))
+        only_as_saved(worker.epoch, 0, PATIENCE_S, checkpoint=reshuffle.checkpoint(["w0"], 5))
 
 
 def test_a_job_that_has_ended_does_not_tie_the_checkpoints_of_the_next_at_its_socket(corpus, tmp_path):
     for seed in range(2):
         with Cluster(tmp_path / "corpus", tmp_path / "run", 1, "--seed", seed) as job:
-            job.epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5))
+            only_as_saved(job.epoch, 0, checkpoint=reshuffle.checkpoint(["w0"], 5))
         shutil.rmtree(job.run)
 
 
@@ -486,7 +487,7 @@ def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
     ours, other = up(1), up(1, "--seed", 1)
     part = ours.epoch(0)["w0"]
     rest = list(part.keys)[20:]
-    assert list(ours.epoch(0, checkpoint="w0:20")["w0"].keys) == rest, "as 0.1.0 wrote it"
+    assert list(only_as_saved(ours.epoch, 0, checkpoint="w0:20")["w0"].keys) == rest, "as 0.1.0 wrote it"
     copied = json.loads(json.dumps(part.members))
     for members, job in [
         (part.members, None),
@@ -497,8 +498,9 @@ def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
         saved = reshuffle.checkpoint(members, 20, job=job)
         with pytest.raises(reshuffle.StateMismatch, match=part.job):
             other.epoch(0, checkpoint=saved)
-        resumed = ours.epoch(0, checkpoint=saved)["w0"]
-        assert (list(resumed.keys), resumed.checkpoint) == (rest, saved)
+        resume = partial(ours.epoch, 0, checkpoint=saved)
+        resumed = (resume() if members is part.members else only_as_saved(resume))["w0"]
+        assert (list(resumed.keys), resumed.checkpoint) == (rest, f"w0:20@{part.job}@0")
     with pytest.raises(reshuffle.StateMismatch):
         other.epoch(0, checkpoint=reshuffle.checkpoint(["w0"], 5, after=saved))
     asked = ["--epoch", "0", "--worker", "w0", "--checkpoint", saved]

@@ -13,6 +13,7 @@ import pytest
 from torch.utils.data import DataLoader, IterableDataset, Subset, default_collate
 
 import reshuffle
+from as_saved import only_as_saved, switched_on
 from loop_judge import AHEAD, COUNTS, EPOCHS, MARKS, Places, judge, new_loader, places_in
 from reshuffle.torch import EpochLoader
 from stop_and_resume import fetch_ahead
@@ -504,7 +505,11 @@ MID_EPOCH |= {"tail": "pad", "start": 96, "trained": 96, "resume_at": 0}
 def test_the_states_of_earlier_versions_load_as_committed(socket, is_over, fields, next_epoch, start):
     dataset = "" if fields is None else json.dumps({"job": Places(socket)._await_job().id} | fields)
     state = {"epoch": 0, "is_over": is_over, "dataset": dataset, "turn": 0, "layout": ""}
-    assert (new_loader(socket, state).next_epoch, rest_after(socket, state)) == (next_epoch, ORDER[start:])
+
+    def resume():
+        return new_loader(socket, state).next_epoch, rest_after(socket, state)
+
+    assert (only_as_saved(resume) if "loop_epoch" in dataset else resume()) == (next_epoch, ORDER[start:])
 
 
 RESUME = """
@@ -525,7 +530,8 @@ def end_of_resumed(socket, state, program):
 def test_owed_batches_of_0_2_0_that_get_no_pass_fail_the_process(socket, remedy):
     dataset = json.dumps({"job": Places(socket)._await_job().id, "loop_epoch": 1} | MID_EPOCH)
     state = {"epoch": 0, "is_over": False, "dataset": dataset, "turn": 0, "layout": ""}
-    status, log = end_of_resumed(socket, state, f"assert not range(loader.next_epoch, 1)\n{remedy}")
+    with switched_on():
+        status, log = end_of_resumed(socket, state, f"assert not range(loader.next_epoch, 1)\n{remedy}")
     assert (status, "loader.set_epoch(0)" in log) == ((0, False) if remedy else (1, True))
 
 

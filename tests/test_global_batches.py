@@ -92,7 +92,7 @@ def test_a_checkpoint_of_the_wrong_kind_is_refused_and_takes_no_slice_away(up):
     with_readers, without = up(1, *JOB).connect("w0"), up(1).connect("w0")
     parts = with_readers.epoch(0), without.epoch(0)
     with pytest.raises(reshuffle.Refused, match="from_step="):
-        with_readers.epoch(0, checkpoint="w0:5")
+        with_readers.epoch(0, checkpoint=reshuffle.checkpoint(parts[0].members, 5))
     with pytest.raises(reshuffle.Refused, match="--readers"):
         without.epoch(0, from_step=5)
     with pytest.raises(ValueError, match="from_step"):

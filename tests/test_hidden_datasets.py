@@ -1,13 +1,14 @@
 """A StatefulDataLoader's own `load_state_dict`, over a wrapper that hides the dataset's state."""
 
 import copy
-from contextlib import suppress
 from itertools import chain, islice
 
 import pytest
+from torch.utils.data import ConcatDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
+from as_saved import only_as_saved
 from test_stamps import assert_each_once, drop, open_dataset, start
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -84,9 +85,22 @@ def test_a_wrappers_count_is_refused_only_after_a_drop_that_moves_samples(
 
 def test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks(up, tmp_path):
     first, state = read(job := start(up, tmp_path), stop=5)
-    with suppress(reshuffle.StateMismatch):
-        rest = read(job, state | {"_IterableDataset_len_called": None}, ranks=2)[0]
-        assert set(read(job, ranks=2)[0]) <= {*first, *rest}
+    old = state | {"_IterableDataset_len_called": None}
+    with pytest.raises(reshuffle.StateMismatch, match="does not say which samples it counts"):
+        read(job, old, ranks=2)
+    assert_each_once(first + only_as_saved(read, job, old)[0])
+
+
+def test_a_wrappers_count_has_its_note_before_the_dataset_is_first_read(up, tmp_path):
+    def batches(state, stop=None):
+        (dataset := open_dataset(job)).set_epoch(0)
+        loader = StatefulDataLoader(ConcatDataset([range(-16, 0), dataset]), 8, collate_fn=list)
+        loader.load_state_dict(state)
+        return list(islice(loader, stop)), loader.state_dict()
+
+    job = start(up, tmp_path)
+    first, state = batches({}, 1)
+    assert first + batches(state)[0] == batches({})[0]
 
 
 def test_check_reads_false_lets_a_wrappers_count_go_on(up, tmp_path):
@@ -109,6 +123,9 @@ def test_a_wrappers_count_is_refused_though_the_first_process_has_no_batch_left(
 
 
 def test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample(up, tmp_path):
-    first, state = read(job := start(up, tmp_path), stop=15)
-    with suppress(reshuffle.StateMismatch):
-        assert set(read(job, ranks=2)[0]) <= {*first, *read(job, state, ranks=2)[0]}
+    job = start(up, tmp_path)
+    for stop in 15, 28, 30:
+        first, state = read(job, stop=stop)
+        with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
+            read(job, state, ranks=2)
+        assert_each_once(first + read(job, state)[0])

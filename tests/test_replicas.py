@@ -15,6 +15,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle
+from as_saved import switched_on
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
@@ -152,7 +153,11 @@ def test_a_state_from_a_round_that_other_replicas_began_resumes_too(up, tmp_path
 
 def resume_a_state_of_0_3_0(folder, order, rank, sockets):
     trained = train(loader := in_a_pipeline(sockets, [0, 1, 2]), 3)
-    trained += train(in_a_pipeline(sockets, order, as_of_0_3_0(loader.state_dict())))
+    old = as_of_0_3_0(loader.state_dict())
+    with pytest.raises(reshuffle.StateMismatch, match="does not say which ranks"):
+        in_a_pipeline(sockets, order, old)
+    with switched_on():
+        trained += train(in_a_pipeline(sockets, [0, 1, 2], old))
     (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained)))
 
 

@@ -17,6 +17,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import RandomSampler
 
 import reshuffle
+from as_saved import only_as_saved
 from cluster import in_parallel, output_of, wait_until, write_corpus
 from pages import ROOT, code_blocks
 from reshuffle.torch import Dataset, EpochLoader, Stream, load_loader_state
@@ -243,7 +244,7 @@ def test_a_state_of_0_3_0_from_after_a_drop_in_its_epoch_loses_nothing(up, tmp_p
     trained, state = read(job, "dataset", stop=15, tail="drop")
     job.epoch(1)
     old = state | {"tail": "drop in 30", "job": state["job"].partition("+")[0] + "+24"}
-    assert_each_once([*set(trained), *read(job, "dataset", old, tail="drop")[0]], dropped)
+    assert_each_once([*set(trained), *only_as_saved(read, job, "dataset", old, tail="drop")[0]], dropped)
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 2}, {"num_workers": 2, "snapshot_every_n_steps": 7}])

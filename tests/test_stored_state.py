@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 
+from as_saved import only_as_saved
 from cluster import Cluster, assert_whole, status_at
 from launches import assert_refused_by_all, finish, train
 from stored_state import BATCH, EPOCH, MACHINES, WORKERS, dataset_of, keys_of, keys_on, loader_of, unpack
@@ -55,7 +56,8 @@ def test_stored_checkpoints_resume_at_their_sample(resumed, saved):
 
     survivors = sorted(saved["rest"])
     resumed.command("members", "remove", *(set(resumed.workers) - set(survivors)))
-    rest = resumed.epoch(EPOCH, survivors, members=survivors, checkpoint=saved["checkpoint"])
+    # Each release made this text from bare names, so it names no epoch.
+    rest = only_as_saved(resumed.epoch, EPOCH, survivors, members=survivors, checkpoint=saved["checkpoint"])
     assert keys_of(rest) == saved["rest"]
 
 

@@ -9,6 +9,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
+from as_saved import only_as_saved
 from framework_runs import Linear, numbers_in
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -57,7 +58,9 @@ def test_lightning_takes_a_state_of_0_1_0_back_to_its_last_step(open_dataset, or
     saved["loops"]["fit_loop"]["state_dict"]["combined_loader"] = [dict(saved["DataModule"]["reshuffle"])]
     saved["loops"] = {name: it for name, it in saved["loops"].items() if not name.startswith("reshuffle")}
     torch.save(saved, tmp_path / "old")
-    fit(open_dataset(), resumed := Plain(Linear()), tmp_path / "old", accumulate_grad_batches=4)
+    only_as_saved(
+        fit, open_dataset(), resumed := Plain(Linear()), tmp_path / "old", accumulate_grad_batches=4
+    )
     assert resumed.model.trained_on == order[32:101]
 
 
@@ -135,6 +138,16 @@ def test_accelerate_takes_a_checkpoint_of_0_1_0_back_to_its_last_step(open_datas
         resumer.load_state(tmp_path / "old")
     resumed = prepare(resumer, DataLoader(open_dataset(), 8), untrained=3)
     resumer.load_state(tmp_path / "old")
+    resumed.set_epoch(0)
+    assert numbers_in(resumed) == order[32:101]
+
+    # Under another accumulation, the seven batches look like one whole step.
+    resumer = Accelerator(cpu=True, gradient_accumulation_steps=7)
+    prepare(resumer, DataLoader(open_dataset(), 8))
+    only_as_saved(resumer.load_state, tmp_path / "old")
+    resumed = prepare(resumer, DataLoader(open_dataset(), 8), untrained=3)
+    resumer.load_state(tmp_path / "old")
+    resumed.set_epoch(0)
     assert numbers_in(resumed) == order[32:101]
 
 

@@ -115,6 +115,12 @@ class Saved:
     stamp: str = field(default="", compare=False)
     """The changes of the corpus. See `_changes`."""
 
+    @property
+    def may_name_no_real_epoch(self) -> bool:
+        """Whether `loop_epoch` is as 0.2.0 saved it: the epoch after owed batches, even after the last."""
+        is_of_0_2_0 = self.read_epoch is None and not (self.ranks or self.untold)
+        return is_of_0_2_0 and self.loop_epoch > self.position.next_epoch
+
     @classmethod
     def parse(cls, state: Mapping[str, Any]) -> "Saved":
         position = Position(**state)

@@ -8,11 +8,18 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from reshuffle import _native
-from reshuffle._checkpoint import at_step, check_workers_job, remember_worker, split
+from reshuffle._checkpoint import (
+    at_step,
+    check_epoch,
+    check_is_named,
+    check_workers_job,
+    remember_worker,
+    split,
+)
 from reshuffle._progress import Progress, ProgressDisplay, StallHint
 from reshuffle._slice import Slice
 from reshuffle._validation import ValidationPart
-from reshuffle.errors import Refused, StateMismatch, Timeout
+from reshuffle.errors import Refused, Timeout
 
 SOCKET_VARIABLE = "RESHUFFLE_SOCKET"
 MAX_EPOCH = 2**64 - 1
@@ -61,6 +68,8 @@ class Worker:
         self._rank = local_rank, local_ranks
         self._closed = False
         self._explains_stalls = True
+        # A dataset's state names its job and epoch itself, and has checked them, so its texts need not.
+        self._takes_bare_checkpoints = False
         # The epoch last resumed, and its checkpoint's very objects: an equal text may be a later epoch's own.
         self._resumed: tuple[int, object, object] | None = None
 
@@ -92,7 +101,8 @@ class Worker:
                 slice is there, it does not cut short the seconds that listing millions of samples takes.
             members: Redoes the epoch under this membership. Every one of them must ask the same.
             checkpoint: Asks only for the samples that are left after this `reshuffle.checkpoint`, divided
-                among the members. Every one of them must ask the same. Another job's raises `StateMismatch`.
+                among the members. Every one of them must ask the same. It raises `StateMismatch` if it is of
+                another job or epoch, or does not name them.
             from_step: Takes the place of `checkpoint` in a job with readers: asks only for the steps from
                 this one on. It means nothing under another `--order-seed` or `--epoch-offset`.
             early_start: Returns once every member has asked, if this is a first epoch or a jump and
@@ -137,23 +147,25 @@ class Worker:
         stages, saved_in, own_epoch = split(checkpoint)
         if (last := self._resumed) and any(checkpoint is it for it in last[1:]):
             own_epoch = str(last[0])
-        if own_epoch not in (None, str(epoch)):
-            raise StateMismatch(
-                f"this checkpoint is of epoch {own_epoch}, so in epoch {epoch} it would leave out "
-                f"samples that were never trained on; pass it only for epoch {own_epoch}"
-            )
+        check_epoch(own_epoch, epoch)
         # Asking gives up the present slice, so refuse before that if the worker knows its job already.
         if saved_in and (job := self.job(timeout)):
             check_workers_job(checkpoint, self.socket, job.id)
+        if from_step is None and not self._takes_bare_checkpoints:
+            check_is_named(checkpoint, epoch)
         try:
             with hint:
                 native = self._native_worker().epoch(epoch, stages, names, early_from, timeout, observe)
         finally:
             display.clear()
         check_workers_job(checkpoint, self.socket, native.job)
-        tie = f"{native.job}@{epoch}" if from_step else checkpoint and checkpoint.partition("@")[2]
+        tie = f"{native.job}@{epoch}"
+        if self._takes_bare_checkpoints:
+            tie = (checkpoint or "").partition("@")[2]
         part = Slice(self.socket, native, tie)
-        self._resumed = (epoch, checkpoint, part.checkpoint) if saved_in and part.checkpoint else None
+        self._resumed = (
+            (epoch, checkpoint, part.checkpoint) if from_step is None and part.checkpoint else None
+        )
         return part
 
     def validation(

@@ -52,6 +52,10 @@ def timed(call, timeout):
             say("overran", call=call, timeout=timeout, took=took)
 
 
+# The record names a checkpoint as `reshuffle status` does, with no job or epoch. Each request has its epoch.
+os.environ["RESHUFFLE_AS_SAVED"] = "1"
+
+
 def orders():
     return json.loads(Path(me["orders"]).read_text())
 
@@ -84,7 +88,7 @@ def ask(request, timeout):
     say(
         "got",
         epoch=part.epoch,
-        checkpoint=part.checkpoint,
+        checkpoint=part.checkpoint and part.checkpoint.partition("@")[0],
         members=part.members,
         lease=part.lease,
         length=len(part),

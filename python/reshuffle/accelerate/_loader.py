@@ -14,6 +14,7 @@ from accelerate.utils import load, send_to_device
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._course import Pass, Reading
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
 from reshuffle._position import Position, Saved, Span, is_loader_state
@@ -229,8 +230,16 @@ class PreparedLoader(FrameworkLoader):
     def at_last_step(self, old: dict[str, Any]) -> dict[str, Any]:
         """0.1.0 saved all that had been read. Accelerate's count lacks how many batches a step then had."""
         position = Position(**old)
-        waiting = self._accelerator.step % self._accelerator.gradient_accumulation_steps
-        if not (waiting and position.is_mid_epoch) or "at_step" in position.dataset_state:
+        counted, each = self._accelerator.step, self._accelerator.gradient_accumulation_steps
+        if not (counted and position.is_mid_epoch) or "at_step" in position.dataset_state:
+            return old
+        if not (waiting := counted % each) and self._untrained is None:
+            require_as_saved(
+                f"how many of its last {counted} batches had had no step",
+                f"it was saved with gradient_accumulation_steps={each} too",
+                f"give that number as k: {self._to_load}",
+                PositionUnknown,
+            )
             return old
         if self._untrained is None:
             raise PositionUnknown(

@@ -12,6 +12,7 @@ from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
 from reshuffle import PositionUnknown
+from reshuffle._as_saved import require_as_saved
 from reshuffle._marks import Staged
 from reshuffle._position import Position, Saved, is_loader_state
 from reshuffle.lightning._evaluation import EvaluationLoader, data_parallel_rank, for_evaluation, is_fitting
@@ -224,19 +225,25 @@ def _batches_with_no_step(counts: dict[str, Any], loader: TrainerLoader) -> int:
         for each in range(1, read + 1)
         if (left := read - steps * each) in possible and left <= each
     }
-    if loader.trainer.accumulate_grad_batches in waiting and loader._untrained is None:
-        return waiting[loader.trainer.accumulate_grad_batches]
     if len(answers := sorted(set(waiting.values()))) == 1:
         return answers[0]
     if len(possible) == 1:
         return possible[0]
-    if loader._untrained is None:
+    if loader._untrained is not None:
+        return loader._untrained
+    if (each := loader.trainer.accumulate_grad_batches) not in waiting:
         raise PositionUnknown(
             f"version 0.1.0 saved this checkpoint after {read} batches and {steps} steps of its epoch, under "
             "another accumulate_grad_batches. Say how many of those batches had had no step: "
             f"{loader._to_load}"
         )
-    return loader._untrained
+    require_as_saved(
+        f"how many of its epoch's {read} batches had had no step",
+        f"it was saved with accumulate_grad_batches={each} too",
+        f"give that number as k: {loader._to_load}",
+        PositionUnknown,
+    )
+    return waiting[each]
 
 
 class _ExactMeans(Callback):

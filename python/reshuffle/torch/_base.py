@@ -52,7 +52,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._known_group: KnownGroup | None = None
 
     def _worker(self) -> Worker:
-        return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
+        worker = Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
+        worker._takes_bare_checkpoints = True
+        return worker
 
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         """Learns the ranks from the process group, the first time that one exists. A collective call."""

@@ -492,8 +492,8 @@ class Dataset(WorkerDataset[T]):
         self._layout.set(json.dumps(view.kept_layout).encode())
         self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
-        self._checks.peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
-        self._checks.count_note, self._checks.known_group = view.count_note, self._known_group
+        peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
+        self._checks.begin_epoch(peers, view.count_note, self._known_group)
         if self._discards:
             self._discards.begin(part, view.positions.never_read_from(start))
 

@@ -13,6 +13,7 @@ from typing import Any
 from torch.utils.data import DataLoader
 
 from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._course import Course, Pass, Reading, is_repeat
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Position, Saved, Span
@@ -154,6 +155,14 @@ class EpochLoader:
         self.dataset._check_group()
         saved = Saved.parse(state)
         _state.check_job(saved.position.dataset_state, self._job)
+        if saved.may_name_no_real_epoch and not self._course.is_led:
+            owed = saved.position.epoch
+            require_as_saved(
+                f"whether the loop has an epoch {saved.loop_epoch}, whose pass would begin with the last "
+                f"batches of epoch {owed}",
+                "it has",
+                f"set that too, and after loading call loader.set_epoch({owed}) and make one pass",
+            )
         if saved.untold:
             if untrained is None:
                 raise self._unknown(saved.untold)
@@ -442,7 +451,9 @@ class EpochLoader:
             return saved
         if gathered is None:
             return saved.with_ranks({self._rank: saved.position})
-        return replace(gathered, loop_epoch=max(gathered.loop_epoch, saved.loop_epoch))
+        if saved.loop_epoch > gathered.loop_epoch:
+            return replace(gathered, loop_epoch=saved.loop_epoch, read_epoch=saved.read_epoch)
+        return gathered
 
     def _are_counts_apart(self, position: Position) -> bool:
         epoch = position.epoch

@@ -12,11 +12,9 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from reshuffle import Slice, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._changes import Changes, ListedDrops, listed_in
 from reshuffle._step_table import StepTable
-
-# The key by which a program adds to a StatefulDataLoader's state what 0.3.0 did not save.
-BEGUN_BEFORE_DROP = "begun_before_drop"
 
 
 class Layout(NamedTuple):
@@ -84,14 +82,10 @@ def has_drops_of(meaning: Meaning, part: Slice, listed: ListedDrops = ()) -> boo
     return not layout or {layout.drops, *(it for it, _ in layout.legs)} <= set(_digests(part, listed))
 
 
-def saved_layout(meaning: Meaning, stamp: str, part: Slice, *, must_be_sure: bool = False) -> Layout:
-    """The layout that a state's count was made in.
-
-    Args:
-        must_be_sure: Raises if an old state fits several. Read in order, the earliest can only repeat.
-    """
+def saved_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
+    """The layout that a state's count was made in."""
     if not meaning.layout:
-        return _old_layout(meaning, stamp, part, must_be_sure=must_be_sure)
+        return _old_layout(meaning, stamp, part)
     listed: ListedDrops = ()
     if not has_drops_of(meaning, part):
         listed = listed_in(stamp)
@@ -108,7 +102,7 @@ def saved_layout(meaning: Meaning, stamp: str, part: Slice, *, must_be_sure: boo
     return Layout(number[drops], filled_steps, [(number[digest], it) for digest, it in legs], listed)
 
 
-def _old_layout(meaning: Meaning, stamp: str, part: Slice, *, must_be_sure: bool) -> Layout:
+def _old_layout(meaning: Meaning, stamp: str, part: Slice) -> Layout:
     """A state of 0.3.0 says only how many samples had changed. Drops beyond those came after it."""
     assert part._table, "only jobs with readers have layouts"
     if meaning.kind == "uneven":
@@ -119,13 +113,11 @@ def _old_layout(meaning: Meaning, stamp: str, part: Slice, *, must_be_sure: bool
     # A job that has gone back releases the epoch with those that were made within it too.
     before_epoch = len(list(takewhile(lambda it: it <= part.epoch, native.drop_epochs)))
     drops = min(known, len(released.drops), before_epoch)
-    if must_be_sure and meaning.kind == "drop" and drops < min(known, len(released.drops)):
-        raise StateMismatch(
-            f"this state of 0.3.0 does not say whether its pass over epoch {part.epoch} began before a drop "
-            "or after it, and a loader that shuffles would take another order. If the job had not been "
-            "relaunched or gone back between the drop and the save, set "
-            f'state["{BEGUN_BEFORE_DROP}"] = True. Otherwise leave out load_loader_state(), to begin the '
-            "epoch from its start"
+    if meaning.kind == "drop" and drops < min(known, len(released.drops)):
+        require_as_saved(
+            f"whether its pass over epoch {part.epoch} began before a drop or after it",
+            "the job had not been relaunched or gone back between the drop and the save",
+            "do not load the state, and begin the epoch from its start",
         )
     return Layout(drops, [*native.most_holes_before, released.most_holes][drops] * (meaning.kind == "drop"))
 

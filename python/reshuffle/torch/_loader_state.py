@@ -6,13 +6,15 @@ See journal/bug-a-wrappers-count-on-other-ranks.md.
 """
 
 import json
+import sys
 import weakref
-from collections.abc import Iterator, Mapping
-from functools import partial
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial, wraps
 from typing import Any, NamedTuple
 
 from torch.utils.data import IterableDataset
 
+from reshuffle._as_saved import require_as_saved
 from reshuffle.errors import StateMismatch
 from reshuffle.torch._checks.advice import OPT_OUT
 from reshuffle.torch._checks.stack import dataset_of, parts_of
@@ -32,14 +34,17 @@ class CountNote(NamedTuple):
 
     def check(self, iterator: Any) -> None:
         """Raises if the iterator was resumed from a count of other samples of this epoch."""
-        epoch, ranks, drops = _notes_of(iterator).get(self.job, self[1:])
+        self._compare(_notes_of(iterator), dataset_of(iterator))
+
+    def _compare(self, notes: Mapping[str, list[Any]], wrapper: object) -> None:
+        epoch, ranks, drops = notes.get(self.job, self[1:])
         if epoch != self.epoch or (ranks, drops) == (self.ranks, self.drops):
             return
         change, other_way = "with other samples dropped", ""
         if ranks != self.ranks:
             change, other_way = f"with ranks {ranks}, not {self.ranks}", ", or finish it on those ranks"
         raise StateMismatch(
-            f"the loader's state was saved {change}, and the {type(dataset_of(iterator)).__name__} hides the "
+            f"the loader's state was saved {change}, and the {type(wrapper).__name__} hides the "
             "dataset from it, so its count may skip the wrong samples. Leave out the loader's "
             f"load_state_dict() to begin the epoch from its start{other_way}. {OPT_OUT}"
         )
@@ -57,6 +62,51 @@ def parts(state: Mapping[str, Any]) -> tuple[Any, Any]:
     if snapshot := state.get("_snapshot"):
         return snapshot["_worker_snapshots"]["worker_0"]["dataset_state"], snapshot["_main_snapshot"]
     return state["dataset_state"], state
+
+
+def is_bare_count(state: Mapping[str, Any]) -> bool:
+    """Whether a state is from the middle of a pass, and lacks the dataset's own."""
+    own, main = parts(state)
+    has_begun = main["_sampler_iter_yielded"] or state.get("_steps_since_snapshot")
+    return own is None and bool(has_begun) and not state["_iterator_finished"]
+
+
+def guard_stateful_loaders(notes_in: Callable[[object], list[CountNote | None]]) -> None:
+    """Has each StatefulDataLoader check a bare count before it moves its sampler on by that.
+
+    Afterwards is too late: a count that leaves this rank nothing never reaches the dataset.
+
+    Args:
+        notes_in: Gives the note of each checked dataset of ours within a wrapper, or None if it has no epoch.
+    """
+    loader_type = getattr(sys.modules.get("torchdata.stateful_dataloader"), "StatefulDataLoader", None)
+    if loader_type is None or hasattr(make_iterator := loader_type._get_iterator, "is_guarded"):
+        return
+
+    @wraps(make_iterator)
+    def guarded(loader: Any) -> Any:
+        notes = [] if isinstance(loader.dataset, IterableDataset) else notes_in(loader.dataset)
+        if notes and (state := loader.next_iter_state) and is_bare_count(state):
+            _check_bare_count(parts(state)[1].get(NOTE), notes, loader.dataset)
+        iterator = make_iterator(loader)
+        for note in filter(None, notes):
+            note.note_in(iterator)
+        return iterator
+
+    vars(guarded)["is_guarded"] = True
+    loader_type._get_iterator = guarded
+
+
+def _check_bare_count(saved: object, notes: list[CountNote | None], wrapper: object) -> None:
+    if not isinstance(saved, str):
+        require_as_saved(
+            f"which samples it counts, since the {type(wrapper).__name__} hides the dataset from the loader",
+            "the machines, their ranks and the dropped samples are as they were when it was saved",
+            "leave out the loader's load_state_dict() to begin the epoch from its start",
+        )
+        return
+    for note in filter(None, notes):
+        note._compare(json.loads(saved), wrapper)
 
 
 def states_in(own: object) -> Iterator[dict[str, Any]]:

@@ -11,6 +11,7 @@ from typing import Any
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import PositionUnknown, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle._position import Position, Span
 from reshuffle.torch._dataset import Dataset
@@ -70,6 +71,12 @@ class SpanReader:
                 f"the state was saved when only {start.turn} of a replica's machines had had their turn, "
                 "so it needs the same machines and batch size; resume from a step that is a multiple of a "
                 "replica's machines, or set the state's \"turn\" to 0 to train on those batches again"
+            )
+        if "workers" in saved and _depends_on_order(workers, start.turn, is_own=is_own):
+            require_as_saved(
+                "which ranks of a machine had had their turn",
+                "the machines have the ranks that they had when it was saved",
+                'launch them in that order, or set the state\'s "turn" to 0 to train on a few batches again',
             )
         if is_own and readers != own:
             raise _regrouped_apart()
@@ -148,6 +155,12 @@ class SpanReader:
             layout = json.loads(span.first_layout)["readers"]
             self._taken_over = self._replica.finish_round(layout, span.first_turn, own)
         return copy.deepcopy(self._taken_over)
+
+
+def _depends_on_order(workers: list[list[str]], turn: int, *, is_own: bool) -> bool:
+    """Whether the replicas that share a machine may have taken different numbers of batches from it."""
+    ahead, behind = chain(*(it[:turn] for it in workers)), chain(*(it[turn:] for it in workers))
+    return bool({*ahead} & {*behind}) or (is_own and len(workers) > 1)
 
 
 def _regrouped_apart() -> PositionUnknown:

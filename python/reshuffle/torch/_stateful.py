@@ -15,8 +15,8 @@ from reshuffle import StateMismatch
 from reshuffle.torch import _state
 from reshuffle.torch._checks.stack import parts_of
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._layout import BEGUN_BEFORE_DROP, Meaning
-from reshuffle.torch._loader_state import parts, states_in
+from reshuffle.torch._layout import Meaning
+from reshuffle.torch._loader_state import is_bare_count, parts, states_in
 from reshuffle.torch._view import GlobalBatchSampler
 
 
@@ -30,7 +30,7 @@ def load_loader_state(loader: DataLoader[Any], state: Mapping[str, Any]) -> None
     A wrapper around the dataset must pass `state_dict` and `load_state_dict` on to it.
     """
     dataset, load = loader.dataset, cast(Any, loader).load_state_dict
-    if state and _is_bare_count(state) and any(isinstance(part, Dataset) for part in parts_of(dataset)):
+    if state and is_bare_count(state) and any(isinstance(part, Dataset) for part in parts_of(dataset)):
         raise StateMismatch(
             f"the state is only a count of batches, since the {type(dataset).__name__} hides the dataset "
             "from the loader, and on other machines or ranks it would skip the wrong samples. If those are "
@@ -99,7 +99,6 @@ def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
         for own in (it for it in states if job.readers and it["job"] == job.id):
             if is_in_a_pass:
                 is_bare = dataset is loader.dataset and type(dataset).__getitem__ is Dataset.__getitem__
-                own["must_be_sure"] = not (_reads_in_order(loader) or state.get(BEGUN_BEFORE_DROP))
                 dataset._load(own | {"may_shorten_batches": is_bare and loader.batch_sampler is not None})
             else:
                 dataset._expect(own["stamp"])
@@ -129,13 +128,6 @@ def _reads_in_order(loader: DataLoader[Any]) -> bool:
     )
     is_sequential = type(loader.sampler) is SequentialSampler and not has_own_batches
     return is_sequential and getattr(loader, "in_order", True)
-
-
-def _is_bare_count(state: Mapping[str, Any]) -> bool:
-    """Whether it is from the middle of a pass, and does not say of which samples."""
-    own, main = parts(state)
-    has_begun = main["_sampler_iter_yielded"] or state.get("_steps_since_snapshot")
-    return own is None and bool(has_begun) and not state["_iterator_finished"]
 
 
 def _is_count_of_an_earlier_pass(state: Mapping[str, Any]) -> bool:

@@ -162,9 +162,7 @@ class View:
         moves_up = is_same_slice and meaning.kind == "uneven" and not is_filled
         if is_over or not (is_filled or moves_up or (is_by_rank and self.batches)):
             return replace(self, start=start, kept_layout=Layout(self.layout.drops))  # no drop moves a step
-        layout = saved_layout(
-            meaning, state["stamp"], self.part, must_be_sure=state.get("must_be_sure", False)
-        )
+        layout = saved_layout(meaning, state["stamp"], self.part)
         view = replace(self, kept_layout=layout)
         if moves_up and layout.drops < (all_drops := len(layout.listed) + self.layout.drops):
             if not is_loaders_count:

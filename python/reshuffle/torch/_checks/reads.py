@@ -19,7 +19,7 @@ from reshuffle.torch._checks.advice import EPOCH_LOADER, OPT_OUT, Framework, epo
 from reshuffle.torch._checks.passes import DirectPass, LoaderPass, Summary, wrapped_round
 from reshuffle.torch._checks.shares import PEEK_SAMPLES, Peers, Suspicion, only_a_share
 from reshuffle.torch._group import KnownGroup
-from reshuffle.torch._loader_state import CountNote
+from reshuffle.torch._loader_state import CountNote, guard_stateful_loaders
 from reshuffle.torch._shared import Cursor, Shared
 
 _all_checks: "weakref.WeakSet[ReadChecks]" = weakref.WeakSet()
@@ -92,6 +92,7 @@ class ReadChecks:
 
     def check_length(self) -> None:
         """Raises if a sampler asks for the length in order to divide it, as DistributedSampler does."""
+        guard_stateful_loaders(_count_notes_in)  # torchdata may have been imported since `set_epoch`
         if self.is_on and (divider := stack.current_divider()):
             raise stack.current_framework().divided_twice(f"a {divider} divides it again")
 
@@ -158,6 +159,10 @@ class ReadChecks:
             )
 
     # In the trainer's process.
+
+    def begin_epoch(self, peers: Peers, count_note: CountNote, known_group: KnownGroup | None) -> None:
+        self.peers, self.count_note, self.known_group = peers, count_note, known_group
+        guard_stateful_loaders(_count_notes_in)
 
     def watch_processes(self, iterator: Any) -> None:
         if iterator not in self._readers:
@@ -370,6 +375,10 @@ class ReadChecks:
                 "each epoch, so the part that is held out has been trained on. To fix it, hold out files "
                 f"with --validation, as docs/validation.md shows. {OPT_OUT}"
             )
+
+
+def _count_notes_in(wrapper: object) -> list[CountNote | None]:
+    return [it.count_note for it in stack.parts_of(wrapper) if type(it) is ReadChecks and it.is_on]
 
 
 def _watch_forking_loader() -> None:
