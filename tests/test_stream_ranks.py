@@ -185,6 +185,26 @@ def test_skipping_ranks_may_read_unequally_far_ahead(up, corpus):
     on_ranks(up(2), ["w0", "w0", "w1"], prefetch_unequally)
 
 
+def count_pauses(rank, socket):
+    laggards.IDLE_S, stream, pauses = 3, open_stream(socket, PACK, laggards="skip"), 0
+    for _ in range(2):
+        stream.commit(next(pairs := stream.marked())[1])
+        dist.barrier()
+        last = time.monotonic()
+        for _, mark in islice(ahead(2 * rank)(pairs), 6):
+            dist.all_reduce(torch.zeros(1))
+            stream.commit(mark)
+            pauses, last = pauses + (time.monotonic() - last) // (0.9 * laggards.IDLE_S), time.monotonic()
+        stream.load_state_dict(stream.state_dict())
+    dist.barrier()
+    return pauses
+
+
+def test_unequal_prefetchers_pause_a_skipping_stream_once_for_all_ranks_and_loads(up, tmp_path):
+    write_documents(tmp_path / "long", 600)
+    assert max(on_ranks(up(1, corpus=tmp_path / "long"), ["w0"] * 4, count_pauses)) <= 1
+
+
 def skip_behind_a_merger_by_length(_rank, socket):
     def merger(pairs):
         held, last = [], None

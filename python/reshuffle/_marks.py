@@ -4,11 +4,13 @@ Imports no framework. See journal/the-position-is-committed.md.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import Any, Generic, TypeVar
 
+from reshuffle._iterators import Guarded, GuardedStage
+from reshuffle._order import OrderCheck
 from reshuffle._position import Position, Span
 from reshuffle.errors import Error
 
@@ -39,6 +41,17 @@ class Mark:
     @property
     def position(self) -> Position:
         return self.span.position_after(self.batches)
+
+    @property
+    def _lists_what_is_held(self) -> bool:
+        return False
+
+    @property
+    def _issuer(self) -> int:
+        return self.issuer
+
+    def _progress(self) -> tuple[int, int]:
+        return self.epoch, self.batches
 
 
 Pair = tuple[Any, Mark]
@@ -85,6 +98,9 @@ class _OneForOne:
     wrapper: Callable[[Iterator[Any]], Iterable[Any]]
 
     def __call__(self, pairs: Iterator[Pair]) -> Iterator[Pair]:
+        return Guarded(self._pairs(pairs))
+
+    def _pairs(self, pairs: Iterator[Pair]) -> Generator[Pair, None, None]:
         marks: deque[Mark] = deque()
 
         def unmark(pair: Pair) -> Any:
@@ -142,7 +158,11 @@ class Staged:
         return type(self)(self.loader, (*self._stages, *stages))
 
     def marked(self) -> Iterator[Pair]:
-        return through(self.loader.marked(), self._stages)
+        pairs: Iterator[Pair] = self.loader.marked()
+        for stage in self._stages:
+            check = OrderCheck(stage, Mark, "The batches are already shuffled, so leave that stage out")
+            pairs = check.around(partial(GuardedStage, stage), pairs)
+        return pairs
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """As the loader's, but a count is of the batches that the latest iterator has yielded."""
@@ -156,12 +176,6 @@ class Staged:
 def regroups(loader: object) -> bool:
     """Whether it has a stage that may drop or merge batches, and other ones on each rank."""
     return isinstance(loader, Staged) and not all(isinstance(it, _OneForOne) for it in loader._stages)
-
-
-def through(pairs: Iterator[Any], stages: Iterable[Callable[[Any], Iterable[Any]]]) -> Iterator[Any]:
-    for stage in stages:
-        pairs = iter(stage(pairs))
-    return pairs
 
 
 def checked_pair(pair: Any, kind: type[M]) -> tuple[Any, M]:
@@ -179,11 +193,6 @@ class _StagedBatches(Iterator[Any]):
         self._start, self.tally = cache(start), tally
 
     def __next__(self) -> Any:
-        (batch, mark), last = checked_pair(next(self._start()), Mark), self.tally.last
-        if last and mark <= last and mark.issuer == last.issuer:
-            raise Error(
-                f"a stage has yielded {mark} after {last}, so a commit would cover samples that are still to "
-                "come. A stage may drop or merge batches, but not split or reorder them"
-            )
+        batch, mark = checked_pair(next(self._start()), Mark)
         self.tally.add(mark)
         return batch

@@ -9,7 +9,7 @@ import operator
 import zlib
 from bisect import bisect_left, insort
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Iterator, MutableSequence, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, MutableSequence, Sequence
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
@@ -17,8 +17,10 @@ from itertools import chain
 from typing import Any
 
 from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
+from reshuffle._iterators import Guarded
 from reshuffle._marks import Mark, checked_pair
-from reshuffle._stream_mark import OUT_OF_ORDER, StreamMark
+from reshuffle._order import OrderCheck
+from reshuffle._stream_mark import TO_REORDER, StreamMark
 from reshuffle.errors import Error, PositionUnknown
 
 # An item, its mark, and the draws since the item before it. A resume repeats all of those draws, so that an
@@ -52,7 +54,17 @@ def bucket(
     return _Bucket(length, budget, _positive("buffer", buffer))
 
 
-def noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any], Any]]:
+def through(pairs: Iterator[Any], stages: Sequence[Callable[[Any], Any]]) -> Iterator[Any]:
+    """A stream's pairs behind its stages. Those of the program are checked one by one."""
+    for stage, noting in zip(stages, _noting_mergers(stages), strict=True):
+        if isinstance(stage, _HoldingStage):
+            pairs = stage(pairs)
+        else:
+            pairs = OrderCheck(stage, StreamMark, TO_REORDER).around(noting, pairs)
+    return pairs
+
+
+def _noting_mergers(stages: Sequence[Callable[[Any], Any]]) -> list[Callable[[Any], Any]]:
     """The same stages, but those before `pack` note in an item's mark whether they may have merged it."""
     if stages and not any(isinstance(it, _HoldingStage) for it in stages):
         return [partial(_note_hidden_mergers, partial(_note_mergers, it)) for it in stages]
@@ -128,6 +140,9 @@ class _HoldingStage:
     """Takes and yields `(item, mark)` pairs in a stream, and bare items elsewhere."""
 
     def __call__(self, inputs: Iterable[Any]) -> Iterator[Any]:
+        return Guarded(self._outputs(inputs))
+
+    def _outputs(self, inputs: Iterable[Any]) -> Generator[Any, None, None]:
         rest = iter(inputs)
         for first in rest:
             mark = first[1] if isinstance(first, tuple | list) and len(first) == 2 else None
@@ -153,7 +168,7 @@ def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
         if mark._owed is not None:
             raise Error("a stream takes one pack() or one bucket(), not several")
         if mark._drawn <= drawn:
-            raise Error(OUT_OF_ORDER)
+            raise Error(f"a stage has repeated a mark, or yielded marks out of order. {TO_REORDER}")
         yield item, mark, range(drawn, mark._drawn)
         drawn = mark._drawn
 

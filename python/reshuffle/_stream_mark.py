@@ -44,15 +44,15 @@ class StreamMark:
         cut = self._is_merged, self._item_tokens, self._cut_place, self._cut_digest
         return StreamMark(*(*held, batch, skipped, skipped_to, *cut, ahead))
 
-    def _follows(self, other: "StreamMark | None") -> bool:
-        return other is None or self._progress() > other._progress()
+    @property
+    def _lists_what_is_held(self) -> bool:
+        return self._owed is not None
 
     def _progress(self) -> tuple[int, bool, int]:
         return self._drawn, not self._used_tokens, self._used_tokens
 
 
-OUT_OF_ORDER = (
-    "a stage has repeated a mark or yielded marks out of order, so a commit would cover samples that are "
-    "still to come. Your own stages may change, drop or merge items; only pack() splits them, and only "
-    "bucket() reorders them"
+TO_REORDER = (
+    "The samples are already shuffled, so they need no shuffle buffer. To batch by length use "
+    "reshuffle.bucket(), and to split items use reshuffle.pack()"
 )

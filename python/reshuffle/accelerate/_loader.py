@@ -15,6 +15,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
 from reshuffle._course import Pass, Reading
+from reshuffle._iterators import Guarded
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
 from reshuffle._position import Position, Saved, Span, is_loader_state
 from reshuffle.accelerate._weights import checksums
@@ -169,7 +170,7 @@ class Slots:
 class _PreparedStages(Staged):
     def __iter__(self) -> Any:
         self.loader.stages = self
-        return self.loader.watched(super().__iter__(), self.tally)
+        return Guarded(self.loader.watched(super().__iter__(), self.tally))
 
 
 class PreparedLoader(FrameworkLoader):

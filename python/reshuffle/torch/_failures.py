@@ -6,12 +6,13 @@ So such an error travels through ours as a value, and is raised at the last mome
 
 import pickle
 import traceback
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 from reshuffle import Error
+from reshuffle._iterators import Guarded
 from reshuffle._marks import Mark, Tally
 from reshuffle.torch._checks.stack import is_error_of_one_batch
 
@@ -43,23 +44,15 @@ def attempts(loader: Iterable[Any]) -> Generator[Any, None, None]:
             yield Failure(error)
 
 
-class Batches(Iterator[Any]):
+class Batches(Guarded[Any]):
     """Raises each `Failure` in its turn. After any other error, raises each time that it is asked."""
 
     def __init__(self, attempts: Generator[Any, None, None], tally: Tally[Mark] | None = None) -> None:
-        self._attempts, self.tally = attempts, tally
-        self._ended_by: str | None = None
+        super().__init__(attempts)
+        self.tally = tally
 
     def __next__(self) -> Any:
-        if self._ended_by:
-            raise Error(f"this pass cannot go on after {self._ended_by}; make a new iterator")
-        try:
-            batch = next(self._attempts)
-        except StopIteration:
-            raise
-        except BaseException as error:
-            self._ended_by = repr(error)
-            raise
+        batch = Guarded.__next__(self)  # `super()` would keep `self` in this frame
         if not isinstance(batch, Failure):
             return batch
         try:
@@ -67,6 +60,3 @@ class Batches(Iterator[Any]):
         finally:
             # The traceback has this frame, and would keep the pass open and its processes alive.
             del self, batch
-
-    def close(self) -> None:
-        self._attempts.close()

@@ -1,15 +1,20 @@
-"""A few numbers that a trainer shares with its loaders' processes, even those already running."""
+"""Memory that a trainer shares with its loaders' processes, even those already running.
 
-import ctypes
+It does not use PyTorch's shared tensors. Those move to new memory whenever two processes, or two moments of
+one, differ in their sharing strategy, and the other processes then keep reading the old memory.
+"""
+
+import mmap
 import os
 import struct
+import tempfile
 import weakref
-from pathlib import Path
+from multiprocessing.reduction import DupFd, ForkingPickler
 from typing import Any, Generic, NamedTuple, TypeVar
 
-import torch
-
 Numbers = TypeVar("Numbers", bound=tuple[int | bytes, ...])
+
+_LENGTH = struct.Struct("<Q")
 
 
 class Cursor(NamedTuple):
@@ -40,64 +45,84 @@ class Cursor(NamedTuple):
         return self[:3]
 
 
-class _Words(NamedTuple):
-    """A text, which the zeros after it bring to a fixed size; or the process and the file that have it."""
+class SharedFile:
+    """A file in memory. It has no name, so a crash leaves nothing.
 
-    padded: bytes = bytes(2**14)
-    process: int = 0
-    file: int = 0
+    Processes of `multiprocessing` share it, however they were started. A copy made by `pickle` or
+    `copy.deepcopy` gets its own.
+    """
+
+    def __init__(self, contents: bytes = b"") -> None:
+        with tempfile.TemporaryFile(dir="/dev/shm") as file:
+            file.write(contents)
+            self._own(os.dup(file.fileno()))
+
+    def read(self, start: int = 0) -> bytes:
+        return os.pread(self.descriptor, os.fstat(self.descriptor).st_size - start, start)
+
+    def write(self, contents: bytes) -> None:
+        """Overwrites the file's start, or appends if the descriptor is in that mode."""
+        if os.pwrite(self.descriptor, contents, 0) < len(contents):
+            raise OSError("/dev/shm is full; give this machine or container more shared memory")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return SharedFile, (self.read(),)
+
+    def _own(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        os.set_inheritable(descriptor, False)
+        # Exit handlers may still read the file.
+        weakref.finalize(self, os.close, descriptor).atexit = False
+
+
+def _received(duplicate: Any) -> SharedFile:
+    file = SharedFile.__new__(SharedFile)
+    file._own(duplicate.detach())
+    return file
+
+
+ForkingPickler.register(SharedFile, lambda file: (_received, (DupFd(file.descriptor),)))
+
+
+class SharedBytes:
+    """A fixed number of bytes in a `SharedFile`, mapped into each process. They begin as zeros."""
+
+    def __init__(self, size: int) -> None:
+        self.__setstate__(SharedFile(bytes(size)))
+
+    def __getstate__(self) -> SharedFile:
+        return self._file
+
+    def __setstate__(self, file: SharedFile) -> None:
+        self._file, self.memory = file, mmap.mmap(file.descriptor, 0)
 
 
 class Shared(Generic[Numbers]):
-    """A tuple of unsigned integers and bytes in shared memory. That has no name, so a crash leaves nothing.
-
-    Loader processes share it, however they were started. A copy made by `pickle` or `copy` gets its own.
-    """
+    """A tuple of unsigned integers and bytes, in `SharedBytes`."""
 
     def __init__(self, initial: Numbers) -> None:
         self._type: Any = type(initial)
         self._layout = "<" + "".join(f"{len(it)}s" if isinstance(it, bytes) else "Q" for it in initial)
-        size = struct.calcsize(self._layout)
-        self._bytes = torch.zeros(size, dtype=torch.uint8, device="cpu").share_memory_()
+        self._bytes = SharedBytes(struct.calcsize(self._layout))
         self.set(initial)
 
     def get(self) -> Numbers:
-        packed = ctypes.string_at(self._bytes.data_ptr(), self._bytes.numel())
-        numbers: Numbers = tuple.__new__(self._type, struct.unpack(self._layout, packed))
+        numbers: Numbers = tuple.__new__(self._type, struct.unpack(self._layout, self._bytes.memory[:]))
         return numbers
 
     def set(self, numbers: Numbers) -> None:
-        ctypes.memmove(self._bytes.data_ptr(), struct.pack(self._layout, *numbers), self._bytes.numel())
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__.update(state)
-        self.is_copy = not self._bytes.is_shared()
-        self._bytes.share_memory_()
+        self._bytes.memory[:] = struct.pack(self._layout, *numbers)
 
 
 class SharedText:
-    """The same for a text of any length. A long one lies in a file in memory, which its writer keeps open."""
+    """A text of any length, in a `SharedFile`."""
 
     def __init__(self) -> None:
-        self._words = Shared(_Words())
+        self._file = SharedFile(_LENGTH.pack(0))
 
     def get(self) -> bytes:
-        padded, process, file = self._words.get()
-        return Path(f"/proc/{process}/fd/{file}").read_bytes() if process else padded.rstrip(b"\0")
+        contents = self._file.read()
+        return contents[_LENGTH.size :][: _LENGTH.unpack_from(contents)[0]]
 
     def set(self, text: bytes) -> None:
-        if len(text) <= len(_Words().padded):
-            self._words.set(_Words(text))
-        elif self._words.get().process != os.getpid() or text != self.get():
-            weakref.finalize(self, os.close, file := os.memfd_create("reshuffle-text"))
-            Path(f"/proc/self/fd/{file}").write_bytes(text)
-            self._words.set(_Words(b"", os.getpid(), file))
-
-    def __getstate__(self) -> tuple[Shared[_Words], bytes]:
-        return self._words, self.get()
-
-    def __setstate__(self, state: tuple[Shared[_Words], bytes]) -> None:
-        self._words, text = state
-        if self._words.is_copy:  # which may outlive the writer's file
-            self._words.set(_Words())
-            self.set(text)
+        self._file.write(_LENGTH.pack(len(text)) + text)

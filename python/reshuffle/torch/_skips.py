@@ -3,6 +3,8 @@
 import torch
 from torch.utils.data import get_worker_info
 
+from reshuffle.torch._shared import SharedBytes
+
 PROCESSES = 64
 # How many of its short batches a process lists. Earlier ones are behind any count, so their sum will do.
 LISTED = 62
@@ -12,12 +14,14 @@ class Skips:
     """Shared with the loader's processes, each of which writes only its own part."""
 
     def __init__(self) -> None:
-        # For each process: the generation and its short batches; the samples that unlisted ones lacked; and
-        # for each listed one the index after it, and the samples that it lacked.
-        self._table = torch.zeros(PROCESSES, 2 + LISTED, 2, dtype=torch.int64, device="cpu").share_memory_()
+        self._bytes = SharedBytes(PROCESSES * (2 + LISTED) * 2 * torch.int64.itemsize)
 
-    def __setstate__(self, state: dict[str, torch.Tensor]) -> None:
-        self._table = state["_table"].share_memory_()
+    @property
+    def _table(self) -> torch.Tensor:
+        """For each process: the generation and its short batches; the samples that unlisted ones lacked; and
+        for each listed one the index after it, and the samples that it lacked.
+        """
+        return torch.frombuffer(self._bytes.memory, dtype=torch.int64).view(PROCESSES, 2 + LISTED, 2)
 
     def add(self, generation: int, end: int, samples: int) -> None:
         own = self._table[(process.id + 1) % PROCESSES if (process := get_worker_info()) else 0]

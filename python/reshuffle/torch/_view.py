@@ -1,7 +1,7 @@
 """Which of a slice's samples a rank's indices stand for, and what a count of them says in a state."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence, Sized
+from collections.abc import Callable, Generator, Iterator, Sequence, Sized
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
@@ -12,6 +12,7 @@ from torch.utils.data import Sampler
 from reshuffle import Slice, StateMismatch
 from reshuffle._changes import order_of
 from reshuffle._checkpoint import MAX_COUNT
+from reshuffle._iterators import Guarded
 from reshuffle.torch import _state
 from reshuffle.torch._by_steps import (
     NO_SAMPLE,
@@ -205,6 +206,9 @@ class GlobalBatchSampler(Sampler[list[int]]):
     _length: Callable[[], int]
 
     def __iter__(self) -> Iterator[list[int]]:
+        return Guarded(self._batches())
+
+    def _batches(self) -> Generator[list[int], None, None]:
         own = self._share()
         for first, end in pairwise(map(own.samples_before, range(own.batches + 1))):
             yield list(range(first, end))

@@ -7,7 +7,7 @@ import os
 import re
 import sys
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import contextmanager
 from functools import wraps
 from pathlib import Path
@@ -25,6 +25,7 @@ from transformers.trainer_callback import ExportableState, TrainerCallback, Trai
 from transformers.trainer_utils import has_length
 
 from reshuffle import PositionUnknown, StateMismatch
+from reshuffle._iterators import Guarded
 from reshuffle._marks import Staged
 from reshuffle.accelerate import data_parallel_rank, gather_uneven, prepare_validation
 from reshuffle.torch import EpochLoader, ValidationDataset, ValidationLoader, _validation
@@ -87,6 +88,9 @@ class _CountedBatches:
         return len(self._loader)
 
     def __iter__(self) -> Iterator[Any]:
+        return Guarded(self._batches())
+
+    def _batches(self) -> Generator[Any, None, None]:
         for turn, batch in enumerate(self._loader):
             self.samples = self._loader._samples_in(turn)
             yield batch

@@ -115,13 +115,15 @@ def fell_behind(rank: str, pace: Pace, epoch: int, batch: int) -> FellBehind:
 class Meetings:
     """`laggards="skip"`. Ranks compare epochs after fixed numbers of batches, so timing has no say."""
 
-    def __init__(self, board: Board, share_samples: int, timeout_s: float | None) -> None:
+    def __init__(
+        self, board: Board, share_samples: int, timeout_s: float | None, needs_stand_ins: threading.Event
+    ) -> None:
         self._board, self._timeout_s = board, timeout_s
         self._batches_apart = min(max(share_samples // SAMPLES_PER_BATCH_APART, 1), MOST_BATCHES_APART)
         self._told = self._heard = -1
-        self._say_at = 0.0
-        self.needs_stand_in = False
-        """Whether this rank has been seen to hold up the others from within a collective call."""
+        self._say_at = self._ask_at = 0.0
+        # The event belongs to the stream, and so outlasts a load.
+        self._needs_stand_ins = needs_stand_ins
         # (batches, epoch) for each rise of the leading epoch, since a new iterator repeats some meetings.
         self._leads = [(-1, 0)]
 
@@ -129,6 +131,20 @@ class Meetings:
         if batches % self._batches_apart == 0 and batches > self._told:
             self._board.contribute(f"lead/{batches}", epoch, replaces=f"lead/{self._told}")
             self._told = batches
+
+    def needs_stand_ins(self) -> bool:
+        """Whether any rank has been seen to hold up the others from within a collective call."""
+        if not self._needs_stand_ins.is_set() and time.monotonic() > self._ask_at:
+            self._ask_at = time.monotonic() + min(100 * self._board.look_every_s, IDLE_S / 4)
+            if self._board.get("stand-ins"):
+                self._needs_stand_ins.set()
+        return self._needs_stand_ins.is_set()
+
+    def call_for_stand_ins(self) -> None:
+        """Tells the other ranks, so that they need not each wait for `IDLE_S` in turn."""
+        if not self._needs_stand_ins.is_set():
+            self._needs_stand_ins.set()
+            self._board.put("stand-ins", True)
 
     def is_awaited(self) -> bool:
         """Whether some rank waits for this one's next batches, and has yet to join its collective call."""

@@ -45,9 +45,9 @@ class StandIn(Generic[T]):
 
     def look(self) -> None:
         """Call it often, from another thread than the trainer's. A stream waits for long only once."""
-        is_due = self._meetings.needs_stand_in or time.monotonic() > self._handed_out_at + laggards.IDLE_S
+        is_due = self._meetings.needs_stand_ins() or time.monotonic() > self._handed_out_at + laggards.IDLE_S
         if is_due and not self._making.locked() and self._may_make() and self._meetings.is_awaited():
-            self._meetings.needs_stand_in = True
+            self._meetings.call_for_stand_ins()
             self._thread = threading.Thread(target=self._make, name="reshuffle-stand-in", daemon=True)
             self._thread.start()
 

@@ -13,9 +13,9 @@ from typing import Any, Literal
 from torch.utils.data import get_worker_info
 
 from reshuffle import DividedTwice, EpochRepeated, Error, PositionUnknown, StateMismatch, StreamMark, Worker
-from reshuffle._marks import checked_pair, through
-from reshuffle._stages import noting_mergers
-from reshuffle._stream_mark import OUT_OF_ORDER
+from reshuffle._iterators import Guarded
+from reshuffle._marks import checked_pair
+from reshuffle._stages import through
 from reshuffle.torch._checks.advice import OPT_OUT
 from reshuffle.torch._checks.stack import current_loader
 from reshuffle.torch._dataset import Dataset
@@ -28,6 +28,8 @@ from reshuffle.torch._stream.ledger import TO_COMMIT, After, Ledger
 from reshuffle.torch._stream.source import Source, Transforms
 from reshuffle.torch._stream.stand_in import StandIn
 from reshuffle.torch._stream.state import Drawn, EpochOrder, Position, Rest, State, rank_name
+
+AFTER_AN_ERROR = "make a new iterator, which begins at the last commit"
 
 
 class Stream:
@@ -72,20 +74,22 @@ class Stream:
         self._job, self._worker = dataset._await_job(), dataset._await(Worker.name)
         self._rank = rank_name(self._worker, dataset._ranks.local_rank)
         self._group = Group(dataset._group, self._worker, dataset._ranks)
-        self._ledger = Ledger(Position(), is_told=False)
+        self._ledger, self._needs_stand_ins = Ledger(Position(), is_told=False), threading.Event()
         self._begin_at(Position(), {}, {})
         ranks = dict(self._layout()).values()
         if self._job.corpus_samples < len(ranks) * max(ranks):
             raise Error(f"the corpus has {self._job.corpus_samples} samples, too few to give each rank one")
 
     def __iter__(self) -> Iterator[Any]:
-        return (batch for batch, _ in self.marked())
+        return Guarded((batch for batch, _ in self._pairs()), AFTER_AN_ERROR)
 
     def marked(self) -> Iterator[tuple[Any, StreamMark]]:
         """The batches as `(batch, mark)` pairs. A filter drops a pair, and a merger keeps the last mark."""
+        return Guarded(self._pairs(), AFTER_AN_ERROR)
+
+    def _pairs(self) -> Generator[tuple[Any, StreamMark], None, None]:
         if self.dataset._checks.is_on:
             _check_reader()
-        stages = noting_mergers(self._stages)
         epochs, start = self._open(), self._ledger.position
         cut = replace(start.cut(), may_repeat=self._may_repeat, rules_out_mergers=self._divides_old_cut)
         cut.has_pack = bool(cut.draws) or any(it.used_tokens for it in self._rests.values())
@@ -97,7 +101,8 @@ class Stream:
         with ExitStack() as stack:
             samples = stack.enter_context(closing(source.pairs(transforms)))
             batches: Iterator[tuple[Any, StreamMark]]
-            batches = stack.enter_context(closing(self._batches(epochs, source, through(samples, stages))))
+            batches = through(samples, self._stages)
+            batches = stack.enter_context(closing(self._batches(epochs, source, batches)))
             if self._meetings:
                 batches = stack.enter_context(closing(stand_in := StandIn(batches, self._meetings)))
                 epochs.on_idle = stand_in.look
@@ -224,7 +229,8 @@ class Stream:
             return self._epochs
         dataset, board, members = self.dataset, self._group.new_board(), list(dict(self._layout()))
         if board and self._skips:
-            self._meetings = Meetings(board, self._job.corpus_samples // self._group.size, dataset._timeout)
+            share_samples = self._job.corpus_samples // self._group.size
+            self._meetings = Meetings(board, share_samples, dataset._timeout, self._needs_stand_ins)
         is_named = dataset._elastic and bool(self._group.size or members == [self._worker])
         start = Start(
             self._rank,
@@ -240,7 +246,7 @@ class Stream:
     def _batches(
         self, epochs: Epochs, source: Source, pairs: Iterator[Any]
     ) -> Generator[tuple[Any, StreamMark], None, None]:
-        pace, meetings, mark = epochs.pace, self._meetings, None
+        pace, meetings = epochs.pace, self._meetings
         if meetings:
             epochs.await_start()
             meetings.tell(pace.batches, source.epoch)
@@ -251,7 +257,7 @@ class Stream:
                 leading_epoch = meetings.leading_epoch(pace.batches, epochs.check_running) if meetings else 0
                 epochs.begin_batch()
                 source.skip_to(leading_epoch - 1)
-                batch, mark = _checked_pair(next(pairs, None), mark)
+                batch, mark = _checked_pair(next(pairs, None))
             finally:
                 pace.idle_since = time.monotonic()
             if source is not self._ledger.source:  # a later iterator has set the pace back meanwhile
@@ -261,7 +267,7 @@ class Stream:
                 _check_none_ahead(source, mark)
                 meetings.tell(pace.batches, source.epoch)
             ahead = source.drawn - mark._drawn if meetings else 0
-            yield batch, (mark := mark._leaving(pace.batches, source.skipped, source.skipped_to, ahead))
+            yield batch, mark._leaving(pace.batches, source.skipped, source.skipped_to, ahead)
         raise _overtaken()
 
     def _layout(self, members: list[str] | None = None) -> list[tuple[str, int]]:
@@ -319,13 +325,10 @@ def _check_reader() -> None:
         )
 
 
-def _checked_pair(pair: Any, last: StreamMark | None) -> tuple[Any, StreamMark]:
+def _checked_pair(pair: Any) -> tuple[Any, StreamMark]:
     if pair is None:
         raise Error("a stage has ended, but a stream is endless; leave the training loop with `break`")
-    item, mark = checked_pair(pair, StreamMark)
-    if not mark._follows(last):
-        raise Error(OUT_OF_ORDER)
-    return item, mark
+    return checked_pair(pair, StreamMark)
 
 
 def _check_none_ahead(source: Source, mark: StreamMark) -> None:

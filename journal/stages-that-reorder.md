@@ -1,0 +1,33 @@
+# Stages that reorder
+
+## The problem
+
+A tester put a shuffle buffer of 40 items into a `Stream`, and a resume lost those 40. A mark says that all before it is done with, so a stage that holds an earlier item back makes the mark false.
+The only check was that marks rise as they leave the last stage, or enter `pack` or `bucket`. Two ordinary programs passed it:
+
+- a buffer that keeps each item's own mark, followed by a batcher that keeps the last mark. With batches larger than the buffer, those marks rise;
+- a buffer that yields an old item under the newest mark. `one_for_one` does that to any wrapper that shuffles.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Check the marks after each stage | Exact, and catches the first program. Kept |
+| Refuse a stage that still holds an item which its mark has passed | Not built: a memory bank or a filter for duplicates does that, and loses nothing |
+| Refuse when such an item comes out, known by its `id` alone | Not built: a new object takes the address of a dropped one |
+| The same, while the check holds the item | Catches the second program. Kept |
+| Weak references in place of holding | Not built: lists, dicts, strings and bytes have none |
+| Make reordering resumable, by saving all since the oldest held item | Not built: a held item cannot be told from a dropped one |
+
+## The choice
+
+`_order.py` keeps each item that has gone into a stage and has not come out unchanged. If it comes out after a mark that had passed it, alone or in a list of such items, the stage is refused.
+That alone missed `one_for_one` around a buffer of 40 in its first batches, whose items come out ahead of their marks. So single items must also keep their order.
+An item that comes out a second time is not refused, since its first use was in order. Nor is a list that has any new object, such as a changed item with earlier ones as its context.
+
+Reference counts only bound the memory: an item that nobody else holds is let go, in sweeps whose cost is constant for each item. A wrong count could hide a reordering, but not refuse a stage.
+
+Numbers and other values that Python shares are not followed, since a stage that adds 1 would yield the very object that an earlier sample was.
+One wrong refusal remains possible: a stage that drops or changes an object which many samples share, and later yields that same object for another sample.
+
+docs/packing.md lists what cannot be seen. The same check runs behind `EpochLoader.through`.
