@@ -3,6 +3,7 @@
 import copy
 import multiprocessing
 import pickle
+from itertools import islice
 from multiprocessing.reduction import ForkingPickler
 
 import pytest
@@ -32,9 +33,12 @@ def test_persistent_processes_follow_a_load_and_an_epoch_under_file_system(up, s
     socket = up(1).socket("w0")
     set_strategy("file_system")
     plain = EpochLoader(DataLoader(Dataset(socket, tail="pad", transform=key_of), 8))
-    first = list(plain)
-    plain.commit(7, ahead=True)
-    state, second = plain.state_dict(), list(plain)
+    first = plain.peek(13)
+    list(islice(plain, 7))
+    plain.commit(7)
+    state = plain.state_dict()
+    plain.set_epoch(1)
+    second = list(plain)
     options = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": method}
     loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", transform=key_of), 8, **options))
     loader.set_epoch(0)

@@ -56,11 +56,12 @@ def bucket(
 
 def through(pairs: Iterator[Any], stages: Sequence[Callable[[Any], Any]]) -> Iterator[Any]:
     """A stream's pairs behind its stages. Those of the program are checked one by one."""
-    for stage, noting in zip(stages, _noting_mergers(stages), strict=True):
-        if isinstance(stage, _HoldingStage):
-            pairs = stage(pairs)
-        else:
-            pairs = OrderCheck(stage, StreamMark, TO_REORDER).around(noting, pairs)
+    checked = [
+        it if isinstance(it, _HoldingStage) else partial(OrderCheck(it, StreamMark, TO_REORDER).around, it)
+        for it in stages
+    ]
+    for stage in _noting_mergers(checked):
+        pairs = stage(pairs)
     return pairs
 
 
