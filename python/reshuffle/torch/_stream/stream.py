@@ -88,6 +88,7 @@ class Stream:
         return Guarded(self._pairs(), AFTER_AN_ERROR)
 
     def _pairs(self) -> Generator[tuple[Any, StreamMark], None, None]:
+        self._group.check()
         if self.dataset._checks.is_on:
             _check_reader()
         epochs, start = self._open(), self._ledger.position
@@ -164,6 +165,7 @@ class Stream:
             untrained: 0 loads a state that was saved with no commit, as if every batch that had been handed
                 out was trained on. 1 begins a merged item again, if it cannot go on where `pack` cut it.
         """
+        self._group.check()
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
         check_job({"job": saved.job}, self._job.id)
@@ -251,6 +253,7 @@ class Stream:
             epochs.await_start()
             meetings.tell(pace.batches, source.epoch)
         while source is self._ledger.source:
+            self._group.check()
             pace.idle_since, source.batching_thread = None, threading.get_ident()
             try:
                 # A batch counts as begun only once no other rank can hold it up.
