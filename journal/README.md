@@ -682,3 +682,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a file's times stand for its bytes](times-that-prove-nothing.md)
 - [A checkpoint's missing field is never guessed](a-missing-field-is-never-guessed.md)
 - [Taking turns where locks are local or missing](turns-without-locks.md)
+- [Stages that reorder](stages-that-reorder.md)
