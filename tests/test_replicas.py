@@ -15,6 +15,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle
+from as_saved import switched_on
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
@@ -152,7 +153,11 @@ def test_a_state_from_a_round_that_other_replicas_began_resumes_too(up, tmp_path
 
 def resume_a_state_of_0_3_0(folder, order, rank, sockets):
     trained = train(loader := in_a_pipeline(sockets, [0, 1, 2]), 3)
-    trained += train(in_a_pipeline(sockets, order, as_of_0_3_0(loader.state_dict())))
+    old = as_of_0_3_0(loader.state_dict())
+    with pytest.raises(reshuffle.StateMismatch, match="does not say which ranks"):
+        in_a_pipeline(sockets, order, old)
+    with switched_on():
+        trained += train(in_a_pipeline(sockets, [0, 1, 2], old))
     (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained)))
 
 
@@ -399,9 +404,10 @@ def make_a_loader_between_groups(folder, rank, socket):
     dataset = Dataset(socket, tail="pad", transform=key_of)
     dist.barrier()
     dist.destroy_process_group()
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
+    with pytest.raises(reshuffle.MembershipMismatch, match="make a new dataset"):
+        EpochLoader(DataLoader(dataset, 4), dp_rank=0)
     dist.init_process_group("gloo", f"file://{folder}/second-group", world_size=2, rank=rank)
-    (folder / f"{rank}.json").write_text(json.dumps(train(loader)))
+    (folder / f"{rank}.json").write_text(json.dumps(train(split_loader(socket))))
 
 
 def test_a_loader_from_between_two_process_groups_follows_its_dp_rank(up, tmp_path):

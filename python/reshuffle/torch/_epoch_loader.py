@@ -13,6 +13,7 @@ from typing import Any
 from torch.utils.data import DataLoader
 
 from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._course import Course, Pass, Reading, is_repeat
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
 from reshuffle._position import Position, Saved, Span
@@ -110,6 +111,7 @@ class EpochLoader:
 
     def gather(self) -> None:
         """Makes any rank's state serve for all, until the next commit of a mark. A collective call."""
+        self.dataset._check_group()
         own = self._saved()
         everyone = self.dataset._from_all_ranks((self._rank, replace(own, ranks=None)))
         if everyone is None:
@@ -150,8 +152,17 @@ class EpochLoader:
                 handed out had not reached the weights. For one that has only another rank's position, 0 says
                 that this rank stood there too. Other states ignore it.
         """
+        self.dataset._check_group()
         saved = Saved.parse(state)
         _state.check_job(saved.position.dataset_state, self._job)
+        if saved.may_name_no_real_epoch and not self._course.is_led:
+            owed = saved.position.epoch
+            require_as_saved(
+                f"whether the loop has an epoch {saved.loop_epoch}, whose pass would begin with the last "
+                f"batches of epoch {owed}",
+                "it has",
+                f"set that too, and after loading call loader.set_epoch({owed}) and make one pass",
+            )
         if saved.untold:
             if untrained is None:
                 raise self._unknown(saved.untold)
@@ -194,6 +205,7 @@ class EpochLoader:
             self._set_epoch(epoch)
 
     def _set_epoch(self, epoch: int) -> None:
+        self.dataset._check_group()
         self.dataset._take_asked_epoch()
         before = self._course.position
         self._course.set_epoch(operator.index(epoch))
@@ -293,6 +305,7 @@ class EpochLoader:
         """Yields each batch of a span, or its `Failure`."""
         batches = self._reader.read(span)
         for taken in range(len(span)):
+            self.dataset._check_group()
             if not self._reader.holds_dataset:
                 raise _overtaken()
             if not self._reader.is_at(span):  # a look has gone to the other epoch of a pass with owed batches
@@ -438,7 +451,9 @@ class EpochLoader:
             return saved
         if gathered is None:
             return saved.with_ranks({self._rank: saved.position})
-        return replace(gathered, loop_epoch=max(gathered.loop_epoch, saved.loop_epoch))
+        if saved.loop_epoch > gathered.loop_epoch:
+            return replace(gathered, loop_epoch=saved.loop_epoch, read_epoch=saved.read_epoch)
+        return gathered
 
     def _are_counts_apart(self, position: Position) -> bool:
         epoch = position.epoch

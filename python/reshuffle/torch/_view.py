@@ -1,7 +1,7 @@
 """Which of a slice's samples a rank's indices stand for, and what a count of them says in a state."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence, Sized
+from collections.abc import Callable, Generator, Iterator, Sequence, Sized
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
@@ -12,6 +12,7 @@ from torch.utils.data import Sampler
 from reshuffle import Slice, StateMismatch
 from reshuffle._changes import order_of
 from reshuffle._checkpoint import MAX_COUNT
+from reshuffle._iterators import Guarded
 from reshuffle.torch import _state
 from reshuffle.torch._by_steps import (
     NO_SAMPLE,
@@ -162,9 +163,7 @@ class View:
         moves_up = is_same_slice and meaning.kind == "uneven" and not is_filled
         if is_over or not (is_filled or moves_up or (is_by_rank and self.batches)):
             return replace(self, start=start, kept_layout=Layout(self.layout.drops))  # no drop moves a step
-        layout = saved_layout(
-            meaning, state["stamp"], self.part, must_be_sure=state.get("must_be_sure", False)
-        )
+        layout = saved_layout(meaning, state["stamp"], self.part)
         view = replace(self, kept_layout=layout)
         if moves_up and layout.drops < (all_drops := len(layout.listed) + self.layout.drops):
             if not is_loaders_count:
@@ -205,6 +204,9 @@ class GlobalBatchSampler(Sampler[list[int]]):
     _length: Callable[[], int]
 
     def __iter__(self) -> Iterator[list[int]]:
+        return Guarded(self._batches())
+
+    def _batches(self) -> Generator[list[int], None, None]:
         own = self._share()
         for first, end in pairwise(map(own.samples_before, range(own.batches + 1))):
             yield list(range(first, end))
