@@ -46,7 +46,6 @@ mod witness;
 
 use std::{
     env,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     os::unix::process::CommandExt,
     process::Command,
     sync::{Arc, atomic::AtomicBool},
@@ -270,9 +269,4 @@ impl Launch {
 fn start_over(cause: &str) -> Result<u8> {
     logging::warning(cause);
     Err(Command::new(host::program()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
-}
-
-/// The address that stands for all of this machine's, in the same family.
-fn any_address_like(address: IpAddr) -> IpAddr {
-    if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }

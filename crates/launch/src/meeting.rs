@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, SocketAddr, TcpStream},
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -12,13 +12,13 @@ use reshuffle_corpus::{Location, ShareServer};
 use reshuffle_program::{flags::Transport, host, ports::free_ports, sharing};
 use reshuffle_shell::{
     Network,
-    multicast::{Interface, address_towards},
+    addresses::{self, address_towards, any_address_like},
     security::Security,
 };
 use reshuffle_wire::access::Role;
 
 use super::{
-    Launch, any_address_like,
+    Launch,
     keeper::Signals,
     rendezvous::{
         Attendee, Head, Patience,
@@ -28,8 +28,7 @@ use super::{
 };
 
 pub const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
-/// It is kept for examples, so the way there is the default route.
-const FAR_AWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+const PROBE_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Meeting {
     pub attendee: Attendee,
@@ -79,14 +78,14 @@ impl Launch {
         Ok(Meeting { attendee, head: thread, share })
     }
 
-    /// It listens from now on, since other machines may be ready to index before this one is.
+    /// The server listens from now on, since other machines may be ready to index before this one is.
     fn offer_a_share(&self, arrival: &mut Arrival) -> Result<Option<ShareServer>> {
         let (corpus, head) = (self.corpus(), arrival.head_address);
         let may_share = self.args.senders > 1 && arrival.may_run.contains(&NodeKind::Sender);
         if !may_share || matches!(corpus.location, Location::Synthetic(_)) {
             return Ok(None);
         }
-        let ip = if self.stays_local(head) { arrival.address } else { any_address_like(head) };
+        let ip = if self.stays_local(head) { arrival.address } else { self.wildcard_beside(head) };
         let security = self.args.security.load(&[Role::Sender])?;
         // Without one, each sender reads all of the corpus.
         let serve = |port| Some((port, sharing::serve(SocketAddr::new(ip, port), &corpus, &security).ok()?));
@@ -95,9 +94,27 @@ impl Launch {
         Ok(server)
     }
 
+    /// If the head's name has several addresses, takes this machine's own, or else the first at which the head answers.
     fn look_up_head(&self) -> Option<SocketAddr> {
-        let found = (&*self.place.head, self.place.rendezvous_port()).to_socket_addrs();
-        found.ok()?.min_by_key(SocketAddr::is_ipv6)
+        let found = self.place.head_addresses();
+        let first_of_each_family =
+            [SocketAddr::is_ipv4, SocketAddr::is_ipv6].map(|is| found.iter().copied().find(is));
+        let own = first_of_each_family.into_iter().flatten().find(|it| addresses::is_own(it.ip()));
+        let answers = |it: &SocketAddr| {
+            self.security.permit(*it).is_ok() && TcpStream::connect_timeout(it, PROBE_WITHIN).is_ok()
+        };
+        // The head may start in the middle of a pass, so only a second one finds the same address on all machines.
+        let is_up = || found.len() > 1 && found.iter().any(answers);
+        own.or_else(|| is_up().then(|| found.iter().copied().find(answers)).flatten())
+            .or(found.first().copied())
+    }
+
+    /// The address on which to listen before it is known how the others reach this machine, which itself takes
+    /// `address`. They may use IPv6 if the head's name has that, or stands for loopback here.
+    pub(super) fn wildcard_beside(&self, address: IpAddr) -> IpAddr {
+        let may_use_ipv6 = self.place.head_addresses().iter().any(|it| it.is_ipv6() || it.ip().is_loopback());
+        let both = may_use_ipv6.then(addresses::any_address_of_both_families).flatten();
+        both.unwrap_or(any_address_like(address))
     }
 
     /// Whether a head that has this address is kept from other machines. It may stand for loopback here, and for a
@@ -112,15 +129,17 @@ impl Launch {
             }
     }
 
-    /// The head has rank 0. Where there are no ranks, it is the first on the head's machine to take the port.
+    /// The head has rank 0. Where there are no ranks, it is the first on the head's host to take the port.
     fn listen_as_head(&self, head: SocketAddr) -> Result<Option<(Network, u16)>> {
         self.security.permit(head)?;
-        let is_candidate =
-            self.place.rank.map_or_else(|| UdpSocket::bind((head.ip(), 0)).is_ok(), |rank| rank == 0);
+        let is_candidate = self
+            .place
+            .rank
+            .map_or_else(|| self.place.is_host || addresses::is_own(head.ip()), |rank| rank == 0);
         if !is_candidate {
             return Ok(None);
         }
-        let ip = if self.stays_local(head.ip()) { head.ip() } else { any_address_like(head.ip()) };
+        let ip = if self.stays_local(head.ip()) { head.ip() } else { self.wildcard_beside(head.ip()) };
         let address = SocketAddr::new(ip, head.port());
         let mut network = Network::new(self.security.clone())?;
         let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
@@ -188,15 +207,14 @@ impl Launch {
         }
     }
 
-    /// Its address on the way to the head. The head's own may be loopback, and the launch may begin before any other
+    /// This machine's address on the way to the head. The head's own may be loopback, and the launch may begin before any other
     /// machine can correct that. Those that come later must reach its nodes all the same.
     fn own_address(&self, head: IpAddr) -> Result<IpAddr> {
         let address = address_towards(head).map_err(|error| anyhow!("no way to {head}: {error}"))?;
         if !address.is_loopback() || self.stays_local(head) || self.place.machines.is_fixed() {
             return Ok(address);
         }
-        let named = self.args.interface.as_ref().and_then(|name| Interface::named(name).ok());
-        let outward = named.map(|it| it.address.into()).or_else(|| address_towards(FAR_AWAY).ok());
-        Ok(outward.or_else(|| Some(Interface::first_beyond_loopback()?.address.into())).unwrap_or(address))
+        let named = self.args.interface.as_ref().and_then(|name| addresses::address_of_interface(name).ok());
+        Ok(named.or_else(addresses::outward_address).unwrap_or(address))
     }
 }

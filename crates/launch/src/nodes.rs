@@ -13,10 +13,11 @@ use reshuffle_program::{
     process::{NodeEntry, Process},
     settings,
 };
+use reshuffle_shell::addresses::any_address_like;
 use reshuffle_wire::access::Role;
 
 use super::{
-    Launch, any_address_like,
+    Launch,
     rendezvous::protocol::{NodeKind, Start},
 };
 
@@ -90,10 +91,7 @@ impl Nodes {
 
     /// For a head that had to guess its address. The master listens on all, and the others start again with this one.
     pub fn move_to(&mut self, address: IpAddr, start: &Start) {
-        if std::mem::replace(&mut self.address, address) == address
-            || start.address.is_loopback()
-            || address.is_ipv4() != start.address.is_ipv4()
-        {
+        if std::mem::replace(&mut self.address, address) == address || start.address.is_loopback() {
             return;
         }
         let mut moved = start.clone();
@@ -178,7 +176,12 @@ impl Launch {
         let corpus =
             [corpus.to_args()?, ManifestPlace::to_args(&folder.manifest(), args.manifest.as_ref())?].concat();
         let interface = args.interface.clone().map_or(Vec::new(), |name| flag("--interface", name));
-        let ip = if start.address.is_loopback() { start.address } else { any_address_like(start.address) };
+        let ip = match start.address {
+            address if address.is_loopback() => address,
+            // A head that begins alone has only guessed its address.
+            address if start.is_head && !self.place.machines.is_fixed() => self.wildcard_beside(address),
+            address => any_address_like(address),
+        };
         let listen = |port| flag("--listen", SocketAddr::new(ip, port).to_string());
         let mut job = args.job.resuming(Some(start.job.scheme));
         if !self.evicts() {

@@ -1,10 +1,6 @@
 //! `--replace`: which line may stop a launch that is running.
 
-use std::{
-    env,
-    net::{IpAddr, ToSocketAddrs, UdpSocket},
-    path::Path,
-};
+use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
@@ -13,7 +9,7 @@ use reshuffle_program::{
     kept_changes,
     pinning::{self, ManifestPlace},
 };
-use reshuffle_shell::security::Security;
+use reshuffle_shell::{addresses, security::Security};
 use reshuffle_wire::{
     access::Role,
     control::{EndWhen, JoiningId},
@@ -197,8 +193,8 @@ impl LaunchFlags {
         let kept = kept.filter(|it| self.gives(earlier, it));
         if kept.is_none() && !self.is_on_the_head() {
             let mut live = earlier.masters.iter().zip(&replies).filter(|(_, reply)| reply.report().is_some());
-            let head = self.head_addresses();
-            if live.any(|(master, _)| head.contains(&master.ip())) {
+            let head = self.find_place().map_or(Vec::new(), |it| it.head_addresses());
+            if live.any(|(master, _)| head.iter().any(|it| it.ip() == master.ip())) {
                 return Ok(false);
             }
         }
@@ -224,18 +220,13 @@ impl LaunchFlags {
         }
     }
 
-    fn head_addresses(&self) -> Vec<IpAddr> {
-        let place = Place::find(&self.place, &self.command, &|name| env::var_os(name)).ok();
-        place
-            .and_then(|it| (it.head, 0).to_socket_addrs().ok())
-            .into_iter()
-            .flatten()
-            .map(|it| it.ip())
-            .collect()
+    fn find_place(&self) -> Option<Place> {
+        Place::find(&self.place, &self.command, &|name| env::var_os(name)).ok()
     }
 
     fn is_on_the_head(&self) -> bool {
-        self.head_addresses().into_iter().any(|ip| UdpSocket::bind((ip, 0)).is_ok())
+        let is_own = |address: &SocketAddr| addresses::is_own(address.ip());
+        self.find_place().is_some_and(|it| it.is_host || it.head_addresses().iter().any(is_own))
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs},
+    net::{SocketAddr, TcpListener, TcpStream},
     sync::{Arc, LazyLock},
 };
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::{Duplex, Guard, ShareServer, Sharing, default_staging_root};
+use reshuffle_shell::addresses;
 use reshuffle_shell::{Porter, security::Security};
 use reshuffle_wire::access::{READ_A_SHARE, Role};
 
@@ -39,18 +40,15 @@ impl SendersFlag {
     ) -> Result<(Sharing, ShareServer)> {
         let number = self.senders_at.iter().position(|it| it == address);
         let number = number.context("--answer-at is not among --senders-at; give one of those addresses")?;
-        let resolved = address.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+        let resolved = addresses::look_up(address).ok().and_then(|all| all.into_iter().next());
         let mut own = resolved.with_context(|| format!("cannot resolve {address}; correct --answer-at"))?;
         // Many machines know their own name as a loopback address.
         let is_localhost =
             address.rsplit_once(':').is_some_and(|(host, _)| host.eq_ignore_ascii_case("localhost"));
         let is_local = is_localhost || address.parse() == Ok(own) || matches!(security, Security::Loopback);
         if !(own.ip().is_loopback() && is_local) {
-            own.set_ip(if own.is_ipv4() {
-                IpAddr::from(Ipv4Addr::UNSPECIFIED)
-            } else {
-                Ipv6Addr::UNSPECIFIED.into()
-            });
+            let both = own.ip().is_loopback().then(addresses::any_address_of_both_families).flatten();
+            own.set_ip(both.unwrap_or(addresses::any_address_like(own.ip())));
         }
         let server = serve(own, corpus, security)
             .with_context(|| format!("cannot listen at {address}; give --answer-at another port"))?;

@@ -5,6 +5,7 @@
 //! and `outgoing` bytes. While payload flows fast, `socket_threads` move those.
 //! A master's record is kept by a [`ledger`].
 
+pub mod addresses;
 mod bounds;
 mod connection;
 mod disk_threads;

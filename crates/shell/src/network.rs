@@ -23,9 +23,10 @@ use reshuffle_wire::{
 };
 
 use crate::{
+    addresses::{address_of_interface, address_towards},
     inspector::{Inspector, Snapshot, Traffic},
     links::Links,
-    multicast::{Interface, MulticastLink, MulticastOutlet, address_towards},
+    multicast::{Interface, MulticastLink, MulticastOutlet},
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
     socket::{self, Listener},
@@ -433,7 +434,7 @@ impl Network {
     /// The address of the interface that the operator has named, or else the one from which the master is reached.
     fn own_address(&self) -> io::Result<IpAddr> {
         match &self.interface_options.interface {
-            Some(name) => Ok(Interface::named(name)?.address.into()),
+            Some(name) => address_of_interface(name),
             None => address_towards(self.master_host.ok_or(io::ErrorKind::NotConnected)?),
         }
     }

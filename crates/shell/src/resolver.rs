@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -17,16 +17,16 @@ use mio::Waker;
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::access::Role;
 
+use crate::addresses;
+
 /// How long a dial waits for a fresh answer when there is an earlier one.
 pub const FRESH_WITHIN: Duration = Duration::from_millis(250);
 /// Bounds the threads and the remembered answers. A node dials a few masters and at most 256 relays.
 const MAX_NAMES: usize = 512;
 
-/// Looks up `HOST:PORT`, and blocks meanwhile.
-///
-/// Prefers IPv4, so that `localhost` means the same to a listener and to those who dial it.
+/// Looks up `HOST:PORT`, and blocks meanwhile. [`addresses::look_up`] says which address is preferred.
 pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    let found = addresses::look_up(address)?.into_iter().next();
     found.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the name has no address"))
 }
 

@@ -87,10 +87,11 @@ pub struct Link(BufReader<Box<dyn Duplex>>);
 
 impl Link {
     pub fn dial(address: &str, guard: &dyn Guard, hello: &Hello) -> io::Result<Self> {
-        let resolved =
-            address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound)?;
-        guard.permit(resolved)?;
-        let socket = TcpStream::connect_timeout(&resolved, SILENT_AFTER)?;
+        let mut addresses = Vec::from_iter(address.to_socket_addrs()?);
+        addresses.sort_by_key(SocketAddr::is_ipv6);
+        let connect = |it| guard.permit(it).and_then(|()| TcpStream::connect_timeout(&it, SILENT_AFTER));
+        let first_to_answer = |earlier: io::Result<_>, next| earlier.or_else(|_| connect(next));
+        let socket = addresses.into_iter().fold(Err(ErrorKind::NotFound.into()), first_to_answer)?;
         prepare(&socket)?;
         let mut link = Self(BufReader::new(guard.dialled(socket, address)?));
         link.send(hello)?;

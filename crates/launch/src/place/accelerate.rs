@@ -57,7 +57,10 @@ impl Accelerate {
     pub fn of(command: &[String], environment: Environment) -> Self {
         let options = Options::read(&SYNTAX, command);
         let given = options.value("config-file").ok().flatten().map(|told| told.value);
-        let path = given.or_else(|| default_file(environment)).filter(|_| options.is_called);
+        // As in accelerate, --cpu leaves the default file out.
+        let is_on_cpu = options.value::<String>("cpu").is_ok_and(|it| it.is_some());
+        let path =
+            given.or_else(|| default_file(environment).filter(|_| !is_on_cpu)).filter(|_| options.is_called);
         let read = |path: &PathBuf| YamlLoader::load_from_str(&fs::read_to_string(path).ok()?).ok()?.pop();
         Self { options, file: path.and_then(|path| read(&path).map(|settings| (path, settings))) }
     }
@@ -71,9 +74,11 @@ impl Accelerate {
         })
     }
 
-    /// A file that names no head is one for a machine alone, whatever else it holds.
+    /// The file is for a machine alone, whatever else it holds, unless it or the command line names a head.
     pub fn hints_of_file(&self) -> Result<Hints> {
-        let Some((path, _)) = self.file.as_ref().filter(|_| self.setting("main_process_ip").is_some()) else {
+        let Some((path, _)) =
+            self.file.as_ref().filter(|_| self.option_or_setting("main_process_ip").is_some())
+        else {
             return Ok(Hints::default());
         };
         let source = |key| format!("`{key}` in {}", path.display());
@@ -88,10 +93,18 @@ impl Accelerate {
         })
     }
 
-    /// As for torchrun, to which it passes the option on.
+    /// Whether torchrun, to which accelerate passes the option on, ignores the rank that it is given.
     pub fn assigns_ranks(&self) -> bool {
-        let given = self.options.value("rdzv-backend").ok().flatten().map(|told| told.value);
-        given.or_else(|| self.setting("rdzv_backend")).is_some_and(|backend: String| backend != "static")
+        self.option_or_setting("rdzv_backend").is_some_and(|backend| backend != "static")
+    }
+
+    pub fn rendezvous_settings(&self) -> Option<String> {
+        self.options.value("rdzv-conf").ok().flatten().map(|told| told.value)
+    }
+
+    fn option_or_setting(&self, key: &str) -> Option<String> {
+        let given = self.options.value(&key.replace('_', "-")).ok().flatten();
+        given.map(|told| told.value).or_else(|| self.setting(key))
     }
 
     fn setting(&self, key: &str) -> Option<String> {

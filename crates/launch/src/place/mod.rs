@@ -23,18 +23,19 @@ mod processes;
 mod tests;
 mod torchrun;
 
-use std::{ffi::OsString, fmt, str::FromStr, time::Duration};
+use std::{ffi::OsString, fmt, net::SocketAddr, str::FromStr, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_plan::Membership;
 use reshuffle_program::{logging, settings::Environment};
+use reshuffle_shell::addresses;
 use serde::{Deserialize, Serialize};
 
 use self::{
     accelerate::Accelerate,
     hints::{Hints, Told},
     processes::Tasks,
-    torchrun::Torchrun,
+    torchrun::{RendezvousSettings, Torchrun},
 };
 
 const OWN_FLAGS: &str = "give `reshuffle run` --machines N --machine-rank R --head HOST";
@@ -100,7 +101,10 @@ pub struct Place {
     pub machines: MachineCount,
     /// Absent if the launcher hands out ranks only later. Then the head is the machine that has its address.
     pub rank: Option<u32>,
+    /// A name or an address, without brackets.
     pub head: String,
+    /// The launcher says that `head` leads to this machine, as a translated address does that no interface has.
+    pub is_host: bool,
     /// This line's number among the copies that the launcher has started on this host.
     pub local_rank: u32,
     /// For a wait on the other machines: what the number of machines was taken from.
@@ -163,17 +167,20 @@ impl Place {
         let Hints { machines, rank, head, torch_port } = hints.or(accelerate.hints_of_file()?);
 
         let is_ranked_later = torchrun.assigns_ranks() || accelerate.assigns_ranks();
+        let rendezvous =
+            RendezvousSettings::new(accelerate.rendezvous_settings().or(torchrun.rendezvous_settings()));
         let torch_port = torch_port.map(|told| told.value);
         let port_in_use = torch_port.unwrap_or(torchrun::DEFAULT_PORTS[usize::from(is_ranked_later)]);
         let alone = Self {
             machines: MachineCount::ONE,
             rank: Some(0),
-            head: flags.head.clone().unwrap_or_else(|| "127.0.0.1".into()),
+            head: without_brackets(flags.head.as_deref().unwrap_or("127.0.0.1")),
+            is_host: false,
             local_rank: tasks.local_rank.map_or(0, |told| told.value),
             note_on_count: String::new(),
             note_on_head: "",
             master_port: flags.port.unwrap_or_else(|| master_port_beside(torch_port)),
-            last_call: torchrun.last_call()?,
+            last_call: rendezvous.last_call()?,
             marks: JobMarks([
                 is_port_shared.then(|| format!("torchrun's port {port_in_use}")),
                 torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
@@ -224,7 +231,8 @@ impl Place {
             } else {
                 "; if it is another machine, give --head or set MASTER_ADDR"
             },
-            head: head.map_or_else(|| alone.head.clone(), |told| told.value),
+            head: head.map_or_else(|| alone.head.clone(), |told| without_brackets(&told.value)),
+            is_host: is_ranked_later && flags.head.is_none() && rendezvous.is_host(),
             ..alone
         })
     }
@@ -232,6 +240,11 @@ impl Place {
     /// A machine that is alone takes any free port, so that it never meets another job.
     pub fn rendezvous_port(&self) -> u16 {
         if self.machines == MachineCount::ONE { 0 } else { self.master_port - 1 }
+    }
+
+    /// Where the machines may meet, with the preferred address first. Empty while the head's name does not resolve.
+    pub fn head_addresses(&self) -> Vec<SocketAddr> {
+        addresses::look_up((&*self.head, self.rendezvous_port())).unwrap_or_default()
     }
 
     /// Tells a torchrun of this place, so that it needs no flags for it. Those that it has take precedence.
@@ -246,6 +259,11 @@ impl Place {
         }
         variables
     }
+}
+
+/// Scripts often write an IPv6 address as a URL needs it.
+fn without_brackets(host: &str) -> String {
+    host.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(host).into()
 }
 
 /// Jobs that share a head give torchrun different ports, and so get different ones here. They are not simply

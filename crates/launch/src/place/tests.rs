@@ -30,6 +30,8 @@ fn each_launcher_gives_a_place() {
             "/env/bin/torchrun --nnodes 2 --node-rank 1 --rdzv-endpoint [fd00::1]:29500 t.py",
             "2 1 fd00::1:7400",
         ),
+        ("", "torchrun --nnodes 2 --node-rank 1 --master-addr [fd00::1] t.py", "2 1 fd00::1:7400"),
+        ("NNODES=2 NODE_RANK=1 MASTER_ADDR=[fd00::1]", "t", "2 1 fd00::1:7400"),
         ("NODE_RANK=0", "torchrun --nnodes 2:4 --rdzv-backend c10d --rdzv-endpoint a t.py", "2:4 ? a:7400"),
         (
             "",
@@ -109,6 +111,39 @@ fn accelerates_settings_file_gives_what_its_command_line_lacks() {
     assert_eq!(place("", &format!("accelerate launch {given} --machine_rank 1 t")).unwrap(), "2 1 a:7400");
     assert_eq!(place(&default, "accelerate launch t").unwrap(), "2 0 a:7400");
     assert_eq!(place(&default, "python t.py").unwrap(), ALONE);
+    assert_eq!(place(&default, "accelerate launch --cpu t").unwrap(), ALONE);
+
+    std::fs::write(&file, "machine_rank: 0\nnum_machines: 2").unwrap();
+    assert_eq!(place(&default, "accelerate launch t").unwrap(), ALONE);
+    assert_eq!(place(&default, "accelerate launch --main_process_ip b t").unwrap(), "2 0 b:7400");
+    assert_eq!(
+        place(&default, "accelerate launch --main_process_ip b --machine_rank 1 t").unwrap(),
+        "2 1 b:7400"
+    );
+}
+
+#[test]
+fn the_rendezvous_settings_say_which_machine_hosts_torchruns_endpoint() {
+    let is_host = |flags: &PlaceFlags, command: &str| {
+        let command = Vec::from_iter(shlex::split(command).unwrap().into_iter().map(OsString::from));
+        Place::find(flags, &command, &|_| None).unwrap().is_host
+    };
+    let (none, torchrun) =
+        (PlaceFlags::default(), "torchrun --nnodes 2 --rdzv-backend c10d --rdzv-endpoint a");
+    let accelerate = "accelerate launch --num_machines 2 --main_process_ip a --rdzv_backend c10d";
+    for launcher in [torchrun, accelerate] {
+        for (settings, expected) in
+            [("is_host=1", true), ("timeout=9, is_host = True", true), ("is_host=0", false), ("a=1", false)]
+        {
+            assert_eq!(
+                is_host(&none, &format!("{launcher} --rdzv_conf '{settings}' t")),
+                expected,
+                "{settings}"
+            );
+        }
+    }
+    let other_head = PlaceFlags { head: Some("b".into()), ..none };
+    assert!(!is_host(&other_head, &format!("{torchrun} --rdzv-conf is_host=1 t")));
 }
 
 #[test]

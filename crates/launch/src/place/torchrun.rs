@@ -72,18 +72,36 @@ impl<'a> Torchrun<'a> {
         self.text("rdzv-id").filter(|_| self.assigns_ranks())
     }
 
+    pub fn rendezvous_settings(&self) -> Option<String> {
+        self.text("rdzv-conf")
+    }
+}
+
+/// The value of `--rdzv-conf`, which is `KEY=VALUE,KEY=VALUE`.
+pub struct RendezvousSettings(String);
+
+impl RendezvousSettings {
+    pub fn new(text: Option<String>) -> Self {
+        Self(text.unwrap_or_default())
+    }
+
+    fn value(&self, key: &str) -> Option<&str> {
+        let mut pairs = self.0.rsplit(',').filter_map(|setting| setting.split_once('='));
+        pairs.find(|(name, _)| name.trim() == key).map(|(_, value)| value.trim())
+    }
+
     pub fn last_call(&self) -> Result<Duration> {
-        let settings = self.text("rdzv-conf").unwrap_or_default();
-        let seconds =
-            settings.split(',').find_map(|setting| setting.trim().strip_prefix("last_call_timeout="));
-        let seconds = Told::parse(seconds, "torchrun's last_call_timeout".into())?;
+        let seconds = Told::parse(self.value("last_call_timeout"), "torchrun's last_call_timeout".into())?;
         Ok(Duration::from_secs(seconds.map_or(DEFAULT_LAST_CALL_S, |told| told.value)))
+    }
+
+    pub fn is_host(&self) -> bool {
+        self.value("is_host").is_some_and(|it| ["1", "true", "t", "yes", "y"].contains(&&*it.to_lowercase()))
     }
 }
 
 /// Takes `host`, `host:port`, `[::1]` and `[::1]:port`.
 fn split_endpoint(endpoint: &str) -> (&str, Option<&str>) {
     let parts = endpoint.rsplit_once(':').filter(|_| !endpoint.ends_with(']'));
-    let (host, port) = parts.map_or((endpoint, None), |(host, port)| (host, Some(port)));
-    (host.trim_matches(['[', ']']), port)
+    parts.map_or((endpoint, None), |(host, port)| (host, Some(port)))
 }

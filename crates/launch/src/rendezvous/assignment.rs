@@ -40,12 +40,18 @@ pub fn roles(
     Ok(roles)
 }
 
-/// At which the others reach each machine. Many know their own name as a loopback address.
+/// The address at which the others reach each machine. The head's host may know its own name as a loopback address,
+/// or as one of a family that the others do not use.
 pub fn addresses(machines: &[&Arrival]) -> Vec<IpAddr> {
-    let seen_by_others = machines.iter().map(|machine| machine.head_address).find(|it| !it.is_loopback());
-    let address_of = |machine: &&Arrival| match machine.head_address.is_loopback() {
-        true => seen_by_others.unwrap_or(machine.address),
-        false => machine.address,
+    let is_on_the_head = |it: &Arrival| it.head_address.is_loopback() || it.head_address == it.address;
+    let outward = machines.iter().filter(|it| !it.head_address.is_loopback());
+    let seen_by_others = outward.min_by_key(|it| is_on_the_head(it)).map(|it| it.head_address);
+    let address_of = |machine: &&Arrival| {
+        let is_better = |seen: &IpAddr| {
+            machine.head_address.is_loopback()
+                || is_on_the_head(machine) && seen.is_ipv4() != machine.address.is_ipv4()
+        };
+        seen_by_others.filter(is_better).unwrap_or(machine.address)
     };
     machines.iter().map(address_of).collect()
 }

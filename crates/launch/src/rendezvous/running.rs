@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 
 use reshuffle_node::{LinkId, Time};
-use reshuffle_shell::multicast::address_towards;
+use reshuffle_shell::addresses::address_towards;
 use reshuffle_wire::control::{JoiningId, LaunchId};
 
 use super::{
@@ -386,12 +386,13 @@ impl Running {
             takes_over_from: self.head().start.takes_over_from.filter(|_| !self.head().has_begun),
             ..self.head().start.clone()
         };
-        // A head that began alone could only guess its own address.
+        // A head that began alone could only guess its own address, and prefers IPv4 where the others may lack it.
         let own_address = self.head().start.address;
         if !arrival.head_address.is_loopback()
             && address_towards(arrival.head_address).is_ok_and(|own| own == arrival.head_address)
+            && self.head_address.is_none_or(|it| it.is_ipv4() && arrival.head_address.is_ipv6())
         {
-            self.head_address.get_or_insert(arrival.head_address);
+            self.head_address = Some(arrival.head_address);
         }
         for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
             master.set_ip(arrival.head_address);

@@ -26,10 +26,6 @@ impl Interface {
         found.ok_or_else(|| io::Error::other(format!("{address} is no interface's IPv4 address")))
     }
 
-    pub fn first_beyond_loopback() -> Option<Self> {
-        Self::all().ok()?.find(|interface| !interface.address.is_loopback())
-    }
-
     /// Whether it has taken the place of the other, as when a driver is reloaded or a bond is rebuilt.
     pub fn replaces(&self, old: &Self) -> bool {
         self.index != old.index && (self.name == old.name || self.address == old.address)

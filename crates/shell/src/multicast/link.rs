@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr},
+    net::Ipv4Addr,
     sync::{Arc, mpsc},
     thread,
 };
@@ -131,12 +131,4 @@ impl MulticastLink {
 
 fn mtu_of(interface: &Interface, group: Ipv4Addr) -> io::Result<u16> {
     Ok(u16::try_from(interface.mtu_towards(group)?).unwrap_or(u16::MAX))
-}
-
-/// This machine's address on the way to `peer`. Nothing is sent.
-pub fn address_towards(peer: IpAddr) -> io::Result<IpAddr> {
-    let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { [0u16; 8].into() };
-    let socket = std::net::UdpSocket::bind((any, 0))?;
-    socket.connect((peer, 1))?;
-    Ok(socket.local_addr()?.ip())
 }

@@ -14,7 +14,6 @@ use std::{io, os::fd::AsFd, time::Duration};
 pub use reshuffle_wire::multicast::{ETHERNET_HEADER_BYTES, IP_UDP_HEADER_BYTES};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-pub use self::link::address_towards;
 pub use self::{
     interface::Interface,
     receiver::{MulticastReceiver, receive_buffer_overflows},
