@@ -18,7 +18,8 @@ from reshuffle.torch._checks import stack
 from reshuffle.torch._checks.advice import EPOCH_LOADER, OPT_OUT, Framework, epoch_repeated
 from reshuffle.torch._checks.passes import DirectPass, LoaderPass, Summary, wrapped_round
 from reshuffle.torch._checks.shares import PEEK_SAMPLES, Peers, Suspicion, only_a_share
-from reshuffle.torch._loader_state import CountNote
+from reshuffle.torch._group import KnownGroup
+from reshuffle.torch._loader_state import CountNote, guard_stateful_loaders
 from reshuffle.torch._shared import Cursor, Shared
 
 _all_checks: "weakref.WeakSet[ReadChecks]" = weakref.WeakSet()
@@ -60,6 +61,7 @@ class ReadChecks:
         self._finder = stack.FetchFinder()
         self.peers: Peers | None = None
         self.count_note: CountNote | None = None
+        self.known_group: KnownGroup | None = None
         # Where the first process of the loader that started last puts the summary of its pass.
         self._outbox = outbox
         self._last_turn = Turn(0)
@@ -90,6 +92,7 @@ class ReadChecks:
 
     def check_length(self) -> None:
         """Raises if a sampler asks for the length in order to divide it, as DistributedSampler does."""
+        guard_stateful_loaders(_count_notes_in)  # torchdata may have been imported since `set_epoch`
         if self.is_on and (divider := stack.current_divider()):
             raise stack.current_framework().divided_twice(f"a {divider} divides it again")
 
@@ -156,6 +159,10 @@ class ReadChecks:
             )
 
     # In the trainer's process.
+
+    def begin_epoch(self, peers: Peers, count_note: CountNote, known_group: KnownGroup | None) -> None:
+        self.peers, self.count_note, self.known_group = peers, count_note, known_group
+        guard_stateful_loaders(_count_notes_in)
 
     def watch_processes(self, iterator: Any) -> None:
         if iterator not in self._readers:
@@ -269,6 +276,8 @@ class ReadChecks:
             self._on_taken(reader, False, top)
 
     def _on_taken(self, reader: Reader, has_ended: bool, top: FrameType | None = None) -> None:
+        if self.known_group and not has_ended:  # a loader's process cannot see that the group has gone
+            self.known_group.check()
         if self.is_on and self.count_note and not (reader.is_count_checked or has_ended):
             self.count_note.check(stack.current_iterator(top))
             reader.is_count_checked = True
@@ -366,6 +375,10 @@ class ReadChecks:
                 "each epoch, so the part that is held out has been trained on. To fix it, hold out files "
                 f"with --validation, as docs/validation.md shows. {OPT_OUT}"
             )
+
+
+def _count_notes_in(wrapper: object) -> list[CountNote | None]:
+    return [it.count_note for it in stack.parts_of(wrapper) if type(it) is ReadChecks and it.is_on]
 
 
 def _watch_forking_loader() -> None:
