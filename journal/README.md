@@ -683,3 +683,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A checkpoint's missing field is never guessed](a-missing-field-is-never-guessed.md)
 - [Taking turns where locks are local or missing](turns-without-locks.md)
 - [Stages that reorder](stages-that-reorder.md)
+- [Which address is the head's](which-address-is-the-heads.md)
