@@ -684,3 +684,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Taking turns where locks are local or missing](turns-without-locks.md)
 - [Stages that reorder](stages-that-reorder.md)
 - [Which address is the head's](which-address-is-the-heads.md)
+- [Power cuts with asynchronous and direct I/O](power-cuts-with-asynchronous-io.md)
+- [The cache's two halves](the-caches-two-halves.md)
