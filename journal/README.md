@@ -686,3 +686,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Which address is the head's](which-address-is-the-heads.md)
 - [Power cuts with asynchronous and direct I/O](power-cuts-with-asynchronous-io.md)
 - [The cache's two halves](the-caches-two-halves.md)
+- [A denied change file counts as missing only with a witness](a-denial-needs-a-witness.md)
+- [A missing manifest is never a first start](a-missing-manifest-is-never-a-first-start.md)
