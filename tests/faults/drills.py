@@ -38,7 +38,7 @@ def drill(prefetch=True, standby=False, rate="120Mbit", loss=0, senders=1):
             corpus_bytes = sum(map(len, write_corpus(corpus, SAMPLES, SAMPLE_BYTES).values()))
             disk = PREFETCH_DISK_SLICES * corpus_bytes // WORKERS if prefetch else None
             flags = ["--seed", args.seed, "--rate", rate, "--loss", loss, "--senders", senders]
-            flags += ["--mtu", args.mtu]
+            flags += ["--mtu", args.mtu] * (args.transport == "multicast")
             settings = {"scheme": args.scheme, "spare": SPARE, "disk": disk, "transport": args.transport}
             settings["readers"] = args.readers
             with (

@@ -85,7 +85,8 @@ def lossy_job(args, folder, *flags, validation=None):
         write_corpus(folder / "corpus" / validation, args.samples // 4, args.sample_size)
     flags += ("--seed", args.seed, "--rate", args.rate)
     flags += ("--loss", args.loss, "--loss-burst", 1 + args.seed % 3)
-    flags += ("--senders", 2, "--relays", 2, "--mtu", args.mtu)
+    flags += ("--senders", 2, "--relays", 2)
+    flags += ("--mtu", args.mtu) * (args.transport == "multicast")
     settings = {"scheme": args.scheme, "spare": args.spare, "disk": args.disk, "transport": args.transport}
     settings |= {"validation": validation, "readers": args.readers}
     return recorded_job(folder, folder / "corpus", args.workers + 1, flags, args.standby, **settings)

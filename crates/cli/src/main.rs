@@ -18,7 +18,7 @@ use clap::{
 };
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 use reshuffle_launch as launch;
-use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, settings};
+use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, nodes, settings};
 
 #[global_allocator]
 static ALLOCATOR: HugePages = HugePages;
@@ -72,11 +72,11 @@ enum Command {
     /// Run one master
     Master(master::Args),
     /// Run one sender
-    Sender(sender::Args),
+    Sender(nodes::SenderSettings),
     /// Run one relay
-    Relay(relay::Args),
+    Relay(nodes::RelaySettings),
     /// Run one worker
-    Worker(worker::Args),
+    Worker(nodes::WorkerSettings),
     #[command(name = launch::keeper::SUBCOMMAND, hide = true)]
     Keeper(launch::keeper::Args),
 }

@@ -14,7 +14,7 @@ use reshuffle_corpus::Manifest;
 use reshuffle_launch::MachineFolder;
 use reshuffle_master::Saved;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{flags, pinning::ManifestPlace, security::SecurityFlags};
+use reshuffle_program::{flags, pinning::ManifestPlace, security::SecurityFlags, settings::words};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
@@ -231,7 +231,7 @@ impl RunArgument {
 
     /// The arguments with which an operator's command reaches this job.
     fn as_typed(&self) -> String {
-        let security = self.security.to_args(Role::Operator).unwrap_or_default();
+        let security = self.security.for_role(Role::Operator).and_then(|it| words(&it)).unwrap_or_default();
         Vec::from_iter([&self.run].into_iter().chain(&security).map(reshuffle_folder::shell_word)).join(" ")
     }
 

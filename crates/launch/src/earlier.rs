@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_program::logging;
+use reshuffle_program::{logging, nodes::LONGEST_PAUSE};
 use reshuffle_shell::{ledger::etcd::Etcd, security::Security};
 use reshuffle_wire::access::Role;
 
@@ -18,7 +18,6 @@ use super::{
     Launch,
     keeper::Signals,
     masters::{Asker, Reply},
-    nodes::LONGEST_PAUSE,
     rendezvous::protocol::LastLaunch,
 };
 

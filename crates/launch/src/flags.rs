@@ -7,7 +7,7 @@ use reshuffle_corpus::Location;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_program::{
     corpus::SelectionFlags,
-    flags::{self, DiskFlags, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
+    flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag, WorkerFlags},
     pinning::ManifestPlace,
     security::SecurityFlags,
     units,
@@ -18,6 +18,11 @@ use super::place::{MachineCount, PlaceFlags};
 
 #[derive(clap::Args)]
 #[command(mut_arg("transport", |flag| flag.default_value("peers")))]
+// These are for tests.
+#[command(mut_args(|flag| {
+    let is_for_tests = ["loss", "loss_burst", "loss_for"].contains(&flag.get_id().as_str());
+    if is_for_tests { flag.hide(true) } else { flag }
+}))]
 #[command(mut_arg("job", |flag| flag.help(
     "The job's name. Its folder is DIR/NAME, and a later launch with that name resumes it"
 )))]
@@ -64,7 +69,7 @@ pub struct LaunchFlags {
     #[command(flatten)]
     pub place: PlaceFlags,
     #[command(flatten, next_help_heading = "Nodes")]
-    pub disk: DiskFlags,
+    pub worker: WorkerFlags,
     /// How many of the machines run a sender. With 0, start senders elsewhere
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub senders: u8,
@@ -82,12 +87,12 @@ pub struct LaunchFlags {
     #[arg(long, value_name = "NAME")]
     pub interface: Option<String>,
     #[command(flatten)]
-    etcd: EtcdFlag,
+    pub etcd: EtcdFlag,
     /// The job's name in etcd [default: that of --job; else one that follows from the corpus and the settings]
     #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
-    etcd_job: Option<String>,
+    pub etcd_job: Option<String>,
     #[command(flatten)]
-    metrics: MetricsFlag,
+    pub metrics: MetricsFlag,
     #[command(flatten)]
     pub job: JobFlags,
     #[command(flatten)]
@@ -95,8 +100,10 @@ pub struct LaunchFlags {
 }
 
 impl LaunchFlags {
-    /// Fails if the flags of the job and its corpus contradict each other.
+    /// Fails if the flags of the job and its corpus contradict each other, or if `--etcd` is malformed.
     pub fn check(&self) -> Result<()> {
+        self.etcd.urls()?;
+        self.job.check_transport()?;
         self.job.check(Some(&self.selection.location(self.corpus.as_ref())?))
     }
 
@@ -148,16 +155,5 @@ impl LaunchFlags {
     /// The job's keys, under whichever name it has.
     pub fn etcd_of(&self, job: JobId) -> Result<Etcd> {
         self.etcd_under(self.etcd_job().unwrap_or(&Etcd::default_name(job)))
-    }
-
-    /// The flags that only pass through to a master.
-    pub fn master_args(&self) -> Result<Vec<String>> {
-        let etcd = Some(self.etcd.urls()?.join(",")).filter(|urls| !urls.is_empty());
-        let flags = [
-            ("--etcd", etcd),
-            ("--etcd-job", self.etcd_job.clone()),
-            ("--metrics", self.metrics.metrics.clone()),
-        ];
-        Ok(flags::to_args(flags))
     }
 }

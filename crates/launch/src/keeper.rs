@@ -129,7 +129,12 @@ impl Keeper {
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
         let (signals, permits) = (pipe_to(&mut keeper, "--signals")?, pipe_to(&mut keeper, "--permits")?);
         // In a group of its own, so that it outlives a SIGKILL to ours.
-        keeper.args(logging::to_args()).arg("--").args(command).envs(variables).process_group(0);
+        keeper
+            .args(settings::words(&logging::flags())?)
+            .arg("--")
+            .args(command)
+            .envs(variables)
+            .process_group(0);
         let process = keeper.env(RUN_VARIABLE, &id).spawn().context("cannot start the command")?;
         Ok(Self {
             pause: Pause::below(Pid::from_child(&process)),

@@ -10,7 +10,7 @@
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
-//! | `nodes` | starting the nodes, and restarting them |
+//! | `nodes` | the settings of its nodes |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
@@ -93,7 +93,6 @@ impl Launch {
         let is_gathering = Arc::new(AtomicBool::new(true));
         Signals::obey_while(&is_gathering)?;
         // A mistake in these is better found before the wait for the others.
-        args.master_args()?;
         args.check()?;
         let place = Place::find(&args.place, &args.command, &|name| env::var_os(name))?;
         if let Some(dir) = &args.dir {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, anyhow, bail};
 use reshuffle_corpus::{Location, ShareServer};
-use reshuffle_program::{flags::Transport, host, ports::free_ports, sharing};
+use reshuffle_program::{flags::Transport, host, ports::free_ports, settings::words, sharing};
 use reshuffle_shell::{
     Network,
     addresses::{self, address_towards, any_address_like},
@@ -181,7 +181,7 @@ impl Launch {
             replaces: self.args.replace,
             wants_a_new_job: self.args.new_job,
             answers_for_last: self.launch_to_rule_out().is_some(),
-            disk: self.args.disk.limit(),
+            disk: self.args.worker.disk_limit(),
             vote: self.folder.vote(),
             rivals: self.folder.rivals(),
             released: self.folder.released(),
@@ -190,7 +190,10 @@ impl Launch {
     }
 
     pub(super) fn settings(&self) -> Settings {
-        let args = &self.args;
+        let (args, mut job) = (&self.args, self.args.job.clone());
+        job.grid.repeat.sort_by(|a, b| a.0.cmp(&b.0));
+        let [name, job] =
+            [words(&args.job_name), words(&job)].map(|it| it.expect("these flags hold no paths"));
         let corpus = vec!["--corpus".into(), args.location().to_string()];
         Settings {
             machines: self.place.machines,
@@ -202,8 +205,7 @@ impl Launch {
                 0
             },
             members: self.members.clone(),
-            job: [args.job_name.to_args(), corpus, self.corpus().selection.to_args(), args.job.to_args()]
-                .concat(),
+            job: [name, corpus, self.corpus().selection.to_args(), job].concat(),
         }
     }
 

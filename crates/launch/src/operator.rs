@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::Result;
 use reshuffle_monitor::announce_when_blocked;
+use reshuffle_program::settings::words;
 use reshuffle_shell::{ledger::etcd::Etcd, operator, security::Security};
 use reshuffle_wire::{
     access::Role,
@@ -122,7 +123,8 @@ impl Operator {
         let (flags, record) = (&launch.args.security, launch.record_of(start));
         let security = flags.load(&[Role::Operator])?;
         if start.roles.has_first_master() {
-            let run = [vec![start.master_list()], flags.to_args(Role::Operator)?].concat().join(" ");
+            let run =
+                [vec![start.master_list()], words(&flags.for_role(Role::Operator)?)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
         let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;

@@ -2,6 +2,7 @@
 
 use std::{
     env,
+    net::IpAddr,
     path::Path,
     sync::{Arc, atomic::Ordering},
     thread::{self, JoinHandle},
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_folder::write_output;
 use reshuffle_monitor::report;
 use reshuffle_node::Time;
-use reshuffle_program::{host::path_text, logging};
+use reshuffle_program::{host::path_text, logging, nodes::Supervisor};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
 use rustix::process::{Signal, geteuid};
@@ -22,7 +23,7 @@ use super::{
     fence::{self, Fence, Permit},
     inherited,
     keeper::{Keeper, Signals},
-    nodes::Nodes,
+    nodes,
     operator::{Look, Lookout, Situation},
     rendezvous::{
         Attendee,
@@ -54,7 +55,9 @@ pub struct Session<'a> {
     record: LastLaunch,
     attendee: &'a mut Attendee,
     signals: &'a mut Signals,
-    nodes: Nodes,
+    nodes: Supervisor,
+    /// The address that the nodes give to other machines.
+    address: IpAddr,
     lookout: Lookout,
     situation: Situation,
     stalls: Stalls,
@@ -105,7 +108,8 @@ impl<'a> Session<'a> {
             record: launch.record_of(start),
             attendee,
             signals,
-            nodes: Nodes::start(launch, start)?,
+            nodes: launch.start_nodes(start)?,
+            address: start.address,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
             stalls: Stalls::new(launch, start),
@@ -285,15 +289,13 @@ impl<'a> Session<'a> {
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
-        if let Some(address) = self
-            .situation
-            .roll
-            .head_address
-            .filter(|_| self.start.is_head && self.launch.args.interface.is_none())
-        {
-            self.nodes.move_to(address, self.start);
+        let may_move =
+            self.start.is_head && self.launch.args.interface.is_none() && !self.address.is_loopback();
+        if let Some(address) = self.situation.roll.head_address.filter(|it| may_move && *it != self.address) {
+            nodes::move_to(address, self.start, &mut self.nodes);
+            self.address = address;
         }
-        self.nodes.keep_running()?;
+        self.nodes.tend()?.iter().for_each(|ending| logging::warning(ending));
         self.situation.is_head_silent = self.attendee.silence() >= LEAVE_WITHIN;
         let Some(look) = self.lookout.exchange(&self.situation) else { return Ok(()) };
         ensure!(!(look.reports.is_empty() && self.launch.folder.is_asked_for()), REPLACED);
@@ -394,7 +396,7 @@ impl<'a> Session<'a> {
             {
                 keeper.kill();
             }
-            if let Some(code) = keeper.exit_code(self.nodes.pids())? {
+            if let Some(code) = keeper.exit_code(self.nodes.nodes().map(|node| node.pid))? {
                 return Ok(code);
             }
             // A command that has been told to stop may be saving a checkpoint. Or it has ignored that, long ago.
@@ -418,7 +420,7 @@ impl<'a> Session<'a> {
             keeper.signal(Signal::TERM)
         }
         let (began, mut patience) = (Instant::now(), STOP_WITHIN);
-        while keeper.exit_code(self.nodes.pids())?.is_none() {
+        while keeper.exit_code(self.nodes.nodes().map(|node| node.pid))?.is_none() {
             self.attendee.next();
             if self.signals.pending().any(|signal| signal.is_to_stop()) {
                 self.signalled_at = Some(self.attendee.now());
@@ -454,7 +456,7 @@ impl<'a> Session<'a> {
         self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
         if !is_for_good {
             // So that it can be evicted, if the launcher goes on without this machine.
-            self.nodes.stop_worker();
+            self.nodes.stop(Role::Worker);
         }
         // The masters must not take this machine for lost, and go on without it.
         let must_tell = code != 0 && is_for_good && self.launch.evicts();

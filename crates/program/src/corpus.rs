@@ -20,18 +20,21 @@ use reshuffle_corpus::{
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::{flags::CorpusFlags, host::path_text, units::show_bytes};
+use crate::{flags::CorpusFlags, host::path_text, settings::text, units::show_bytes};
 
 /// These go wherever `--corpus` goes.
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, serde::Serialize, Clone, Debug, Default)]
 pub struct SelectionFlags {
     /// With --readers, in place of the corpus: one of several sources, whose keys begin with NAME/; may be repeated
     #[arg(long, value_name = "NAME=PATH_OR_URL", conflicts_with = "corpus")]
     #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
+    // A node gets its sources within --corpus.
+    #[serde(skip)]
     source: Vec<NamedSource>,
     /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
     /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source [default: auto]
     #[arg(long, value_parser = format_of_source)]
+    #[serde(serialize_with = "text")]
     format: Vec<(Option<String>, Format)>,
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
@@ -216,7 +219,25 @@ impl CorpusSpec {
         IndexOptions { selection, typed_paths, waiver: self.waiver, staging, sharing, ..Default::default() }
     }
 
-    /// The same flags again, for a node's command line.
+    /// The inverse of [`SelectionFlags::of`], for a node that may run in another folder.
+    pub fn selection_flags(&self) -> Result<SelectionFlags> {
+        let Selection { format, exclude, validation, columns, window, train_on } = self.selection.clone();
+        Ok(SelectionFlags {
+            source: Vec::new(),
+            format: vec![(None, format)],
+            exclude: Vec::from_iter(exclude),
+            validation: Vec::from_iter(validation),
+            train_on: Vec::from_iter(train_on),
+            allow_missing_shards: self.waiver == Waiver::MissingShards,
+            trust_corpus: self.waiver == Waiver::Everything,
+            columns: Vec::from_iter(columns),
+            window: window.map(|it| it.tokens),
+            token_bytes: window.and_then(|it| it.token_bytes),
+            staging: self.staging_root.as_ref().map(std::path::absolute).transpose()?,
+        })
+    }
+
+    /// The form in which a job's record keeps the corpus of an addition.
     pub fn to_args(&self) -> Result<Vec<String>> {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();

@@ -4,7 +4,7 @@ use std::{ffi::OsString, fmt, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{
-    ValueEnum,
+    Args, FromArgMatches, ValueEnum,
     builder::{OsStringValueParser, TypedValueParser},
 };
 use ipnet::Ipv4Net;
@@ -20,27 +20,35 @@ use reshuffle_wire::{
     record::JobName,
     repair::RepairMode,
 };
+use serde::Serialize;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
     readers::ReaderFlags,
     security::SecurityFlags,
+    settings::{text, words},
     units,
 };
 
-#[derive(clap::Args, Clone, Debug)]
+/// The help of `--scheme` under `plan` and `bench`. Other commands take `structured` only for the jobs that have it.
+pub const SCHEMES_TO_COMPARE: &str = "ring, lookahead, structured (the published baseline) or uncoded; with --readers, \
+    grid or uncoded [default: ring or grid, and under peers lookahead or uncoded]";
+
+// `run` and `up` hand all of these to their masters.
+#[derive(clap::Args, Serialize, Clone, Debug)]
 #[command(next_help_heading = "Job")]
 pub struct JobFlags {
     /// Fixes every epoch's shuffle
     #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
     pub seed: u64,
-    /// ring, lookahead, structured or uncoded; with --readers, grid or uncoded [default: a resumed job's own; else ring
-    /// or grid, and under peers lookahead or uncoded]
+    /// ring, lookahead or uncoded; with --readers, grid or uncoded [default: a resumed job's own; else ring or grid, and
+    /// under peers lookahead or uncoded]
     // `lookahead` gives independent shuffles, which `ring` only comes near (journal/lanes-and-statistics.md).
-    // Off except under peers, since its period was 15.4 s against 11.6 (docs/benchmarks.md). Choose it if
-    // your method needs independent epochs. `structured` (38.6 s; journal/the-structured-cover.md) and
-    // `uncoded` (72.5 s) give the same shuffles more slowly, and serve for comparison.
+    // Off except under peers, since its period is longer: docs/benchmarks.md has each scheme's. Choose it if
+    // your method needs independent epochs. `structured` (journal/the-structured-cover.md) and `uncoded` give
+    // the same shuffles more slowly, and serve for comparison.
     #[arg(long)]
+    #[serde(serialize_with = "text")]
     pub scheme: Option<SchemeKind>,
     /// Disk beyond its slice that each worker gives to the layout, in slices
     #[arg(long, default_value_t = 2.0, value_parser = spare, allow_negative_numbers = true)]
@@ -50,9 +58,11 @@ pub struct JobFlags {
     // since a new job that is refused would cost over half of uncoded, where a spare that fits would not.
     // Turn it on for a job that began on other machines. See journal/bug-a-spare-above-the-disk.md.
     #[arg(long)]
+    #[serde(skip)]
     pub keep_spare: bool,
     /// How the stream reaches the workers
     #[arg(long, value_enum, default_value_t = Transport::Relay)]
+    #[serde(skip_serializing_if = "Transport::is_relay")]
     pub transport: Transport,
     /// Cap on the shared link, such as 800Mbit [default: none]
     // Leaves the rest of the link to others; the gain was not measured. Off, since only the user knows the
@@ -76,15 +86,18 @@ pub struct JobFlags {
     pub loss_burst: u32,
     /// One worker's own loss, such as w3=0.2, or w3=1 for a deaf one; may be repeated
     #[arg(long, value_name = "NAME=LOSS", value_parser = worker_loss)]
+    #[serde(serialize_with = "text")]
     pub loss_for: Vec<(String, f64)>,
     /// How lost frames are made good: parity or resend
     // `resend` saves CPU and memory: where cores set the pace, a period of 2.0 s against 2.5, and 25 MB a
     // worker against 47. Off, since at 1% loss it sent 1.061 times the bytes, and parity 1.022. Choose it if
     // the cores and not the link are the limit. See journal/parity-against-resending.md.
     #[arg(long, default_value = "parity", value_parser = repair)]
+    #[serde(serialize_with = "text")]
     pub repair: RepairMode,
     /// Remove a worker from the membership once it has been silent this long
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
+    #[serde(serialize_with = "text")]
     pub evict_after: Duration,
     #[command(flatten)]
     pub grid: ReaderFlags,
@@ -92,13 +105,13 @@ pub struct JobFlags {
     pub multicast: MulticastFlags,
 }
 
-#[derive(clap::ValueEnum, serde::Serialize, Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(clap::ValueEnum, Serialize, Clone, Copy, Debug, PartialEq, Eq)]
 #[serde(rename_all = "lowercase")]
 pub enum Transport {
     /// Relays copy each packet to its receivers, over any network
     Relay,
     /// The switches do, by IP multicast, and no relay runs
-    // Saves the relays' machines, at about their speed: a period of 11.7 s against 11.6 (docs/benchmarks.md).
+    // Saves the relays' machines, at about their speed: docs/benchmarks.md has both periods.
     // Off, since it needs switches that carry multicast, and has run on no real one. Choose it once
     // `check-network` passes. See journal/multicast.md and journal/multicast-reviewed.md.
     Multicast,
@@ -109,31 +122,47 @@ pub enum Transport {
     Peers,
 }
 
+impl Transport {
+    #[allow(clippy::trivially_copy_pass_by_ref, reason = "serde passes a reference")]
+    fn is_relay(&self) -> bool {
+        *self == Self::Relay
+    }
+}
+
 impl fmt::Display for Transport {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(self.to_possible_value().expect("none is hidden").get_name())
     }
 }
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Serialize, Clone, Debug)]
 #[command(next_help_heading = "With --transport multicast")]
 pub struct MulticastFlags {
-    /// The addresses that the groups may have
-    #[arg(long, value_name = "ADDRESS/BITS", default_value = "239.192.0.0/16", value_parser = multicast_range)]
-    multicast_range: Ipv4Net,
+    /// The addresses that the groups may have [default: 239.192.0.0/16]
+    #[arg(long, value_name = "ADDRESS/BITS", value_parser = multicast_range)]
+    #[serde(serialize_with = "text")]
+    multicast_range: Option<Ipv4Net>,
     /// The most groups that the switches can hold. With 127, 1093 or 5461, a worker's port carries about 54%,
-    /// 41% or 34% of the stream
-    #[arg(long, value_name = "N", default_value_t = 2048, value_parser = clap::value_parser!(u32).range(1..))]
-    max_groups: u32,
+    /// 41% or 34% of the stream [default: 2048]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    max_groups: Option<u32>,
     /// The UDP port at the workers [default: one from 20000 to 29999, which follows from the job]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     multicast_port: Option<u16>,
-    /// The largest packet to send, if a sender's interface allows it
-    #[arg(long, value_name = "BYTES", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(i64::from(MIN_MTU)..))]
-    mtu: u16,
-    /// One more than the routers that multicast may cross
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    ttl: u8,
+    /// The largest packet to send, if a sender's interface allows it [default: 9000]
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(i64::from(MIN_MTU)..))]
+    mtu: Option<u16>,
+    /// One more than the routers that multicast may cross [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    ttl: Option<u8>,
+}
+
+impl Default for JobFlags {
+    /// The flags of a line that gives none.
+    fn default() -> Self {
+        let matches = Self::augment_args(clap::Command::new("")).get_matches_from([""]);
+        Self::from_arg_matches(&matches).expect("no flag of a job is required")
+    }
 }
 
 impl JobFlags {
@@ -147,7 +176,7 @@ impl JobFlags {
         })
     }
 
-    /// Those that a job with these flags may have.
+    /// The schemes that a job with these flags may have.
     pub fn schemes(&self) -> &'static [SchemeKind] {
         if self.grid.readers.is_some() { &SchemeKind::WITH_READERS } else { &SchemeKind::ALL }
     }
@@ -162,6 +191,19 @@ impl JobFlags {
             Some(scheme) => {
                 bail!("--scheme {scheme} has no readers; leave out --readers, or use grid or uncoded")
             }
+            None => Ok(()),
+        }
+    }
+
+    /// Fails on a flag that the job's transport would ignore. `plan` allows those, since it compares the transports.
+    pub fn check_transport(&self) -> Result<()> {
+        let of_multicast = words(&self.multicast)?.into_iter().next().map(|it| (it, Transport::Multicast));
+        let of_peers = self.peer_rate.map(|_| ("--peer-rate".into(), Transport::Peers));
+        match of_multicast.into_iter().chain(of_peers).find(|(_, transport)| *transport != self.transport) {
+            Some((flag, transport)) => bail!(
+                "{flag} does nothing under --transport {}; leave it out, or give --transport {transport}",
+                self.transport
+            ),
             None => Ok(()),
         }
     }
@@ -189,9 +231,10 @@ impl JobFlags {
         }
     }
 
-    /// As a forecast takes it, which assumes that the senders' interfaces allow `--mtu`.
+    /// The transport for a forecast, which assumes that the senders' interfaces allow `--mtu`.
     pub fn transport_to_forecast(&self) -> Result<reshuffle_forecast::Transport> {
-        let (groups, mtu) = (Groups::of(&self.multicast(self.scheme(), JobId([0; 16])))?, self.multicast.mtu);
+        let multicast = self.multicast(self.scheme(), JobId([0; 16]));
+        let (groups, mtu) = (Groups::of(&multicast)?, multicast.mtu);
         Ok(match self.transport {
             Transport::Relay => reshuffle_forecast::Transport::Relay,
             Transport::Multicast => reshuffle_forecast::Transport::Multicast(Multicast { groups, mtu }),
@@ -200,10 +243,16 @@ impl JobFlags {
     }
 
     fn multicast(&self, scheme: SchemeKind, job: JobId) -> MulticastSettings {
-        let MulticastFlags { multicast_range: range, max_groups, multicast_port, mtu, ttl } = self.multicast;
-        // Below the ports that the kernel hands out, and the same under every master of the job.
-        let port = multicast_port.unwrap_or(20_000 + (u128::from_be_bytes(job.0) % 10_000) as u16);
-        MulticastSettings { range, max_groups, port, ttl, mtu, has_braids: scheme == SchemeKind::Grid }
+        let MulticastFlags { multicast_range, max_groups, multicast_port, mtu, ttl } = self.multicast;
+        MulticastSettings {
+            range: multicast_range.unwrap_or(Ipv4Net::new_assert([239, 192, 0, 0].into(), 16)),
+            max_groups: max_groups.unwrap_or(2048),
+            // Below the ports that the kernel hands out, and the same under every master of the job.
+            port: multicast_port.unwrap_or(20_000 + (u128::from_be_bytes(job.0) % 10_000) as u16),
+            ttl: ttl.unwrap_or(1),
+            mtu: mtu.unwrap_or(9000),
+            has_braids: scheme == SchemeKind::Grid,
+        }
     }
 
     pub fn link(&self, spec: &JobSpec) -> LinkSettings {
@@ -218,41 +267,6 @@ impl JobFlags {
             peers: (self.transport == Transport::Peers)
                 .then_some(PeerSettings { bits_per_second: self.peer_rate }),
         }
-    }
-
-    /// The same flags again, for a master's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        let mut flags = vec![
-            ("--seed", self.seed.to_string()),
-            ("--spare", self.spare.to_string()),
-            ("--loss", self.loss.to_string()),
-            ("--loss-burst", self.loss_burst.to_string()),
-            ("--repair", format!("{:?}", self.repair).to_lowercase()),
-            ("--evict-after", self.evict_after.as_secs_f64().to_string()),
-        ];
-        if self.transport == Transport::Multicast {
-            let MulticastFlags { multicast_range, max_groups, multicast_port, mtu, ttl } = self.multicast;
-            flags.extend([
-                ("--transport", "multicast".into()),
-                ("--multicast-range", multicast_range.to_string()),
-                ("--max-groups", max_groups.to_string()),
-                ("--mtu", mtu.to_string()),
-                ("--ttl", ttl.to_string()),
-            ]);
-            flags.extend(multicast_port.map(|port| ("--multicast-port", port.to_string())));
-        }
-        if self.transport == Transport::Peers {
-            flags.push(("--transport", "peers".into()));
-            flags.extend(self.peer_rate.map(|rate| ("--peer-rate", rate.to_string())));
-        }
-        flags.extend(self.scheme.map(|scheme| ("--scheme", scheme.to_string())));
-        flags.extend(self.rate.map(|rate| ("--rate", rate.to_string())));
-        flags.extend(self.loss_for.iter().map(|(name, loss)| ("--loss-for", format!("{name}={loss}"))));
-        flags
-            .into_iter()
-            .flat_map(|(flag, value)| [flag.to_owned(), value])
-            .chain(self.grid.to_args())
-            .collect()
     }
 }
 
@@ -319,13 +333,8 @@ pub struct NodeFlags {
     /// How many workers; they are named w0, w1 and so on
     #[arg(long, value_name = "K", value_parser = numbered_workers, allow_negative_numbers = true)]
     pub workers: Membership,
-    /// Each worker's budget for samples [default: its slice plus the spare]
-    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
-    pub disk: Option<u64>,
-    /// How long a hash vouches for a sample of the next epoch, beyond one read of the slice. Older ones are read back
-    /// [default: 5s]
-    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
-    pub trust_hashes_for: Option<Duration>,
+    #[command(flatten)]
+    pub worker: WorkerFlags,
     /// How many senders divide the reading and coding
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub senders: u8,
@@ -348,9 +357,10 @@ pub struct NodeFlags {
     pub security: SecurityFlags,
 }
 
-#[derive(clap::Args)]
-pub struct DiskFlags {
-    /// The most sample bytes that the worker may hold [default: its slice plus the job's spare]
+// `run` and `up` hand all of these to their workers.
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
+pub struct WorkerFlags {
+    /// The most sample bytes that a worker may hold [default: its slice plus the job's spare]
     #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
     disk: Option<u64>,
     /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
@@ -362,42 +372,37 @@ pub struct DiskFlags {
     #[arg(conflicts_with = "disk")]
     own_spare: Option<f64>,
     /// How long a hash vouches for a sample of the next epoch, beyond one read of the slice. Older ones are read back
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = units::duration, allow_hyphen_values = true)]
-    pub trust_hashes_for: Duration,
+    /// [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
+    #[serde(serialize_with = "text")]
+    trust_hashes_for: Option<Duration>,
 }
 
-impl DiskFlags {
-    pub fn limit(&self) -> DiskLimit {
+impl WorkerFlags {
+    pub fn disk_limit(&self) -> DiskLimit {
         self.own_spare.map_or(self.disk.into(), DiskLimit::OwnSpare)
     }
 
-    /// The same flags again, for a worker's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        let (disk, own_spare) = (self.disk.map(|it| it.to_string()), self.own_spare.map(|it| it.to_string()));
-        let trust = Some(self.trust_hashes_for.as_secs_f64().to_string());
-        to_args([("--disk", disk), ("--own-spare", own_spare), ("--trust-hashes-for", trust)])
+    pub fn trust_hashes_for(&self) -> Duration {
+        self.trust_hashes_for.unwrap_or(Duration::from_secs(5))
     }
 }
 
-#[derive(clap::Args, Clone, Debug, Default)]
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
 pub struct JobNameFlag {
     /// The job's name, the same on all its machines. Nodes of different names never work together
     #[arg(id = "job", long = "job", value_name = "NAME", value_parser = job_name)]
-    name: Option<JobName>,
+    #[serde(rename = "job", serialize_with = "text")]
+    pub name: Option<JobName>,
 }
 
 impl JobNameFlag {
     pub fn name(&self) -> Option<&JobName> {
         self.name.as_ref()
     }
-
-    /// The same flag again, for a node's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        to_args([("--job", self.name().map(JobName::to_string))])
-    }
 }
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
 pub struct EtcdFlag {
     /// Elect the master and keep the job record in this etcd: its members' URLs, separated by commas.
     /// ETCDCTL_CACERT, ETCDCTL_CERT, ETCDCTL_KEY and ETCDCTL_USER work as they do for etcdctl
@@ -413,9 +418,14 @@ impl EtcdFlag {
     pub fn urls(&self) -> Result<Vec<String>> {
         self.etcd.iter().map(|url| etcd::member_url(url).map_err(|line| anyhow!(line))).collect()
     }
+
+    /// This flag with whole URLs, which mean the same in any environment.
+    pub fn checked(&self) -> Result<Self> {
+        Ok(Self { etcd: self.urls()? })
+    }
 }
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
 pub struct MetricsFlag {
     /// Serve /metrics and /health here. A master's cover the whole job [default: 127.0.0.1:7401 for a master,
     /// a free port for the master of `up`, and none for other nodes]
@@ -424,11 +434,6 @@ pub struct MetricsFlag {
     // single nodes. See journal/metrics-from-the-loop-itself.md.
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub metrics: Option<String>,
-}
-
-/// The flags that have a value, for a node's command line.
-pub fn to_args(flags: impl IntoIterator<Item = (&'static str, Option<String>)>) -> Vec<String> {
-    flags.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
 }
 
 pub fn location() -> impl TypedValueParser<Value = Location> {

@@ -6,23 +6,28 @@ use std::{
 };
 
 use clap::ValueEnum;
+use serde::Serialize;
 use tracing::{Level, level_filters::LevelFilter};
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
+use crate::settings::text;
+
 static CHOSEN: OnceLock<LogFlags> = OnceLock::new();
 
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args, Serialize, Clone, Copy)]
 #[command(next_help_heading = "Settings and logs")]
 pub struct LogFlags {
     /// error, warn, info, debug or trace
     #[arg(long, global = true, value_name = "LEVEL", default_value = "info")]
+    #[serde(serialize_with = "text")]
     log_level: Level,
     /// Lines for people, or one JSON object a line
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
 }
 
-#[derive(ValueEnum, Clone, Copy, PartialEq)]
+#[derive(ValueEnum, Serialize, Clone, Copy, PartialEq)]
+#[serde(rename_all = "lowercase")]
 enum Format {
     Text,
     Json,
@@ -54,11 +59,9 @@ pub fn tag_with_node(node: &str) {
     }
 }
 
-/// The same logging again, for a node's command line.
-pub fn to_args() -> Vec<String> {
-    let level = CHOSEN.get().map_or(Level::INFO, |flags| flags.log_level).as_str().to_lowercase();
-    let format = if is_json() { "json" } else { "text" };
-    ["--log-level", &level, "--log-format", format].map(str::to_owned).into()
+/// This process's logging, to hand to its children.
+pub fn flags() -> LogFlags {
+    CHOSEN.get().copied().unwrap_or(LogFlags { log_level: Level::INFO, log_format: Format::Text })
 }
 
 /// Writes a line for whoever started the program, which needs no time or level unless a program reads it.

@@ -19,7 +19,7 @@ use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
     corpus::CorpusSpec,
-    host::{self, path_text},
+    host,
     indexing::{index_the_oldest, outlasting_outages, with_progress},
 };
 
@@ -119,16 +119,6 @@ impl ManifestPlace {
 
     pub fn absolute(&self) -> io::Result<Self> {
         Ok(if let Self::Path(path) = self { Self::Path(path::absolute(path)?) } else { self.clone() })
-    }
-
-    /// The flags by which a node reads a copy of the manifest, and knows of the one that the user has `given`.
-    pub fn to_args(copy: &Path, given: Option<&Self>) -> Result<Vec<String>> {
-        let original = match given.map(Self::absolute).transpose()? {
-            Some(Self::Path(path)) => format!("={}", path_text(&path)?),
-            Some(url) => format!("={url}"),
-            None => String::new(),
-        };
-        Ok(vec![format!("--copy-of{original}"), "--manifest".into(), path_text(copy)?])
     }
 
     pub fn beside(&self, extension: &str) -> Self {

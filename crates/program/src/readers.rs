@@ -3,14 +3,15 @@
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
 use reshuffle_plan::grid::{GridKey, GridSpec, OrderKey, Source, Weight};
+use serde::Serialize;
 
-use crate::flags::to_args;
+use crate::settings::text;
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Serialize, Clone, Debug)]
 #[command(next_help_heading = "Readers")]
 pub struct ReaderFlags {
     /// Deal the samples to so many virtual ranks, and those to the workers. Global batches are then the same on any
-    /// machines, and the scheme is grid. `reshuffle plan` says how many to take
+    /// machines, and the scheme is grid, or under peers uncoded. `reshuffle plan` says how many to take
     // On the scaled job `grid` sends 7% fewer bytes than `ring`. Off, since the number must divide the global
     // batch, which only the user knows. Give it for large jobs, and for any that may resume on other machines. See
     // journal/the-grid-planner.md.
@@ -25,6 +26,7 @@ pub struct ReaderFlags {
     pub rounds: Option<u32>,
     /// Read that --source so many times an epoch, such as web=0.3 or books=2.5; may be repeated [default: 1]
     #[arg(long, value_name = "NAME=W", requires = "readers", value_parser = weight_of_source)]
+    #[serde(serialize_with = "text")]
     pub repeat: Vec<(String, Weight)>,
     /// Another order and other global batches, from the same slices. In an earlier job's --dir it keeps those disks
     /// [default: --seed]
@@ -88,20 +90,6 @@ impl ReaderFlags {
             ensure!(self.repeat[..number].iter().all(|it| it.0 != *name), "--repeat names {name} twice");
         }
         Ok(())
-    }
-
-    /// The same flags again, for a master's command line.
-    pub fn to_args(&self) -> Vec<String> {
-        let numbers = [
-            ("--readers", self.readers.map(u64::from)),
-            ("--rounds", self.rounds.map(u64::from)),
-            ("--order-seed", self.order_seed),
-            ("--epoch-offset", self.epoch_offset),
-        ];
-        let mut weights =
-            Vec::from_iter(self.repeat.iter().map(|(name, it)| format!("--repeat={name}={it}")));
-        weights.sort();
-        [to_args(numbers.map(|(flag, number)| (flag, number.map(|it| it.to_string())))), weights].concat()
     }
 }
 

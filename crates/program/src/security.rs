@@ -5,10 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow};
 use reshuffle_shell::security::{Credentials, Security};
 use reshuffle_wire::access::Role;
+use serde::Serialize;
 
-use crate::host::path_text;
-
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
 pub struct SecurityFlags {
     /// The job's credentials, made by `reshuffle credentials`: the whole folder, or just the part for this
     /// role. Every connection is then mutual TLS
@@ -51,14 +50,12 @@ impl SecurityFlags {
         }
     }
 
-    /// The flags for the command line of a node, which is given only its own role's part.
-    pub fn to_args(&self, role: Role) -> Result<Vec<String>> {
-        Ok(match self.load(&[role])? {
-            Security::Mutual(credentials) => {
-                vec!["--credentials".into(), path_text(&std::path::absolute(credentials.part())?)?]
-            }
-            Security::Insecure => vec!["--insecure".into()],
-            Security::Loopback => Vec::new(),
-        })
+    /// The flags for a node, which is given only its own role's part.
+    pub fn for_role(&self, role: Role) -> Result<Self> {
+        let credentials = match self.load(&[role])? {
+            Security::Mutual(credentials) => Some(std::path::absolute(credentials.part())?),
+            Security::Insecure | Security::Loopback => None,
+        };
+        Ok(Self { credentials, ..self.clone() })
     }
 }

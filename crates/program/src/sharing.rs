@@ -8,13 +8,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::{Duplex, Guard, ShareServer, Sharing, default_staging_root};
-use reshuffle_shell::addresses;
-use reshuffle_shell::{Porter, security::Security};
+use reshuffle_shell::{Porter, addresses, security::Security};
 use reshuffle_wire::access::{READ_A_SHARE, Role};
 
 use crate::{corpus::CorpusSpec, flags, host};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Serialize, Clone, Default)]
 pub struct SendersFlag {
     /// Where all the job's senders answer each other, in the same order on every node. Each then indexes and stages only
     /// its share of the files
@@ -22,7 +21,7 @@ pub struct SendersFlag {
     // addresses before they have a manifest; `run` gives it. Give it to senders on several machines, and to their
     // master. See journal/shares-for-senders.md.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = flags::address)]
-    senders_at: Vec<String>,
+    pub senders_at: Vec<String>,
 }
 
 impl SendersFlag {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use reshuffle_program::{host::file_lengths, process::NodeEntry};
+use reshuffle_program::{host::file_lengths, nodes::NodeEntry};
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]

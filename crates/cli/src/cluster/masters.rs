@@ -41,14 +41,6 @@ pub fn is_made_up(name: &JobName) -> bool {
     name.as_str().strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
 }
 
-pub fn election_args(nodes: &NodeFlags, folder: &RunFolder) -> Result<Vec<String>> {
-    let urls = nodes.etcd.urls()?;
-    if urls.is_empty() {
-        return Ok(Vec::new());
-    }
-    Ok(vec!["--etcd".into(), urls.join(","), "--etcd-job".into(), folder.name_in_etcd(&urls)?])
-}
-
 pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {
     let count = nodes.masters.into();
     let ports: Vec<_> = match nodes.port {

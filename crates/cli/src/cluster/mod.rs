@@ -6,7 +6,6 @@ mod second_job;
 mod shared_disk;
 
 use std::{
-    collections::BTreeMap,
     fs,
     net::TcpStream,
     path::Path,
@@ -26,14 +25,15 @@ use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
-    flags::{JobFlags, NodeFlags, Transport},
-    host::{self, path_text},
-    indexing,
+    flags::{JobFlags, JobNameFlag, MetricsFlag, NodeFlags, Transport},
+    host, indexing,
     kept_changes::{self, KeptChanges},
     logging,
+    nodes::{
+        FollowerFlags, MasterSettings, NodeCorpus, NodeEntry, NodeSettings, RelaySettings, Restarts,
+        SenderSettings, Supervisor, WorkerSettings,
+    },
     pinning::ManifestPlace,
-    process::{NodeEntry, Process},
-    settings,
 };
 use reshuffle_shell::{
     operator::{self, OperatorError},
@@ -43,7 +43,6 @@ use reshuffle_store::{FolderDisk, Header};
 use reshuffle_wire::{
     access::Role,
     control::{CONFIRM_WITHIN, ToMaster},
-    record::JobName,
     status::{Presence, Status},
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -56,14 +55,12 @@ const CHECK_EVERY: Duration = Duration::from_millis(20);
 const ASK_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Cluster {
-    processes: Vec<Process>,
+    supervisor: Supervisor,
     pub folder: RunFolder,
     pub manifest: Manifest,
-    name: Option<JobName>,
+    job_name: JobNameFlag,
     masters: Vec<String>,
     security: Security,
-    /// The security flags of each role's nodes.
-    security_args: BTreeMap<&'static str, Vec<String>>,
     interrupted: Arc<AtomicBool>,
 }
 
@@ -79,12 +76,12 @@ impl Cluster {
         once_masters_run: fn(&Self),
     ) -> Result<Self> {
         job.check(Some(&corpus.location))?;
+        job.check_transport()?;
         job.check_workers(nodes.workers.count())?;
         host::allow_many_files();
         let security = nodes.security.load(&[Role::Operator])?;
-        let mut security_args = BTreeMap::new();
         for role in [Role::Master, Role::Sender, Role::Relay, Role::Worker] {
-            security_args.insert(role.name(), nodes.security.to_args(role)?);
+            nodes.security.load(&[role])?;
         }
         masters::check_election(nodes)?;
         let folder = RunFolder::claim(dir)?;
@@ -140,17 +137,19 @@ impl Cluster {
             recorded => job.resuming(recorded),
         };
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
-        let warnings =
-            Adviser::new(job, &manifest)?.before_start(&nodes.workers, &[nodes.disk.into()], is_new)?;
+        let warnings = Adviser::new(job, &manifest)?.before_start(
+            &nodes.workers,
+            &[nodes.worker.disk_limit()],
+            is_new,
+        )?;
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {
-            processes: Vec::new(),
+            supervisor: Supervisor::default(),
             folder,
             manifest,
-            name,
+            job_name: JobNameFlag { name },
             masters,
             security,
-            security_args,
             interrupted: Arc::default(),
         };
         for signal in [SIGINT, SIGTERM] {
@@ -160,19 +159,18 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let corpus_args =
-            [corpus.to_args()?, ManifestPlace::to_args(&cluster.folder.manifest(), given_manifest)?].concat();
+        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), given_manifest)?;
         // 0.1.0 kept the number only in `cluster.json`, which goes now.
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;
         }
-        cluster.start_masters(&corpus_args, job, nodes)?;
+        cluster.start_masters(&corpus, job, nodes)?;
         job_of_workers_folders(&cluster.folder, job, &cluster.manifest, nodes)?;
         for warning in warnings {
             logging::warning(&warning.to_string());
         }
         once_masters_run(&cluster);
-        cluster.start_carriers(&corpus_args, job, nodes)?;
+        cluster.start_carriers(&corpus, job, nodes)?;
         // A worker that is about to be added back would tell its trainers that it was removed, so it starts afterwards.
         let count = nodes.workers.names().len();
         let members = cluster.await_status(|_| true)?.members;
@@ -183,7 +181,7 @@ impl Cluster {
             cluster.ask_ahead_for(&nodes.workers);
         }
         cluster.start_workers(nodes, if grows { &members } else { &nodes.workers })?;
-        if cluster.name != stored_name {
+        if cluster.job_name.name != stored_name {
             cluster.request(&ToMaster::Init)?;
         }
         let status = cluster.await_status(|status| status.run.is_some())?;
@@ -209,18 +207,29 @@ impl Cluster {
     }
 
     /// Starts the first master, and the standbys once it has accepted the job.
-    fn start_masters(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
+    fn start_masters(&mut self, corpus: &NodeCorpus, job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let description_before = fs::read(self.folder.description());
         _ = fs::remove_file(self.folder.description());
 
-        let first_members = ["--workers".to_owned(), nodes.workers.count().to_string()];
-        let election = masters::election_args(nodes, &self.folder)?;
+        let urls = nodes.etcd.urls()?;
+        let etcd_job = (!urls.is_empty()).then(|| self.folder.name_in_etcd(&urls)).transpose()?;
         self.folder.note_a_copys_epoch()?;
         let launch_master = |cluster: &mut Self, number: usize| {
-            let listen = ["--listen".to_owned(), cluster.masters[number].clone()];
-            let metrics = ["--metrics".to_owned(), masters::metrics_address(nodes, number)?];
-            let args = [corpus_args, &listen, &metrics, &first_members, &election, &job.to_args()].concat();
-            cluster.launch("master", &format!("m{number}"), args)
+            let name = format!("m{number}");
+            cluster.launch(NodeSettings::Master(Box::new(MasterSettings {
+                dir: cluster.folder.node_dir("master", &name),
+                name,
+                job_name: cluster.job_name.clone(),
+                listen: cluster.masters[number].clone(),
+                corpus: corpus.clone(),
+                job: job.clone(),
+                workers: Some(nodes.workers.clone()),
+                etcd: nodes.etcd.checked()?,
+                etcd_job: etcd_job.clone(),
+                metrics: MetricsFlag { metrics: Some(masters::metrics_address(nodes, number)?) },
+                security: nodes.security.for_role(Role::Master)?,
+                ..Default::default()
+            })))
         };
         launch_master(self, 0)?;
         // The master goes first, so that a job that it refuses has touched no worker's folder.
@@ -242,15 +251,17 @@ impl Cluster {
         Ok(())
     }
 
-    /// Starts the relays, senders and workers, and returns the first status that has them all.
-    fn start_carriers(&mut self, corpus_args: &[String], job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
-        let master_args = ["--master".to_owned(), self.masters.join(",")];
+    /// Starts the relays and the senders.
+    fn start_carriers(&mut self, corpus: &NodeCorpus, job: &JobFlags, nodes: &NodeFlags) -> Result<()> {
         let relays = if job.transport == Transport::Relay { nodes.relays } else { 0 };
-        for relay in 0..relays {
-            self.launch("relay", &format!("r{relay}"), master_args.to_vec())?;
+        for number in 0..relays {
+            let (name, node) = (format!("r{number}"), self.follower(Role::Relay, nodes)?);
+            self.launch(NodeSettings::Relay(Box::new(RelaySettings { name, node, ..Default::default() })))?;
         }
-        for sender in 0..nodes.senders {
-            self.launch("sender", &format!("s{sender}"), [&master_args[..], corpus_args].concat())?;
+        for number in 0..nodes.senders {
+            let (name, node) = (format!("s{number}"), self.follower(Role::Sender, nodes)?);
+            let sender = SenderSettings { name, corpus: corpus.clone(), node, ..Default::default() };
+            self.launch(NodeSettings::Sender(Box::new(sender)))?;
         }
         Ok(())
     }
@@ -266,22 +277,19 @@ impl Cluster {
 
     /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.
     fn start_workers(&mut self, nodes: &NodeFlags, among: &Membership) -> Result<()> {
-        let args = reshuffle_program::flags::to_args([
-            ("--master", Some(self.masters.join(","))),
-            ("--disk", nodes.disk.map(|bytes| bytes.to_string())),
-            ("--trust-hashes-for", nodes.trust_hashes_for.map(|time| time.as_secs_f64().to_string())),
-        ]);
-        let started = self.processes.len();
+        let (started, node) = (self.nodes().count(), self.follower(Role::Worker, nodes)?);
         for name in (0..nodes.workers.count()).map(|number| format!("w{number}")) {
-            if among.contains(&name) && self.processes.iter().all(|it| it.description.name != name) {
-                self.launch("worker", &name, args.clone())?;
+            if among.contains(&name) && self.nodes().all(|it| it.name != name) {
+                let (dir, flags) = (self.folder.node_dir("worker", &name), nodes.worker.clone());
+                let worker = WorkerSettings { name, dir, flags, node: node.clone(), ..Default::default() };
+                self.launch(NodeSettings::Worker(Box::new(worker)))?;
             }
         }
-        if self.processes.len() == started {
+        if self.nodes().count() == started {
             return Ok(());
         }
-        let (masters, started) = (self.masters.clone(), self.processes.iter().map(|it| &it.description));
-        let followers = started.filter(|it| it.role != "master").count();
+        let (masters, followers) =
+            (self.masters.clone(), self.nodes().filter(|it| it.role != "master").count());
         self.await_status(|status| {
             let workers = status.workers.iter().filter(|it| nodes.workers.contains(&it.name));
             let presences = workers.map(|it| it.presence).chain(status.nodes.iter().map(|it| it.presence));
@@ -291,31 +299,13 @@ impl Cluster {
         Ok(())
     }
 
-    fn launch(&mut self, role: &'static str, name: &str, args: Vec<String>) -> Result<()> {
-        let dir = matches!(role, "master" | "worker").then(|| self.folder.node_dir(role, name));
-        let mut argv = vec![path_text(&host::program()?)?, role.into(), "--name".into(), name.into()];
-        if let Some(dir) = &dir {
-            argv.extend(["--dir".into(), path_text(dir)?]);
-        }
-        argv.extend(self.name.iter().flat_map(|job| ["--job".into(), job.to_string()]));
-        let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
-        let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
-        argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));
-        argv.extend_from_slice(&self.security_args[role]);
-        let socket = dir.as_ref().filter(|_| role == "worker").map(|dir| dir.join(FolderDisk::SOCKET));
-        let description = NodeEntry {
-            role,
-            name: name.into(),
-            pid: 0,
-            argv,
-            dir,
-            socket,
-            address,
-            metrics,
-            log: self.folder.log(name),
-        };
-        self.processes.push(Process::start(description)?);
-        Ok(())
+    fn follower(&self, role: Role, nodes: &NodeFlags) -> Result<FollowerFlags> {
+        FollowerFlags::supervised(role, &self.masters, &self.job_name, &nodes.security)
+    }
+
+    fn launch(&mut self, settings: NodeSettings) -> Result<()> {
+        let log = self.folder.log(settings.name());
+        self.supervisor.start(settings, log, Restarts::Never)
     }
 
     fn await_status(&mut self, is_up: impl Fn(&Status) -> bool) -> Result<Status> {
@@ -358,12 +348,12 @@ impl Cluster {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &NodeEntry> {
-        self.processes.iter().map(|process| &process.description)
+        self.supervisor.nodes()
     }
 
     /// A line for each node that has ended since the last call. Fails if one refused its input.
     pub fn ended_nodes(&mut self) -> Result<Vec<String>> {
-        self.processes.iter_mut().filter_map(|process| process.check().transpose()).collect()
+        self.supervisor.tend()
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -397,15 +387,6 @@ fn workers_described(folder: &RunFolder) -> Result<Option<usize>> {
     Ok(last["nodes"].as_array().map(|nodes| nodes.iter().filter(|node| node["role"] == "worker").count()))
 }
 
-impl Drop for Cluster {
-    /// Kills all nodes before any is waited for, since a thousand exits in a row would take long.
-    fn drop(&mut self) {
-        for process in &mut self.processes {
-            process.kill();
-        }
-    }
-}
-
 /// These flags, with the scheme that the workers' folders have if they name none.
 /// A worker with another job's folder would wait for that job's master, and say so only in its log.
 fn job_of_workers_folders(
@@ -433,7 +414,7 @@ fn job_of_workers_folders(
 
 fn check_disk(spec: &JobSpec, nodes: &NodeFlags) -> Result<()> {
     let least = spec.least_disk(nodes.workers.count());
-    match nodes.disk {
+    match nodes.worker.disk_limit().fixed_bytes() {
         Some(disk) if disk < least => bail!(
             "--disk {disk} is too small for a slice, which needs {least} bytes or more; raise it, or add workers{}",
             spec.flags_that_fit(disk, nodes.workers.count())

@@ -1,5 +1,6 @@
 //! A cluster's workers share one file system, which may be too small for the saving that is forecast.
 
+use reshuffle_plan::DiskLimit;
 use reshuffle_program::{
     flags::{JobFlags, NodeFlags},
     host::{file_lengths, free_bytes},
@@ -21,9 +22,11 @@ impl Cluster {
         let workers = self.nodes().filter(|node| node.role == "worker");
         let taken: u64 = workers.filter_map(|worker| worker.dir.as_deref()).flat_map(file_lengths).sum();
         let (sizes, count) = (self.manifest.sizes(), u64::from(nodes.workers.count()));
-        let slices = (1.0 + job.spec(&self.manifest).spare) * sizes.bytes() as f64;
+        let limit = nodes.worker.disk_limit();
+        let spare = if let DiskLimit::OwnSpare(own) = limit { own } else { job.spare };
+        let slices = (1.0 + spare) * sizes.bytes() as f64;
         let by_default = (slices + sizes.validation_bytes() as f64) / count as f64;
-        let budget = nodes.disk.unwrap_or(by_default as u64).min(sizes.all_bytes());
+        let budget = limit.fixed_bytes().unwrap_or(by_default as u64).min(sizes.all_bytes());
         let mean_sample_bytes = sizes.bytes() as f64 / sizes.samples() as f64;
         if let Some(warning) = shortage(count, budget, mean_sample_bytes, free.saturating_add(taken)) {
             logging::warning(&warning);

@@ -7,13 +7,14 @@ use std::{
 use anyhow::Result;
 use reshuffle_monitor::overview::write_epochs;
 use reshuffle_program::{
-    flags::{CorpusFlags, JobFlags, NodeFlags},
+    flags::{self, CorpusFlags, JobFlags, NodeFlags},
     units::{self, show_bytes},
 };
 
 use crate::bench::{self, Training};
 
 #[derive(clap::Args)]
+#[command(mut_arg("scheme", |flag| flag.help(flags::SCHEMES_TO_COMPARE)))]
 pub struct Args {
     /// How many epochs to run, counting the first, which starts from empty disks
     #[arg(long, value_name = "E", value_parser = clap::value_parser!(u64).range(1..))]

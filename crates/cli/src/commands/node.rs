@@ -7,119 +7,29 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow};
-use reshuffle_corpus::{Location, Sharing};
+use anyhow::{Result, anyhow};
 use reshuffle_node::{Identity, Machine};
-use reshuffle_program::{
-    corpus::{CorpusSpec, SelectionFlags},
-    flags::{self, JobNameFlag, MetricsFlag},
-    host, logging,
-    pinning::ManifestPlace,
-    security::SecurityFlags,
-    sharing::SendersFlag,
-};
+use reshuffle_program::{corpus::CorpusSpec, host, logging, nodes::FollowerFlags, security::SecurityFlags};
 use reshuffle_shell::{Network, security::SecurityError};
 use reshuffle_wire::{access::Role, frame::Incarnation};
 
-/// The flags of every node but the master.
-#[derive(clap::Args)]
-pub struct FollowerFlags {
-    /// The master's address; with standbys, all of them, separated by commas
-    // TOML lets no file have both a key `master` and a section `[master]`, hence the alias.
-    #[arg(long = "master", alias = "master-address", value_name = "HOST:PORT", required = true, value_delimiter = ',', value_parser = flags::address)]
-    masters: Vec<String>,
-    #[command(flatten)]
-    pub job: JobNameFlag,
-    /// Wait for the master, rather than exit, if what answers there has other credentials or is another user's
-    // A stranger on a dead master's port then cannot stop a node that starts; the gain was not measured. Off,
-    // so that wrong credentials are an error and not a warning each minute. Turn it on under a supervisor
-    // that takes that exit as final, as the systemd units do. See
-    // journal/bug-stranger-stopped-a-restarted-node.md.
-    #[arg(long)]
-    keep_trying: bool,
-    #[command(flatten)]
-    metrics: MetricsFlag,
-    #[command(flatten)]
-    security: SecurityFlags,
-}
-
-impl FollowerFlags {
-    /// As [`begin`], and returns the masters' addresses too.
-    pub fn begin(self, role: Role, name: String) -> Result<(Identity, Network, Vec<String>)> {
-        let (identity, mut network) = begin(role, name, &self.security)?;
-        network.expect_masters(BTreeSet::from_iter(&self.masters).len());
-        if self.keep_trying {
-            network.outlast_strangers();
-        }
-        // A standby that may not be dialled is better found now than when it is needed.
-        for master in &self.masters {
-            network.security().permit_later(master)?;
-        }
-        reshuffle_monitor::endpoint::serve(&self.metrics, role.name(), &identity.name, &network)?;
-        Ok((identity, network, self.masters))
+/// As [`begin`], for any node but a master. Returns the masters' addresses too.
+pub fn begin_following(
+    role: Role,
+    name: String,
+    flags: FollowerFlags,
+) -> Result<(Identity, Network, Vec<String>)> {
+    let (identity, mut network) = begin(role, name, &flags.security)?;
+    network.expect_masters(BTreeSet::from_iter(&flags.masters).len());
+    if flags.keep_trying {
+        network.outlast_strangers();
     }
-}
-
-#[derive(clap::Args)]
-pub struct CorpusFlags {
-    /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
-    #[arg(long, value_parser = flags::location(), required_unless_present = "source")]
-    corpus: Option<Location>,
-    #[command(flatten)]
-    selection: SelectionFlags,
-    #[command(flatten)]
-    pub senders: SendersFlag,
-    /// The corpus's manifest, which `reshuffle index --manifest` has made: a path or a URL [default: one that the node
-    /// makes in the user's cache]
-    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
-    manifest: Option<ManifestPlace>,
-    /// That --manifest is the job's own copy: of this one, or of none that the user gave. `run` and `up` give this
-    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]
-    #[allow(clippy::option_option, reason = "clap's way to say that the value may be left out")]
-    copy_of: Option<Option<ManifestPlace>>,
-}
-
-impl CorpusFlags {
-    /// Only a master can do without.
-    pub fn location(&self) -> Result<Option<Location>> {
-        let is_given = self.corpus.is_some() || self.selection.has_sources();
-        is_given.then(|| self.selection.location(self.corpus.as_ref())).transpose()
+    // A standby that may not be dialled is better found now than when it is needed.
+    for master in &flags.masters {
+        network.security().permit_later(master)?;
     }
-
-    pub fn names_a_manifest(&self) -> bool {
-        self.manifest.is_some()
-    }
-
-    /// Whether `run` or `up` has started this node.
-    pub fn is_supervised(&self) -> bool {
-        self.copy_of.is_some()
-    }
-
-    /// The `--manifest` that the user gave.
-    pub fn pinned(&self) -> Result<Option<ManifestPlace>> {
-        Ok(self
-            .copy_of
-            .as_ref()
-            .unwrap_or(&self.manifest)
-            .as_ref()
-            .map(ManifestPlace::absolute)
-            .transpose()?)
-    }
-
-    pub fn spec(&self) -> Result<CorpusSpec> {
-        Ok(self.selection.of(&self.location()?.context("give --corpus")?))
-    }
-
-    /// Also returns the path of its manifest, where there may be no file. A manifest at a URL is fetched, never written.
-    pub fn resolve(&self, sharing: Option<Sharing>) -> Result<(CorpusSpec, PathBuf)> {
-        let corpus = CorpusSpec { sharing, ..self.spec()? };
-        let manifest = match &self.manifest {
-            None => corpus.default_manifest_path(),
-            Some(ManifestPlace::Path(path)) => std::path::absolute(path)?,
-            Some(place @ ManifestPlace::Url(shared)) => place.find().map(|_| shared.path_of_copy())?,
-        };
-        Ok((corpus, manifest))
-    }
+    reshuffle_monitor::endpoint::serve(&flags.metrics, role.name(), &identity.name, &network)?;
+    Ok((identity, network, flags.masters))
 }
 
 /// Where a node makes the job's manifest again. If `path` `is_the_users` and has no file, that is the cache, since a

@@ -1,29 +1,14 @@
 use anyhow::{Result, bail};
-use reshuffle_program::{flags, host};
+use reshuffle_program::{host, nodes::RelaySettings};
 use reshuffle_relay::{Relay, RelayConfig};
 use reshuffle_wire::access::Role;
 
 use super::node;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// A name that no other relay of the job has
-    #[arg(long, default_value = "r0", value_parser = flags::node_name)]
-    name: String,
-    /// Port 0 takes a free one; the master tells everybody which
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = flags::address)]
-    listen: String,
-    /// The host name by which senders and workers reach this relay [default: the one it listens on]
-    #[arg(long, value_name = "HOST")]
-    advertise: Option<String>,
-    #[command(flatten)]
-    node: node::FollowerFlags,
-}
-
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: RelaySettings) -> Result<()> {
     let job = args.node.job.name().cloned();
-    let (identity, mut network, masters) = args.node.begin(Role::Relay, args.name)?;
-    let bound = node::listen(&mut network, &args.listen)?;
+    let (identity, mut network, masters) = node::begin_following(Role::Relay, args.name, args.node)?;
+    let bound = node::listen(&mut network, args.listen.as_deref().unwrap_or("127.0.0.1:0"))?;
     let address = match args.advertise {
         Some(host) => format!("{host}:{}", bound.port()),
         None if bound.ip().is_unspecified() => {

@@ -1,8 +1,6 @@
-use std::num::NonZeroU16;
-
 use anyhow::{Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
-use reshuffle_program::{flags, host, job_corpus::JobManifests};
+use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings};
 use reshuffle_samples::Corpus;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
@@ -12,32 +10,9 @@ use super::{
     changing_corpus::ChangingCorpus, missed_changes::MissedChanges, node, sender_corpus::ManifestSearch,
 };
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// A name that no other sender of the job has
-    #[arg(long, default_value = "s0", value_parser = flags::node_name)]
-    name: String,
-    #[command(flatten)]
-    corpus: node::CorpusFlags,
-    /// With --senders-at: the one of those addresses that is this sender's
-    #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "senders_at")]
-    answer_at: Option<String>,
-    /// Threads that read, hash and encode [default: what suits the corpus]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroU16>,
-    /// The interface for multicast and peers [default: the one over which the master is reached]
-    #[arg(long, value_name = "NAME")]
-    interface: Option<String>,
-    /// Under multicast and peers, the TCP port on which workers reach this sender [default: a free one]
-    #[arg(long, value_name = "PORT")]
-    port_for_workers: Option<u16>,
-    #[command(flatten)]
-    node: node::FollowerFlags,
-}
-
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: SenderSettings) -> Result<()> {
     let job = args.node.job.name().cloned();
-    let (identity, mut network, masters) = args.node.begin(Role::Sender, args.name)?;
+    let (identity, mut network, masters) = node::begin_following(Role::Sender, args.name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
     let join = |address| args.corpus.senders.for_sender(address, &args.corpus.spec()?, network.security());

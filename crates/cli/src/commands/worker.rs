@@ -2,7 +2,7 @@ use std::{
     fs::{self, Permissions},
     io,
     os::unix::fs::{FileExt, PermissionsExt},
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -13,62 +13,20 @@ use reshuffle_folder::no_follow;
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     eraser,
-    flags::{self, DiskFlags},
     host::{self, retry_while_disk_is_full},
     job_corpus::JobManifests,
+    nodes::WorkerSettings,
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::{DiskThreads, InterfaceOptions};
 use reshuffle_store::{
     Disk, FolderDisk, Header, MemoryDisk, OpenError, READ_ERRORS_MAY_LAST, with_lent_room,
 };
-use reshuffle_wire::{access::Role, control::LaunchId, local::LeaseNote};
+use reshuffle_wire::{access::Role, local::LeaseNote};
 use reshuffle_worker::{TrainerFiles, Worker, WorkerConfig, WorkerRecord, bequeath, settings_to_bequeath};
 use rustix::{fs::Mode, process::umask};
 
 use super::{node, worker_folder::Watched};
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// A name that stays the same when the worker restarts; slices are dealt by it
-    #[arg(long, value_parser = flags::node_name)]
-    name: String,
-    /// A folder of its own, for its samples. Trainers connect to DIR/worker.sock
-    #[arg(long)]
-    dir: PathBuf,
-    #[command(flatten)]
-    disk: DiskFlags,
-    /// Let trainers of other users in the folder's group read from this worker [default: only its own user]
-    // Lets the worker run as a user of its own; the gain was not measured. Off, since the whole group can
-    // then read samples and ask for epochs. Turn it on if trainers run as another user. No journal entry
-    // discusses it; see docs/security.md.
-    #[arg(long)]
-    allow_group: bool,
-    /// The interface for multicast and peers [default: the one over which the master is reached]
-    #[arg(long, value_name = "NAME")]
-    interface: Option<String>,
-    /// Under peers, the TCP port on which other workers reach this one [default: a free one]
-    #[arg(long, value_name = "PORT")]
-    port_for_workers: Option<u16>,
-    /// If --dir has a job with another seed, end that, and keep its samples for the same job with this --seed
-    #[arg(long, value_name = "SEED")]
-    new_seed: Option<u64>,
-    /// The launch that it is started for. `reshuffle run` gives this
-    #[arg(long, value_name = "ID", hide = true)]
-    launch: Option<LaunchId>,
-    /// That launch has started this worker before. `reshuffle run` gives this
-    #[arg(long, requires = "launch", hide = true)]
-    rejoins: bool,
-    /// Erase dropped samples from what this machine has staged, by the first of these manifests that is the job's.
-    /// Those of additions may also lie beside the last. `reshuffle run` gives this
-    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]
-    erase_by: Vec<ManifestPlace>,
-    /// That sender's --staging. `reshuffle run` gives this
-    #[arg(long, value_name = "DIR", requires = "erase_by", hide = true)]
-    erase_under: Option<PathBuf>,
-    #[command(flatten)]
-    node: node::FollowerFlags,
-}
 
 /// Does nothing if the disk is empty, or is that job's already.
 fn hand_samples_to(seed: u64, disk: &FolderDisk) -> Result<()> {
@@ -88,9 +46,9 @@ fn hand_samples_to(seed: u64, disk: &FolderDisk) -> Result<()> {
     Ok(())
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(args: WorkerSettings) -> Result<()> {
     let job = args.node.job.name().cloned();
-    let (identity, mut network, masters) = args.node.begin(Role::Worker, args.name)?;
+    let (identity, mut network, masters) = node::begin_following(Role::Worker, args.name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
     umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
@@ -142,10 +100,10 @@ pub fn run(args: Args) -> Result<()> {
         masters,
         launch: args.launch,
         rejoins: args.rejoins,
-        disk: args.disk.limit(),
+        disk: args.flags.disk_limit(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
-        trust_hashes_for: args.disk.trust_hashes_for,
+        trust_hashes_for: args.flags.trust_hashes_for(),
         trainer_files: TrainerFiles {
             data: data_file,
             lease: lease_file,

@@ -4,6 +4,7 @@
 //! the same parser and the same checks, and no command knows where a value came from.
 
 mod file;
+mod words;
 
 use std::{ffi::OsString, path::PathBuf};
 
@@ -11,8 +12,9 @@ use anyhow::{Result, bail};
 use clap::{Arg, ArgAction, Command, error::ContextKind, parser::ValueSource};
 
 use self::file::SettingsFile;
+pub use self::words::{text, words};
 
-/// Turns settings off. `up` gives it to its nodes, so that their command lines mean the same in any
+/// Turns settings off. `run` and `up` give it to their nodes, so that their command lines mean the same in any
 /// environment.
 pub const FLAGS_ONLY: &str = "--flags-only";
 const NOT_SETTINGS: [&str; 4] = ["help", "version", "config", "flags-only"];

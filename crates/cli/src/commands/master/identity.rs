@@ -14,12 +14,13 @@ use reshuffle_program::{
     corpus::CorpusSpec,
     flags::JobFlags,
     indexing, kept_changes,
+    nodes::NodeCorpus,
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::{ledger::etcd::FormerName, security::Security};
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::commands::node::{CorpusFlags, path_to_remake_at};
+use crate::commands::node::path_to_remake_at;
 
 /// Which of the flags with a default were given. It adds no flag itself.
 #[derive(Clone, Copy)]
@@ -103,7 +104,7 @@ pub struct GivenCorpus {
 }
 
 impl GivenCorpus {
-    pub fn new(flags: &CorpusFlags, security: &Security, trusts_the_manifest: bool) -> Result<Self> {
+    pub fn new(flags: &NodeCorpus, security: &Security, trusts_the_manifest: bool) -> Result<Self> {
         let (corpus, manifest_path) = flags.resolve(flags.senders.for_asking(security))?;
         let (is_manifest_named, pinned) = (flags.names_a_manifest(), flags.pinned()?);
         Ok(Self {

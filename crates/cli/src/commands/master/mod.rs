@@ -8,7 +8,7 @@ mod machine;
 use std::{
     io,
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -18,15 +18,13 @@ use anyhow::{Context, Result, anyhow};
 use reshuffle_corpus::CorpusError;
 use reshuffle_master::{Master, MasterConfig, Saved, Standby};
 use reshuffle_node::Exit;
-use reshuffle_plan::Membership;
 use reshuffle_program::{
     advice::Advice,
-    flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag},
     host::{self, retry_while_disk_is_full},
     indexing,
     kept_changes::{ChangedJobs, KeptChanges},
+    nodes::MasterSettings,
     pinning::ManifestPlace,
-    security::SecurityFlags,
 };
 use reshuffle_shell::{
     Network,
@@ -37,7 +35,7 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{
     access::Role,
-    control::{LaunchId, MasterId, RunId},
+    control::{MasterId, RunId},
     record::JobRecord,
 };
 
@@ -57,56 +55,17 @@ const AWAIT_A_RECORD_FOR: Duration = Duration::from_secs(12);
 #[derive(clap::Args)]
 #[command(mut_arg("corpus", |flag| flag.required_unless_present("job")))]
 pub struct Args {
-    /// A name that no other master of the job has
-    #[arg(long, default_value = "m0", value_parser = flags::node_name)]
-    name: String,
-    #[command(flatten)]
-    job_name: JobNameFlag,
-    /// Where the job record is kept; with --etcd, a copy of it
-    #[arg(long)]
-    dir: PathBuf,
-    /// Where the other nodes and operators reach it
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_parser = flags::address)]
-    listen: String,
-    /// The first members are w0, w1 and so on
-    #[arg(long, value_name = "K", value_parser = flags::numbered_workers, required_unless_present = "members")]
-    workers: Option<Membership>,
-    /// The first members by name, separated by commas
-    #[arg(long, value_name = "NAMES", value_parser = flags::named_workers, conflicts_with = "workers")]
-    members: Option<Membership>,
-    /// The launch that it is started for, whose --members replace any others. `reshuffle run` gives this
-    #[arg(long, value_name = "ID", requires = "members", hide = true)]
-    launch: Option<LaunchId>,
-    #[command(flatten)]
-    etcd: EtcdFlag,
-    /// The job's name in etcd [default: --job, or else made from the corpus and settings]
-    #[arg(long, value_name = "NAME", requires = "etcd", value_parser = flags::node_name)]
-    etcd_job: Option<String>,
-    /// The name in etcd that the job had before --job. `reshuffle run` gives this
-    #[arg(long, value_name = "NAME", requires = "etcd", hide = true)]
-    former_etcd_job: Option<String>,
-    /// Wait for a --manifest that is not there, rather than exit
-    // A share that is mounted late then costs only time. Off, so that a mistyped place is an error. Turn it on
-    // under a supervisor that takes that exit as final, as the systemd units do. See
-    // journal/a-missing-manifest-is-never-a-first-start.md.
-    #[arg(long)]
-    keep_trying: bool,
-    // Before `corpus` and `job`, since parsing those takes them out of the matches.
+    // Before the settings, since parsing those takes them out of the matches.
     #[command(flatten)]
     given: GivenFlags,
     #[command(flatten)]
-    corpus: node::CorpusFlags,
-    #[command(flatten)]
-    metrics: MetricsFlag,
-    #[command(flatten)]
-    job: JobFlags,
-    #[command(flatten)]
-    security: SecurityFlags,
+    settings: MasterSettings,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let members = args.workers.or(args.members).context("give --workers or --members")?;
     args.job.check(args.corpus.location()?.as_ref())?;
+    args.job.check_transport()?;
     args.job.check_workers(members.count())?;
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
     let etcd_urls = args.etcd.urls()?;
@@ -136,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         id: MasterId::default(),
         fresh_run: RunId::default(),
         job: args.job_name.name().or(record.and_then(|record| record.payload.name.as_ref())).cloned(),
-        expected: args.given.expected(&args.job, args.job_name.name().is_some()),
+        expected: given.expected(&args.job, args.job_name.name().is_some()),
         members,
         launch: args.launch,
         link: Arc::new(move |spec| job.link(spec)),

@@ -35,6 +35,7 @@ use self::{
 };
 
 #[derive(clap::Args)]
+#[command(mut_arg("scheme", |flag| flag.help(flags::SCHEMES_TO_COMPARE)))]
 pub struct Args {
     /// How many workers
     #[arg(long, value_name = "K", value_parser = flags::numbered_workers, allow_negative_numbers = true)]

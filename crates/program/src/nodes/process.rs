@@ -3,18 +3,20 @@
 use std::{
     fs,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, Result, bail};
 use reshuffle_folder::{create_folder, no_follow};
+use reshuffle_store::FolderDisk;
 use serde::Serialize;
 
+use super::NodeSettings;
 use crate::{REFUSED, host, logging};
 
 /// A node's entry in `cluster.json`.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct NodeEntry {
     pub role: &'static str,
     pub name: String,
@@ -38,18 +40,28 @@ pub struct Process {
 impl Process {
     /// Starts the node. Call it from the main thread: the kernel ties the child's life to the thread that
     /// made it.
-    pub fn start(mut description: NodeEntry) -> Result<Self> {
-        let NodeEntry { name, argv, log, .. } = &description;
-        let log = create_folder(log.parent().unwrap_or(log), 0o755)
-            .and_then(|()| no_follow().create(true).append(true).open(log))
-            .with_context(|| format!("cannot write {}", log.display()))?;
+    pub fn start(settings: &NodeSettings, log_path: &Path) -> Result<Self> {
+        let (name, argv) = (settings.name(), settings.command_line()?);
+        let log = create_folder(log_path.parent().unwrap_or(log_path), 0o755)
+            .and_then(|()| no_follow().create(true).append(true).open(log_path))
+            .with_context(|| format!("cannot write {}", log_path.display()))?;
         let mut command = Command::new(&argv[0]);
         // In a group of its own, so that Ctrl-C reaches us alone and the nodes are stopped in good order.
         command.args(&argv[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
         let child = host::die_with_this_thread(&mut command)
             .spawn()
             .with_context(|| format!("cannot start {name}; raise the limits on processes and open files"))?;
-        description.pid = child.id();
+        let (dir, socket, address, metrics) = match settings {
+            NodeSettings::Master(it) => {
+                (Some(it.dir.clone()), None, Some(it.listen.clone()), it.metrics.metrics.clone())
+            }
+            NodeSettings::Worker(it) => {
+                (Some(it.dir.clone()), Some(it.dir.join(FolderDisk::SOCKET)), None, None)
+            }
+            NodeSettings::Sender(_) | NodeSettings::Relay(_) => Default::default(),
+        };
+        let (role, name, pid, log) = (settings.role().name(), name.into(), child.id(), log_path.into());
+        let description = NodeEntry { role, name, pid, argv, dir, socket, address, metrics, log };
         Ok(Self { description, child, ended: false })
     }
 
