@@ -116,8 +116,8 @@ fuzz-%:
 
 # One real worker at full size, on 25 GB of disk: make bench-worker ARGS='--dir /mnt/nvme --json'
 bench-worker:
-	cargo build --release -p reshuffle -p reshuffle-bench-worker
-	$(TARGET)/release/reshuffle-bench-worker $(ARGS)
+	cargo build --release -p reshuffle -p reshuffle-roofline
+	$(TARGET)/release/reshuffle-roofline full-size $(ARGS)
 
 # Each role against its bare loop. Some of them: make roofline ARGS='--rows multicast_sender --sizes 1MB --json'
 roofline:
@@ -173,7 +173,7 @@ develop: $(TOOLS_READY)
 	$(call light-venv,$(VENV))
 	ln -sfn $(TOOLS)/streaming $(VENV)/streaming
 	install $(TARGET)/debug/libreshuffle_native.so python/reshuffle/_native.abi3.so
-	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-bench-worker libreshuffle_test_disk.so \
+	install $(addprefix $(TARGET)/debug/,reshuffle reshuffle-roofline libreshuffle_test_disk.so \
 		libreshuffle_test_names.so) $(VENV)/bin
 
 format: $(TOOLS_READY)

@@ -20,7 +20,7 @@ from faults.observe import master_lag_s
 
 ROOT = Path(__file__).parents[1]
 
-ONE_WORKER = ["reshuffle-bench-worker", "--slice-samples", "60", "--sample-size", "20000"]
+ONE_WORKER = ["reshuffle-roofline", "full-size", "--slice-samples", "60", "--sample-size", "20000"]
 
 
 def test_one_real_worker_hears_its_true_blocks_and_survives_its_restart(tmp_path):

@@ -10,6 +10,7 @@ use std::{
 use anyhow::Result;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use reshuffle_wire::xor::xor_of;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::{corpus::CorpusReader, host::Host};
 
@@ -19,14 +20,27 @@ const LONGEST_RUN: Duration = Duration::from_secs(2);
 /// A long sample is worked through in pieces that stay in the core's cache.
 const PIECE_BYTES: usize = 256 << 10;
 
-/// Repeats a step on so many threads, and returns their bytes a second. `make` gets the thread's number, and each step
+#[derive(Clone, Copy, Default)]
+pub struct Rate {
+    pub bytes_per_s: f64,
+    /// The CPU seconds a second of the loop's own threads.
+    cores: f64,
+}
+
+impl Rate {
+    pub fn cpu_s_per_gb(self) -> f64 {
+        self.cores * 1e9 / self.bytes_per_s
+    }
+}
+
+/// Repeats a step on so many threads, and adds up their rates. `make` gets the thread's number, and each step
 /// returns its bytes.
 pub fn rate<Step: FnMut() -> Result<usize>>(
     host: &Host,
     threads: usize,
     duration: Duration,
     make: impl Fn(usize) -> Result<Step> + Sync,
-) -> Result<f64> {
+) -> Result<Rate> {
     let gate = Barrier::new(threads);
     let run = |number| {
         let step = make(number);
@@ -38,30 +52,42 @@ pub fn rate<Step: FnMut() -> Result<usize>>(
     host.run(|| {
         thread::scope(|scope| {
             let all = Vec::from_iter((0..threads).map(|number| scope.spawn(move || run(number))));
-            all.into_iter().map(|it| it.join().expect("bare loops do not panic")).sum()
+            all.into_iter().try_fold(Rate::default(), |sum, thread| {
+                let rate = thread.join().expect("bare loops do not panic")?;
+                Ok(Rate { bytes_per_s: sum.bytes_per_s + rate.bytes_per_s, cores: sum.cores + rate.cores })
+            })
         })
     })
 }
 
-fn repeat(step: &mut impl FnMut() -> Result<usize>, duration: Duration) -> Result<f64> {
-    let (start, mut bytes) = (Instant::now(), 0);
+fn repeat(step: &mut impl FnMut() -> Result<usize>, duration: Duration) -> Result<Rate> {
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
+    let (start, cpu_before, mut bytes) = (Instant::now(), cpu_time()?, 0);
     while start.elapsed() < duration {
         bytes += step()?;
     }
-    Ok(bytes as f64 / start.elapsed().as_secs_f64())
+    let (seconds, cpu_s) = (start.elapsed().as_secs_f64(), (cpu_time()? - cpu_before).as_secs_f64());
+    Ok(Rate { bytes_per_s: bytes as f64 / seconds, cores: cpu_s / seconds })
 }
 
 /// AES-128-GCM with a fixed key and nonce, which serves only to take its time. Opening costs the same.
-pub struct Cipher(LessSafeKey);
+pub struct Cipher(Option<LessSafeKey>);
 
 impl Cipher {
-    pub fn new() -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[1; 16]).expect("that is 128 bits")))
+    /// A cipher that is off does nothing.
+    pub fn new(is_on: bool) -> Self {
+        Self(
+            is_on.then(|| {
+                LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[1; 16]).expect("that is 128 bits"))
+            }),
+        )
     }
 
     pub fn seal(&self, bytes: &mut [u8]) {
         let nonce = Nonce::assume_unique_for_key([0; 12]);
-        _ = black_box(self.0.seal_in_place_separate_tag(nonce, Aad::from([0; 26]), bytes));
+        _ = black_box(
+            self.0.as_ref().map(|key| key.seal_in_place_separate_tag(nonce, Aad::from([0; 26]), bytes)),
+        );
     }
 }
 
@@ -78,9 +104,15 @@ pub struct BareSender {
 
 impl BareSender {
     /// A record is a datagram, or one of TLS. So many are sent with each call.
-    pub fn new(reader: CorpusReader, sample_bytes: usize, record_bytes: usize, records: usize) -> Self {
+    pub fn new(
+        reader: CorpusReader,
+        cipher: Cipher,
+        sample_bytes: usize,
+        record_bytes: usize,
+        records: usize,
+    ) -> Self {
         let (pieces, burst) = ([(); 3].map(|()| vec![0; PIECE_BYTES]), vec![0; records * record_bytes]);
-        Self { reader, sample_bytes, pieces, cipher: Cipher::new(), record_bytes, burst, filled: 0 }
+        Self { reader, sample_bytes, pieces, cipher, record_bytes, burst, filled: 0 }
     }
 
     /// Makes two packets of a ring of three samples, or one of a single sample. Returns their bytes.

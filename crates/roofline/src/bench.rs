@@ -38,12 +38,9 @@ pub struct BenchArgs {
     /// The corpus's distinct bytes, which are kept in memory. They should be far more than the processor's cache
     #[arg(long, value_name = "BYTES", value_parser = bytes, default_value = "4GB")]
     corpus: usize,
-    /// A folder on the disk to measure, for the rows that need one [default: $TMPDIR]
+    /// Run the nodes without TLS, and their bare loops without its cipher. Datagrams are sealed all the same
     #[arg(long)]
-    dir: Option<PathBuf>,
-    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
-    #[arg(long, value_name = "PATH")]
-    program: Option<PathBuf>,
+    insecure: bool,
 }
 
 pub struct Bench {
@@ -53,6 +50,7 @@ pub struct Bench {
     pub far: Host,
     pub duration: Duration,
     pub corpus: Corpus,
+    pub has_tls: bool,
     program: PathBuf,
     disk: PathBuf,
 }
@@ -65,15 +63,16 @@ pub enum Medium {
 }
 
 impl Bench {
-    pub fn new(args: &BenchArgs) -> Result<Self> {
+    pub fn new(args: &BenchArgs, program: PathBuf, disk: PathBuf) -> Result<Self> {
         let (near, far) = Host::pair(args.cores.map(usize::from))?;
         let bench = Self {
             near,
             far,
             duration: args.duration,
             corpus: Corpus::create(&Path::new(MEMORY).join("shards"), args.corpus)?,
-            program: args.program.clone().unwrap_or(env::current_exe()?.with_file_name("reshuffle")),
-            disk: args.dir.clone().unwrap_or_else(env::temp_dir),
+            has_tls: !args.insecure,
+            program,
+            disk,
         };
         bench.run(&format!("credentials {CREDENTIALS}"))?;
         Ok(bench)
@@ -89,6 +88,9 @@ impl Bench {
     }
 
     pub fn security(&self, role: Role) -> Result<Security> {
+        if !self.has_tls {
+            return Ok(Security::Insecure);
+        }
         Credentials::load(CREDENTIALS.as_ref(), &[role]).map(Security::Mutual).map_err(|line| anyhow!(line))
     }
 
@@ -114,17 +116,20 @@ impl Bench {
 
     /// It runs on the near host. Flags are separated by spaces.
     pub fn start_master(&self, folder: &Path, flags: &str) -> Result<Node> {
-        let address = self.master_address();
-        let mut command =
-            self.command(&format!("master --credentials {CREDENTIALS} --listen {address} {flags}"));
+        let (address, security) = (self.master_address(), self.security_flags());
+        let mut command = self.command(&format!("master {security} --listen {address} {flags}"));
         Node::start(&self.near, "master", command.arg("--dir").arg(folder.join("m0")))
     }
 
     /// Starts a sender, a relay or a worker.
     pub fn start(&self, host: &Host, role: &'static str, flags: &str) -> Result<Node> {
-        let address = self.master_address();
-        let words = format!("{role} --credentials {CREDENTIALS} --master {address} {flags}");
+        let (address, security) = (self.master_address(), self.security_flags());
+        let words = format!("{role} {security} --master {address} {flags}");
         Node::start(host, role, &mut self.command(&words))
+    }
+
+    fn security_flags(&self) -> String {
+        if self.has_tls { format!("--credentials {CREDENTIALS}") } else { "--insecure".into() }
     }
 
     fn run(&self, words: &str) -> Result<()> {

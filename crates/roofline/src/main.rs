@@ -6,12 +6,15 @@ mod bench;
 mod company;
 mod corpus;
 mod figure;
+mod full_size;
 mod host;
 mod node;
 mod null_workers;
 mod rows;
 mod trainer;
 mod units;
+
+use std::{env, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Parser, builder::PossibleValuesParser};
@@ -28,7 +31,10 @@ const HEADLINE_BYTES: usize = 1_000_000;
 
 /// Prints how near each role comes to its bare loop. It runs in network namespaces of its own.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    scenario: Option<Scenario>,
     /// Separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(ROWS.iter().map(|row| row.name)))]
     rows: Vec<String>,
@@ -37,26 +43,45 @@ pub struct Args {
     sizes: Vec<usize>,
     #[command(flatten)]
     bench: BenchArgs,
+    /// A folder on the disk to measure. All that is made in it is deleted afterwards [default: $TMPDIR]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
+    #[arg(long, value_name = "PATH", global = true)]
+    program: Option<PathBuf>,
     /// End with a line of JSON
-    #[arg(long)]
+    #[arg(long, global = true)]
     json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Scenario {
+    /// Runs one real worker of a large job through a first epoch, some steady ones, and a kill and restart
+    FullSize(full_size::Args),
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    let program = args.program.unwrap_or(env::current_exe()?.with_file_name("reshuffle"));
+    let dir = args.dir.unwrap_or_else(env::temp_dir);
+    if let Some(Scenario::FullSize(scenario)) = &args.scenario {
+        return full_size::run(scenario, &program, &dir, args.json);
+    }
     host::enter_namespaces()?;
-    let bench = Bench::new(&args.bench)?;
+    let bench = Bench::new(&args.bench, program, dir)?;
     let (mut summary, mut table) = (Map::new(), Vec::new());
     println!("{:24} {:>10} {:>12} {:>12} {:>6}", "", "sample, B", "real, Gbit/s", "bare, Gbit/s", "share");
     for row in ROWS.iter().filter(|row| args.rows.is_empty() || args.rows.iter().any(|it| it == row.name)) {
         for &sample_bytes in &args.sizes {
             let figure = (row.measure)(&bench, sample_bytes)
                 .with_context(|| format!("{} at {sample_bytes} bytes", row.name))?;
-            let [real, bare] = [figure.real_bytes_per_s, figure.bare_bytes_per_s].map(|it| it * 8e-9);
+            let [real, bare] = [figure.real_bytes_per_s, figure.bare.bytes_per_s].map(|it| it * 8e-9);
             let share = real / bare;
             println!(
-                "{:24} {sample_bytes:10} {real:12.1} {bare:12.1} {share:6.2}  {}",
-                row.name, figure.remarks
+                "{:24} {sample_bytes:10} {real:12.1} {bare:12.1} {share:6.2}  bare loop {:.2} CPU s/GB; {}",
+                row.name,
+                figure.bare.cpu_s_per_gb(),
+                figure.remarks
             );
             if sample_bytes == HEADLINE_BYTES {
                 summary.insert(row.name.into(), share.into());

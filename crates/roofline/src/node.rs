@@ -2,17 +2,19 @@
 
 use std::{
     fs,
+    os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, Result, bail};
+use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::host::Host;
 
 /// Linux's `USER_HZ`.
 const TICKS_PER_S: f64 = 100.0;
 
-/// It is killed when it is dropped.
+/// The process is killed when this is dropped.
 pub struct Node {
     role: &'static str,
     child: Child,
@@ -21,6 +23,13 @@ pub struct Node {
 impl Node {
     pub fn start(host: &Host, role: &'static str, command: &mut Command) -> Result<Self> {
         Ok(Self { role, child: host.run(|| Ok(command.stdout(Stdio::null()).spawn()?))? })
+    }
+
+    /// Starts it outside any namespace of ours. Call this from the main thread, since the node dies with the calling one.
+    pub fn start_here(role: &'static str, command: &mut Command) -> Result<Self> {
+        // SAFETY: the closure makes one system call and allocates nothing, as is required after a fork.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        Ok(Self { role, child: command.spawn().with_context(|| format!("cannot start the {role}"))? })
     }
 
     pub fn ensure_running(&mut self) -> Result<()> {
@@ -34,15 +43,24 @@ impl Node {
         cpu_s_in(&format!("/proc/{}/stat", self.child.id()))
     }
 
-    /// Of its event loop alone.
+    /// The CPU time of its event loop alone.
     pub fn loop_cpu_s(&self) -> Result<f64> {
         cpu_s_in(&format!("/proc/{0}/task/{0}/stat", self.child.id()))
     }
 
     pub fn peak_memory_bytes(&self) -> Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id()))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
-        Ok(peak.context("/proc has no VmHWM")?.parse::<u64>()? << 10)
+        Ok(self.field("status", "VmHWM:")? << 10)
+    }
+
+    /// A counter of `/proc/PID/io`.
+    pub fn io_bytes(&self, counter: &str) -> Result<u64> {
+        self.field("io", counter)
+    }
+
+    fn field(&self, file: &str, name: &str) -> Result<u64> {
+        let text = fs::read_to_string(format!("/proc/{}/{file}", self.child.id()))?;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
+        Ok(value.with_context(|| format!("/proc has no {name}"))?.parse()?)
     }
 }
 

@@ -125,7 +125,7 @@ impl Auditor {
 
     /// Takes datagrams through a cipher and drops them, until `stop` is set.
     pub fn drain(&self, bench: &Bench, stop: &AtomicBool) -> Result<()> {
-        let cipher = Cipher::new();
+        let cipher = Cipher::new(true);
         let take = |datagram: &mut [u8]| {
             cipher.seal(datagram);
             Ok(())

@@ -104,8 +104,8 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
     drop(auditor);
     Ok(Figure {
         real_bytes_per_s: timing.link_bytes * (1.0 - timing.repair_share) / timing.seconds,
-        bare_bytes_per_s: bare::rate(bench, sample_bytes, network.mtu)?,
-        remarks: format!("bare {:.1} if heard; {remarks}", heard * 8e-9),
+        bare: bare::rate(bench, sample_bytes, network.mtu)?,
+        remarks: format!("bare {:.1} if heard; {remarks}", heard.bytes_per_s * 8e-9),
     })
 }
 

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 
 use crate::{
-    bare::{self, BareSender, Cipher},
+    bare::{self, BareSender, Cipher, Rate},
     bench::Bench,
 };
 
@@ -20,20 +20,21 @@ const WRITE_BYTES: usize = RECORDS_PER_WRITE * RECORD_BYTES;
 const RECEIVERS: usize = 6;
 
 /// Each group has so many samples.
-pub fn sender(bench: &Bench, sample_bytes: usize, samples: usize) -> Result<f64> {
+pub fn sender(bench: &Bench, sample_bytes: usize, samples: usize) -> Result<Rate> {
     bare::rate(&bench.near, bench.near.cores.len(), bench.duration, |number| {
         let mut out = connect(bench, drain)?;
-        let mut sender =
-            BareSender::new(bench.corpus.reader(number)?, sample_bytes, RECORD_BYTES, RECORDS_PER_WRITE);
+        let (reader, cipher) = (bench.corpus.reader(number)?, Cipher::new(bench.has_tls));
+        let mut sender = BareSender::new(reader, cipher, sample_bytes, RECORD_BYTES, RECORDS_PER_WRITE);
         Ok(move || sender.send_group(samples, |records| Ok(out.write_all(records)?)))
     })
 }
 
 /// Opens what comes, and seals and sends it for each receiver.
-pub fn relay(bench: &Bench) -> Result<f64> {
+pub fn relay(bench: &Bench) -> Result<Rate> {
     bare::rate(&bench.near, bench.near.cores.len(), bench.duration, |_| {
         let (mut source, mut out) = (connect(bench, feed)?, connect(bench, drain)?);
-        let (cipher, mut plain, mut sealed) = (Cipher::new(), vec![0; WRITE_BYTES], vec![0; WRITE_BYTES]);
+        let (cipher, mut plain, mut sealed) =
+            (Cipher::new(bench.has_tls), vec![0; WRITE_BYTES], vec![0; WRITE_BYTES]);
         Ok(move || {
             source.read_exact(&mut plain)?;
             seal_records(&cipher, &mut plain);
@@ -48,11 +49,12 @@ pub fn relay(bench: &Bench) -> Result<f64> {
 }
 
 /// Connects to a thread on the far host, which ends when the connection is dropped.
-fn connect(bench: &Bench, far_end: fn(TcpStream)) -> Result<TcpStream> {
+fn connect(bench: &Bench, far_end: fn(TcpStream, Cipher)) -> Result<TcpStream> {
+    let cipher = Cipher::new(bench.has_tls);
     let address = bench.far.run(|| {
         let listener = TcpListener::bind((bench.far.address, 0))?;
         let address = listener.local_addr()?;
-        thread::spawn(move || listener.accept().map(|(socket, _)| far_end(socket)));
+        thread::spawn(move || listener.accept().map(|(socket, _)| far_end(socket, cipher)));
         Ok(address)
     })?;
     let socket = TcpStream::connect(address)?;
@@ -60,14 +62,14 @@ fn connect(bench: &Bench, far_end: fn(TcpStream)) -> Result<TcpStream> {
     Ok(socket)
 }
 
-fn drain(mut socket: TcpStream) {
-    let (cipher, mut buffer) = (Cipher::new(), vec![0; WRITE_BYTES]);
+fn drain(mut socket: TcpStream, cipher: Cipher) {
+    let mut buffer = vec![0; WRITE_BYTES];
     while let Ok(bytes @ 1..) = socket.read(&mut buffer) {
         seal_records(&cipher, &mut buffer[..bytes]);
     }
 }
 
-fn feed(mut socket: TcpStream) {
+fn feed(mut socket: TcpStream, _: Cipher) {
     let buffer = vec![1; WRITE_BYTES];
     while socket.write_all(&buffer).is_ok() {}
 }

@@ -33,14 +33,14 @@ const STREAM_HAS_BEGUN_BYTES: u64 = 4 << 20;
 pub fn sender(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let start = |corpus: &str| Ok(vec![bench.start(&bench.near, "sender", corpus)?]);
     let figure = measure(bench, sample_bytes, Job::Ring { null_relays: NULL_RELAYS }, start)?;
-    Ok(Figure { bare_bytes_per_s: bare::sender(bench, sample_bytes, 3)?, ..figure })
+    Ok(Figure { bare: bare::sender(bench, sample_bytes, 3)?, ..figure })
 }
 
 /// The plain stream with which `peers` begins, straight to the workers.
 pub fn first_epoch_sender(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let start = |corpus: &str| Ok(vec![bench.start(&bench.near, "sender", corpus)?]);
     let figure = measure(bench, sample_bytes, Job::FirstEpoch, start)?;
-    Ok(Figure { bare_bytes_per_s: bare::sender(bench, sample_bytes, 1)?, ..figure })
+    Ok(Figure { bare: bare::sender(bench, sample_bytes, 1)?, ..figure })
 }
 
 /// It copies `ring`'s stream to the workers. What it delivers counts.
@@ -51,7 +51,7 @@ pub fn relay(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
         [relay].into_iter().chain((0..SENDERS_FOR_A_RELAY).map(sender)).collect()
     };
     let figure = measure(bench, sample_bytes, Job::Ring { null_relays: 0 }, start)?;
-    Ok(Figure { bare_bytes_per_s: bare::relay(bench)?, ..figure })
+    Ok(Figure { bare: bare::relay(bench)?, ..figure })
 }
 
 #[derive(Clone, Copy)]
@@ -105,7 +105,7 @@ fn time_epochs(bench: &Bench, nulls: &NullWorkers, nodes: &mut [Node]) -> Result
     let (cpu_s, memory_mb) = (nodes[0].cpu_s()? - cpu_before, nodes[0].peak_memory_bytes()? / 1_000_000);
     let remarks =
         format!("{:.2} CPU s/GB, {:.1} cores, {memory_mb} MB", cpu_s * 1e9 / bytes, cpu_s / seconds);
-    Ok(Figure { real_bytes_per_s: bytes / seconds, bare_bytes_per_s: 0.0, remarks })
+    Ok(Figure { real_bytes_per_s: bytes / seconds, bare: Default::default(), remarks })
 }
 
 fn await_stream(nodes: &mut [Node]) -> Result<()> {

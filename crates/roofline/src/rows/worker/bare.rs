@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 
 use crate::{
-    bare::{self, Cipher},
+    bare::{self, Cipher, Rate},
     bench::{Bench, Medium},
 };
 
@@ -30,11 +30,12 @@ const STRIDE: usize = 1_000_003;
 
 /// Each thread receives a packet, opens it, and hashes and writes the sample, in a file of its own on tmpfs. If
 /// packets are coded, it XORs each two with a sample that it reads, and it reads samples back.
-pub fn worker(bench: &Bench, sample_bytes: usize, is_coded: bool) -> Result<f64> {
+pub fn worker(bench: &Bench, sample_bytes: usize, is_coded: bool) -> Result<Rate> {
     let (folder, threads) = (bench.folder(Medium::Memory)?, bench.near.cores.len().min(MOST_THREADS));
     let places = (bench.corpus.bytes() / threads).div_ceil(sample_bytes);
     bare::rate(&bench.near, threads, bench.duration, |_| {
-        let (file, mut link, cipher) = (tempfile::tempfile_in(&folder)?, endless_link(bench)?, Cipher::new());
+        let (file, mut link, cipher) =
+            (tempfile::tempfile_in(&folder)?, endless_link(bench)?, Cipher::new(bench.has_tls));
         let (mut packet, mut side) = (vec![7; sample_bytes], vec![0; sample_bytes]);
         (0..places).try_for_each(|place| file.write_all_at(&packet, (place * sample_bytes) as u64))?;
         let (mut next_offset, mut steps) = (scattered(places, sample_bytes, 0), 0);
@@ -59,11 +60,11 @@ pub fn worker(bench: &Bench, sample_bytes: usize, is_coded: bool) -> Result<f64>
     })
 }
 
-pub fn direct_reads(bench: &Bench, path: &Path) -> Result<f64> {
+pub fn direct_reads(bench: &Bench, path: &Path) -> Result<Rate> {
     direct(bench, path, |file, buffer, offset| file.read_exact_at(buffer, offset))
 }
 
-pub fn direct_writes(bench: &Bench) -> Result<f64> {
+pub fn direct_writes(bench: &Bench) -> Result<Rate> {
     let (folder, piece) = (bench.folder(Medium::Disk)?, vec![7; DIRECT_BYTES]);
     let path = folder.path().join("bare");
     let mut file = File::create(&path)?;
@@ -77,7 +78,7 @@ fn direct(
     bench: &Bench,
     path: &Path,
     request: fn(&File, &mut [u8], u64) -> std::io::Result<()>,
-) -> Result<f64> {
+) -> Result<Rate> {
     bare::rate(&bench.near, DIRECT_DEPTH, bench.duration, |thread| {
         let file = File::options().read(true).write(true).custom_flags(libc::O_DIRECT).open(path);
         let file = file.context("this file system has no direct I/O; give another --dir")?;

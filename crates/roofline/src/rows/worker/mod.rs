@@ -20,17 +20,17 @@ const READ_BACKS: usize = 3;
 
 pub fn coded(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Relay, Medium::Memory)?;
-    Ok(Figure { real_bytes_per_s, bare_bytes_per_s: bare::worker(bench, sample_bytes, true)?, remarks })
+    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, true)?, remarks })
 }
 
 pub fn between_peers(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Peers, Medium::Memory)?;
-    Ok(Figure { real_bytes_per_s, bare_bytes_per_s: bare::worker(bench, sample_bytes, false)?, remarks })
+    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, false)?, remarks })
 }
 
 pub fn on_a_disk(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Peers, Medium::Disk)?;
-    Ok(Figure { real_bytes_per_s, bare_bytes_per_s: bare::direct_writes(bench)?, remarks })
+    Ok(Figure { real_bytes_per_s, bare: bare::direct_writes(bench)?, remarks })
 }
 
 pub fn in_a_first_epoch(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
@@ -40,7 +40,7 @@ pub fn in_a_first_epoch(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
         let bytes = job.stored_bytes(0..1)?;
         Ok((bytes / job.first_period_s()?, job.remarks(job.cpu_s()?, bytes)?))
     })?;
-    Ok(Figure { real_bytes_per_s, bare_bytes_per_s: bare::worker(bench, sample_bytes, false)?, remarks })
+    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, false)?, remarks })
 }
 
 /// With no trust in hashes, a trainer that asks for a slice which has come waits for just one read of it.
@@ -55,12 +55,8 @@ pub fn read_back(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
             (seconds, cpu_s) = (seconds + start.elapsed().as_secs_f64(), cpu_s + job.cpu_s()? - cpu_before);
         }
         job.await_next_slice()?;
-        let bare_bytes_per_s = bare::direct_reads(bench, &job.data_file())?;
-        Ok(Figure {
-            real_bytes_per_s: bytes / seconds,
-            bare_bytes_per_s,
-            remarks: job.remarks(cpu_s, bytes)?,
-        })
+        let bare = bare::direct_reads(bench, &job.data_file())?;
+        Ok(Figure { real_bytes_per_s: bytes / seconds, bare, remarks: job.remarks(cpu_s, bytes)? })
     })
 }
 

@@ -20,7 +20,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
 };
 
-use crate::job::{Job, REAL_WORKER};
+use super::job::{Job, REAL_WORKER};
 
 /// What the master's thread shares with the scenario.
 #[derive(Clone, Default)]

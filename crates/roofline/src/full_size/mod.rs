@@ -10,22 +10,19 @@ mod corpus;
 mod job;
 mod nodes;
 mod page_cache;
-mod process;
 mod report;
 mod scenario;
 mod stand_ins;
 mod trainer;
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use anyhow::Result;
-use clap::Parser;
 
-use crate::job::Job;
+use self::job::Job;
 
-/// Runs one real worker through a first epoch, some steady ones, and a kill and restart.
-#[derive(Parser)]
-struct Args {
+#[derive(clap::Args)]
+pub struct Args {
     /// The job's members, of which one is real
     #[arg(long, default_value_t = 240, value_parser = clap::value_parser!(u32).range(8..=2000))]
     workers: u32,
@@ -40,27 +37,13 @@ struct Args {
     /// The epoch to begin with. A restart late in a job has more to plan
     #[arg(long, value_name = "EPOCH", default_value_t = 0)]
     first_epoch: u32,
-    /// A folder on the disk to measure. All that is made in it is deleted afterwards [default: $TMPDIR]
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// The `reshuffle` program, of the same protocol version [default: the one beside this program]
-    #[arg(long, value_name = "PATH")]
-    program: Option<PathBuf>,
-    /// Print JSON, for programs
-    #[arg(long)]
-    json: bool,
 }
 
-fn main() -> Result<()> {
-    let args = Args::parse();
-    let program = match args.program {
-        Some(program) => program,
-        None => std::env::current_exe()?.with_file_name("reshuffle"),
-    };
+pub fn run(args: &Args, program: &Path, dir: &Path, is_json: bool) -> Result<()> {
     let job =
         Job::new(args.workers, args.slice_samples, args.sample_size, args.first_epoch.into(), args.epochs)?;
-    let report = scenario::run(&job, &program, &args.dir.unwrap_or_else(std::env::temp_dir))?;
-    if args.json {
+    let report = scenario::run(&job, program, dir)?;
+    if is_json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         print!("{report}");

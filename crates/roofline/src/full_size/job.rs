@@ -8,7 +8,7 @@ use reshuffle_plan::{
 };
 use reshuffle_samples::Corpus;
 
-use crate::corpus::LazyCorpus;
+use super::corpus::LazyCorpus;
 
 pub const REAL_WORKER: WorkerIx = 0;
 const SPARE: f64 = 2.0;

@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use crate::job::{EpochPlan, Job};
+use super::job::{EpochPlan, Job};
 
 const THREADS: usize = 4;
 const SYNC_EVERY_BYTES: u64 = 64 << 20;

@@ -17,15 +17,15 @@ use reshuffle_plan::Epoch;
 use reshuffle_wire::status::{EpochFigures, Status};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::{
+use super::{
     bare_loop::BareLoop,
     job::{EpochPlan, Job},
     nodes::Nodes,
     page_cache,
-    process::{Counters, Process},
     report::{Report, Restart, Steady, SteadyEpoch, median},
     trainer::Trainer,
 };
+use crate::node::Node;
 
 const EVICT_EVERY: Duration = Duration::from_millis(200);
 /// Verification is taken to have ended once the worker has read less than a sample for this long.
@@ -71,8 +71,8 @@ struct Run<'a> {
     worker_dir: PathBuf,
     stop: &'a AtomicBool,
     nodes: Nodes,
-    relay: Option<Process>,
-    worker: Option<Process>,
+    relay: Option<Node>,
+    worker: Option<Node>,
     peak_cached_bytes: u64,
 }
 
@@ -94,7 +94,7 @@ impl<'a> Run<'a> {
             worker: None,
             peak_cached_bytes: 0,
         };
-        run.relay = Some(Process::start("relay", &mut run.node_command("relay"))?);
+        run.relay = Some(Node::start_here("relay", &mut run.node_command("relay"))?);
         run.start_worker()?;
         Ok(run)
     }
@@ -103,7 +103,7 @@ impl<'a> Run<'a> {
         let (job, trainer) = (self.job, Trainer::new(&self.worker_dir, self.job, self.stop));
         eprintln!("epoch {}", job.first_epoch);
         let mut slice = self.supervise(|| trainer.ask(job.first_epoch))?;
-        let (before, mut samples_checked) = (self.worker_counters()?, 0);
+        let (before, mut samples_checked) = (self.worker_usage()?, 0);
         self.supervise(|| {
             for epoch in job.first_epoch + 1..=job.last_steady_epoch {
                 eprintln!("epoch {epoch}");
@@ -112,23 +112,23 @@ impl<'a> Run<'a> {
             }
             Ok(())
         })?;
-        let (after, status) = (self.worker_counters()?, self.nodes.status()?);
+        let (after, status) = (self.worker_usage()?, self.nodes.status()?);
         let epochs = (job.first_epoch + 1..)
             .zip(job.steady_plans())
             .map(|(epoch, plan)| steady_epoch(job, plan, &status, epoch));
         let epochs = epochs.collect::<Result<Vec<_>>>()?;
         let stored_bytes = epochs.iter().map(|epoch| epoch.stored_bytes).sum::<u64>() as f64;
+        let per_byte = |counter: usize| (after[counter] - before[counter]) / stored_bytes;
         Ok(Steady {
             first_epoch_s: figures_of(&status, job.first_epoch)?.period_s,
             median_mb_per_s: median(epochs.iter().map(|epoch| epoch.mb_per_s)),
             epochs,
             samples_checked,
             heartbeat_late_s: self.nodes.observer.take_heartbeat_delay().as_secs_f64(),
-            peak_resident_bytes: after.peak_resident_bytes,
-            cpu_ns_per_byte: (after.cpu_s - before.cpu_s) * 1e9 / stored_bytes,
-            disk_reads_per_byte: (after.disk_read_bytes - before.disk_read_bytes) as f64 / stored_bytes,
-            disk_writes_per_byte: (after.disk_written_bytes - before.disk_written_bytes) as f64
-                / stored_bytes,
+            peak_resident_bytes: self.worker().peak_memory_bytes()?,
+            cpu_ns_per_byte: per_byte(0),
+            disk_reads_per_byte: per_byte(1),
+            disk_writes_per_byte: per_byte(2),
         })
     }
 
@@ -167,7 +167,7 @@ impl<'a> Run<'a> {
                 / job.slice_bytes() as f64,
             samples_checked,
             heartbeat_late_s: self.nodes.observer.take_heartbeat_delay().as_secs_f64(),
-            peak_resident_bytes: self.worker_counters()?.peak_resident_bytes,
+            peak_resident_bytes: self.worker().peak_memory_bytes()?,
         })
     }
 
@@ -176,7 +176,7 @@ impl<'a> Run<'a> {
         let (mut read_at, mut read_bytes) = (Instant::now(), 0);
         while read_at.elapsed() < QUIET_FOR {
             self.tend()?;
-            let now_read = self.worker_counters()?.read_bytes;
+            let now_read = self.worker().io_bytes("rchar:")?;
             if now_read >= read_bytes + self.job.sample_bytes {
                 (read_at, read_bytes) = (Instant::now(), now_read);
             }
@@ -224,7 +224,7 @@ impl<'a> Run<'a> {
     fn start_worker(&mut self) -> Result<()> {
         let mut command = self.node_command("worker");
         command.args(["--name", self.job.real_worker_name(), "--dir"]).arg(&self.worker_dir);
-        self.worker = Some(Process::start("worker", &mut command)?);
+        self.worker = Some(Node::start_here("worker", &mut command)?);
         Ok(())
     }
 
@@ -234,8 +234,14 @@ impl<'a> Run<'a> {
         command
     }
 
-    fn worker_counters(&self) -> Result<Counters> {
-        self.worker.as_ref().expect("the worker is running").counters()
+    fn worker(&self) -> &Node {
+        self.worker.as_ref().expect("the worker is running")
+    }
+
+    /// The worker's nanoseconds of CPU, and the bytes that it has read from the device and written to it.
+    fn worker_usage(&self) -> Result<[f64; 3]> {
+        let bytes = |counter| self.worker().io_bytes(counter).map(|bytes| bytes as f64);
+        Ok([self.worker().cpu_s()? * 1e9, bytes("read_bytes:")?, bytes("write_bytes:")?])
     }
 }
 

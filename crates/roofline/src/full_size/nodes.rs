@@ -14,7 +14,7 @@ use reshuffle_shell::{
 };
 use reshuffle_wire::{access::Role, control::ToMaster, frame::Incarnation, status::Status};
 
-use crate::{
+use super::{
     job::Job,
     stand_ins::{MasterWithStandIns, Observer},
 };

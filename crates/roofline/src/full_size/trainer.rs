@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_client::{Progress, Slice, Worker};
 use reshuffle_plan::{Epoch, SampleId};
 
-use crate::job::Job;
+use super::job::Job;
 
 /// As many as a typical data loader has processes.
 const READERS: usize = 4;
