@@ -32,3 +32,4 @@ One trap: the old setter of "trainers have asked" cleared "has said ready" as a 
 A sweep now prints a fingerprint: the XOR over its seeds of a hash of every message, with the time that it arrived. The simulator was built before and after, with nobody else's changes between.
 4,370 seeds of 39 kinds, on all transports and with readers, rounds, mixtures and changes of the corpus, gave the same fingerprint for each kind. None failed.
 The fingerprint does not cover a disk task that no message depends on. It also says nothing of speed, which was not measured.
+The nine planted bugs whose patches had to be mended were run again, and the simulation found each. With none planted, 7,768 seeds passed.
