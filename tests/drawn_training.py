@@ -37,6 +37,9 @@ class Launch:
     """After how many steps it saves and ends. With None it resumes, and trains to the end."""
     change: list[str] | None = None
     """A command for rank 0 to run as it reads its first sample."""
+    on_error: str = "raise"
+    bad: frozenset[int] = frozenset()
+    """The samples on which the transform raises."""
 
 
 @dataclass
@@ -47,6 +50,7 @@ class Outcome:
     """By epoch, the rank's `dropped_keys` and `repeated_keys`."""
     validated: list[int] = field(default_factory=list)
     idle_steps: int = 0
+    failed: list[str] = field(default_factory=list)
 
 
 def number_of(key):
@@ -66,13 +70,18 @@ class Program:
     def __init__(self, launch, socket):
         self.launch, self.outcome, self.model = launch, Outcome(), Counts()
         self.saved, self.ranks = launch.folder / "saved", len(launch.sockets)
-        self.dataset = reshuffle.torch.Dataset(socket, tail=launch.tail, elastic=True, transform=self.item)
+        self.dataset = reshuffle.torch.Dataset(
+            socket, tail=launch.tail, elastic=True, transform=self.item, on_error=launch.on_error
+        )
 
     def item(self, key, _):
         if (epoch := self.dataset.part.epoch) not in self.outcome.named:
             if self.launch.change and not self.outcome.named and dist.get_rank() == 0:
                 subprocess.run(self.launch.change, check=True)
             self.outcome.named[epoch] = self.dataset.dropped_keys, self.dataset.repeated_keys
+        if number_of(key) in self.launch.bad:
+            (self.launch.folder / "failed").touch()
+            raise UnicodeError("undecodable")
         return {"x": epoch * NUMBERS + number_of(key)}
 
     def batches(self, kind=DataLoader, **options):
@@ -123,7 +132,12 @@ class Program:
         loader, (_, state), dataset = self.batches(), self.own_checkpoint(), self.dataset
         dataset.load_state_dict(state or {})
         first = state["resume_at"] if state else 0
-        self.own_loop(first, lambda it: dataset.set_epoch(it) or loader, lambda _, it: dataset.state_dict(it))
+
+        def save(batches, samples):
+            counts_as_full = self.launch.bad and loader.batch_size
+            return dataset.state_dict(batches * loader.batch_size if counts_as_full else samples)
+
+        self.own_loop(first, lambda it: dataset.set_epoch(it) or loader, save)
 
     def stateful(self, **options):
         loader, (first, state) = self.batches(StatefulDataLoader, **options), self.own_checkpoint()
@@ -248,6 +262,7 @@ def run_rank(rank, launch, port):
     try:
         getattr(program, launch.program)()
         program.outcome.weights = program.model.weights.data.view(EPOCHS, NUMBERS).round().long()
+        program.outcome.failed = program.dataset.failed_keys
     except reshuffle.StateMismatch as error:
         program.outcome.refusal = str(error)
     (launch.folder / f"outcome{rank}").write_bytes(pickle.dumps(program.outcome))

@@ -8,6 +8,7 @@ import multiprocessing
 import pickle
 import random
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from cluster import free_port, output_of, wait_until
@@ -19,7 +20,11 @@ LAYOUTS = {1: [["w0"], ["w0"] * 2], 2: [["w0", "w1"], ["w0", "w0", "w1", "w1"]]}
 
 
 def pytest_generate_tests(metafunc):
-    metafunc.parametrize("seed", range(*map(int, metafunc.config.getoption("training_seeds").split(":"))))
+    seeds = range(*map(int, metafunc.config.getoption("training_seeds").split(":")))
+    if "seed" in metafunc.fixturenames:
+        metafunc.parametrize("seed", seeds)
+    else:  # By default, each program once under each `on_error`.
+        metafunc.parametrize("bad_seed", seeds[len(seeds) // 3 :])
 
 
 def write_source(folder, numbers):
@@ -52,7 +57,26 @@ def outcomes_of(launch):
     return [pickle.loads((launch.folder / f"outcome{it}").read_bytes()) for it in range(len(ranks))]
 
 
+def outcomes_with_a_restart(launch, job):
+    """A worker is killed as soon as a sample has failed."""
+    (failed := launch.folder / "failed").unlink(missing_ok=True)
+    with ThreadPoolExecutor(1) as thread:
+        outcomes = thread.submit(outcomes_of, launch)
+        wait_until(lambda: failed.exists() or outcomes.done(), "a sample has failed")
+        job.kill("w0")
+        job.restart("w0")
+        return outcomes.result()
+
+
 def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, seed):
+    check_a_drawn_training(up, tmp_path, seed, "raise")
+
+
+def test_each_good_sample_reaches_the_weights_among_bad_ones(up, tmp_path, bad_seed):
+    check_a_drawn_training(up, tmp_path, bad_seed, ["skip", "replace"][bad_seed % 2])
+
+
+def check_a_drawn_training(up, tmp_path, seed, on_error):
     from drawn_training import EPOCHS, Launch, number_of
 
     rng, program = random.Random(seed), PROGRAMS[seed % len(PROGRAMS)]
@@ -91,6 +115,8 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
     # Under "uneven" ranks may differ in an epoch's last step, so they save before that.
     stop = rng.randint(1, 3 if tail == "uneven" else 5)
     first = Launch(program, tail, has_sampler, rng.choice([1, 2]), tmp_path, stop=stop, **shape())
+    if on_error != "raise":
+        first.on_error, first.bad = on_error, frozenset(rng.sample(web, rng.choice([3, 12])))
     second = replace(first, stop=None, **(shape() if rng.random() < 0.6 else {}))
     if when == "during":
         first.change = list(map(str, ["reshuffle", "corpus", job.run, *change]))
@@ -104,7 +130,7 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
         job.epoch(max(before[0].named) + 1)
     if when == "after":
         job.command("corpus", *change)
-    after = outcomes_of(second)
+    after = outcomes_with_a_restart(second, job) if first.bad else outcomes_of(second)
 
     if after[0].refusal:
         # docs/resuming.md names the first of these, and docs/readers.md the second.
@@ -113,6 +139,9 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
         assert first.sockets != second.sockets, after[0].refusal
         return
     assert not (after[0].weights - before[0].weights * (when != "before"))[:, list(dropped)].any()
+    assert not after[0].weights[:, list(first.bad)].any()
+    failed = {number_of(key) for it in before + after for key in it.failed}
+    assert first.bad - dropped <= failed <= first.bad
     for epoch, weights in enumerate(after[0].weights.tolist()):
         lines = "".join(job.command("slice", "--epoch", epoch, "--worker", it) for it in job.workers)
         due = Counter(number_of(json.loads(it)) for it in lines.splitlines())
@@ -120,8 +149,10 @@ def test_each_sample_reaches_the_weights_once_whatever_changes(up, tmp_path, see
         named = [it.named.get(epoch, ([], [])) for it in before + after]
         left_out, padded = (Counter(number_of(key) for it in named for key in it[at]) for at in (0, 1))
         may_pad = tail == "pad" or (tail == "drop" and dropped and when != "before")
+        # Each read of a bad sample may repeat a good one. test_bad_samples.py says which.
+        bad_reads = sum(due.pop(it, 0) + padded.pop(it, 0) for it in first.bad)
         assert due - trained <= (left_out if tail == "drop" else Counter())
-        assert trained - due <= (padded if may_pad else Counter())
+        assert (trained - due - (padded if may_pad else Counter())).total() <= bad_reads
     assert before[0].idle_steps + after[0].idle_steps == 0
     if program in ("lightning", "transformers"):
         assert {*before[0].validated, *after[0].validated} == {*range(EPOCHS)}

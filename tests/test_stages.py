@@ -1,4 +1,4 @@
-"""`pack` and `bucket` on bare items, with no worker."""
+"""`pack`, `bucket` and `group` on bare items, with no worker."""
 
 import random
 import subprocess
@@ -34,6 +34,26 @@ def test_bucket_yields_each_item_once_within_the_budget(seed):
     assert oldest == sorted(oldest)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_group_yields_the_oldest_item_and_the_next_with_its_key(seed):
+    rng = random.Random(seed)
+    size, buffer = rng.randint(1, 9), rng.choice([1, 2, 50, 1000])
+    items = [(number, (int(rng.paretovariate(1)), "wide")) for number in range(400)]
+    expected, waiting, rest = [], [], list(items)
+    while waiting or rest:
+        while rest and len(waiting) < buffer:
+            waiting.append(rest.pop(0))
+        expected.append([it for it in waiting if it[1] == waiting[0][1]][:size])
+        waiting = [it for it in waiting if it not in expected[-1]]
+    assert list(reshuffle.group(lambda it: it[1], size, buffer)(items)) == expected
+
+
+@pytest.mark.parametrize("key", [[1, 2], np.ones(2), torch.tensor(1), (1, torch.tensor(1)), float("nan")])
+def test_group_names_an_item_whose_key_would_equal_no_other(key):
+    with pytest.raises(reshuffle.Error, match="group's key for item 1 is"):
+        list(reshuffle.group(lambda it: it, 2)([torch.Size([1]), key]))
+
+
 def test_bucket_fills_its_budget_with_little_padding():
     lengths = np.random.default_rng(0).lognormal(6, 0.7, 20_000).clip(1, 4000).astype(int).tolist()
     batches = list(reshuffle.bucket(int, budget=16_000, buffer=1000)(lengths))
@@ -59,11 +79,15 @@ def test_bad_arguments_are_refused():
         lambda: reshuffle.pack(1, -1),
         lambda: reshuffle.bucket(budget=0),
         lambda: reshuffle.bucket(budget=1, buffer=0),
+        lambda: reshuffle.group(len, 0),
+        lambda: reshuffle.group(len, 1, buffer=0),
     ):
         with pytest.raises(ValueError, match="must be"):
             make()
     with pytest.raises(TypeError, match="a function of an item"):
         reshuffle.bucket(2048, budget=1)
+    with pytest.raises(TypeError, match="a function of an item"):
+        reshuffle.group("shape", 1)
 
 
 def test_the_stages_import_no_framework():

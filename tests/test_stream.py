@@ -49,6 +49,7 @@ ODD = keeping(lambda it: len(it) % 2)
 PIPELINES = {
     "pack": [PACK],
     "bucket": [BUCKET],
+    "group": [reshuffle.group(lambda it: len(it) // 10, 4, buffer=12)],
     "filter and pack": [ODD, PACK, keeping(lambda it: it[0, 0] % 3)],
     "filter, merge and bucket": [ODD, in_twos, BUCKET],
     "buffer of three epochs": [reshuffle.bucket(budget=160, buffer=130)],

@@ -15,7 +15,7 @@ from reshuffle._marks import Mark, one_for_one
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
-from reshuffle._stages import bucket, pack
+from reshuffle._stages import bucket, group, pack
 from reshuffle._stream_mark import StreamMark
 from reshuffle._validation import ValidationPart
 from reshuffle._webdataset import fields
@@ -33,6 +33,7 @@ from reshuffle.errors import (
     SliceExpired,
     StateMismatch,
     Timeout,
+    TooManyErrors,
     Unreachable,
     Unreadable,
 )
@@ -57,6 +58,7 @@ __all__ = [
     "StateMismatch",
     "StreamMark",
     "Timeout",
+    "TooManyErrors",
     "Unreachable",
     "Unreadable",
     "ValidationPart",
@@ -65,6 +67,7 @@ __all__ = [
     "checkpoint",
     "connect",
     "fields",
+    "group",
     "one_for_one",
     "pack",
     "row",

@@ -5,7 +5,7 @@ Imports no framework. See journal/the-position-is-committed.md.
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from typing import Any, Generic, TypeVar
 
@@ -32,6 +32,14 @@ class Mark:
     span: Span = field(compare=False, repr=False)
     issuer: int = field(compare=False, repr=False)
     """Names the loader. A jump or a load changes it, since earlier marks then mean nothing."""
+    _keys: Iterable[str] | None = field(default=None, compare=False, repr=False)
+
+    @property
+    def keys(self) -> list[str]:
+        """The keys of the samples in the batch, in order."""
+        if self._keys is None:
+            raise Error("only the marks that a training loader's marked() yields have keys")
+        return list(self._keys)
 
     @property
     def is_last(self) -> bool:
@@ -49,6 +57,13 @@ class Mark:
     @property
     def _issuer(self) -> int:
         return self.issuer
+
+    @property
+    def _lazy_keys(self) -> Iterable[str]:
+        return self._keys or ()
+
+    def _with_keys(self, keys: Iterable[str]) -> "Mark":
+        return self if self._keys is None else replace(self, _keys=keys)
 
     def _progress(self) -> tuple[int, int]:
         return self.epoch, self.batches

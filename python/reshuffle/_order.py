@@ -4,16 +4,35 @@ A mark says that everything read before it is done with. See journal/stages-that
 """
 
 import sys
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from enum import Enum
+from itertools import chain
 from numbers import Number
+from operator import length_hint
 from typing import Any
 
 from reshuffle.errors import Error
 
+# An item, its mark's progress, and its samples' keys.
+_Entry = tuple[Any, Any, Iterable[str]]
+
+
+@dataclass(frozen=True)
+class _Joined:
+    """The keys of a merged item. A loader's are looked up only if the program asks."""
+
+    parts: list[Iterable[str]]
+
+    def __iter__(self) -> Iterator[str]:
+        return chain.from_iterable(self.parts)
+
 
 class OrderCheck:
     """Watches the pairs that go into one stage, and those that come out, which may be on another thread.
+
+    Since it sees which items a stage merges, it also gives each mark the keys of all of them.
 
     Args:
         kind: The type of the marks. Each has a `_progress()` that rises along an iterator.
@@ -23,9 +42,11 @@ class OrderCheck:
     def __init__(self, stage: Callable[[Any], Iterable[Any]], kind: type[Any], advice: str) -> None:
         self._name = getattr(stage, "__name__", None) or repr(stage)
         self._kind, self._advice = kind, advice
-        # By `id`, the items that have gone in and not come out as they were, with their marks' progress.
+        # By `id`, the items that have gone in and not come out as they were.
         # Holding an item keeps any other object from taking its `id`.
-        self._inside: dict[int, tuple[Any, Any]] = {}
+        self._inside: dict[int, _Entry] = {}
+        # The progress, keys, `id` and length of each item that has gone in since the last mark that came out.
+        self._uncovered: deque[tuple[Any, Iterable[str], int, int]] = deque()
         self._sweep_at = 0
         # The iterator and the progress of the last mark that came out.
         self._issuer: int | None = None
@@ -43,8 +64,10 @@ class OrderCheck:
             self._is_given_batches = mark._lists_what_is_held
             if len(self._inside) >= self._sweep_at:
                 self._forget_released_items()
+            progress, keys = mark._progress(), mark._lazy_keys
+            self._uncovered.append((progress, keys, id(item), length_hint(item)))
             if not _may_be_shared(item):
-                self._inside[id(item)] = item, mark._progress()
+                self._inside[id(item)] = item, progress, keys
         return pair
 
     def coming_out(self, pair: Any) -> Any:
@@ -54,20 +77,33 @@ class OrderCheck:
         progress, covered = mark._progress(), self._covered if mark._issuer == self._issuer else None
         if covered is not None and progress <= covered:
             raise self._refusal("has repeated a mark, or yielded marks out of order")
-        self._issuer, self._covered = mark._issuer, progress
-        sources = [self._inside.pop(id(item), None)]
-        if own := sources[0]:
+        self._issuer, self._covered, read = mark._issuer, progress, []
+        while self._uncovered and self._uncovered[0][0] <= progress:
+            read.append(self._uncovered.popleft())
+        # A stage may call `pack` or `bucket` itself, whose marks name what is still to come, and their keys.
+        if mark._lists_what_is_held and not self._is_given_batches:
+            return pair
+        own, members = self._take_out(item)
+        if covered is not None and any(it[1] <= covered for it in ([own] if own else members)):
+            raise self._refusal("has yielded an item after a mark that had passed it")
+        if members:
+            return item, mark._with_keys(_Joined([it[2] for it in members]))
+        # A filter also reads several items for one, but it passes on the last as it is.
+        is_as_read = len(read) < 2 or (
+            read[-1][2:] == (id(item), length_hint(item)) and (own or _may_be_shared(item))
+        )
+        return pair if is_as_read else (item, mark._with_keys(_Joined([it[1] for it in read])))
+
+    def _take_out(self, item: Any) -> tuple[_Entry | None, list[_Entry]]:
+        """The item's entry if it has gone in itself; or its members', if it is a list of only such items."""
+        if own := self._inside.pop(id(item), None):
             if self._last_alone is not None and own[1] < self._last_alone:
                 raise self._refusal("has yielded an item after one that it had read later")
             self._last_alone = own[1]
         elif isinstance(item, list) and item and id(item[0]) in self._inside:
-            sources = [self._inside.pop(id(it), None) for it in item]
-        # A stage may call `bucket` itself, whose marks name the items that are still to come.
-        if covered is None or (mark._lists_what_is_held and not self._is_given_batches):
-            return pair
-        if all(sources) and any(it and it[1] <= covered for it in sources):
-            raise self._refusal("has yielded an item after a mark that had passed it")
-        return pair
+            members = [entry for it in item if (entry := self._inside.pop(id(it), None))]
+            return None, members if len(members) == len(item) else []
+        return own, []
 
     def _is_pair(self, pair: Any) -> bool:
         """The next stage, or the last check of the pairs, judges anything else."""

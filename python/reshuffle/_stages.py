@@ -4,18 +4,17 @@ Each holds samples back, and lists them in its marks. A resumed stream draws tho
 stage's next batch depends only on what it holds, the batches are the same as without the resume.
 """
 
-import math
 import operator
 import zlib
-from bisect import bisect_left, insort
-from collections import OrderedDict, deque
-from collections.abc import Callable, Generator, Iterable, Iterator, MutableSequence, Sequence
+from collections import deque
+from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, MutableSequence, Sequence
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import Any
 
+from reshuffle._buffer import Buffer, ByKey, ByLength, Index
 from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
 from reshuffle._iterators import Guarded
 from reshuffle._marks import Mark, checked_pair
@@ -52,6 +51,22 @@ def bucket(
     if not budget > 0:
         raise ValueError(f"budget must be above 0, not {budget}")
     return _Bucket(length, budget, _positive("buffer", buffer))
+
+
+def group(
+    key: Callable[[Any], Hashable], batch_size: int, buffer: int = 1000
+) -> Callable[[Iterable[Any]], Iterator[Any]]:
+    """A stage that yields lists of items with an equal key. Outside a `Stream` it takes bare items.
+
+    Args:
+        key: Gives an item's group, such as its aspect ratio: a number, a string or a tuple of those.
+        batch_size: The most items in a list. Rare keys give shorter lists.
+        buffer: How many items to choose from. Each list has the one that has waited longest, and then the
+            next ones with its key.
+    """
+    if not callable(key):
+        raise TypeError(f"group's key is a function of an item, not {key!r}")
+    return _Group(key, _positive("batch_size", batch_size), _positive("buffer", buffer))
 
 
 def through(pairs: Iterator[Any], stages: Sequence[Callable[[Any], Any]]) -> Iterator[Any]:
@@ -149,8 +164,8 @@ class _HoldingStage:
             mark = first[1] if isinstance(first, tuple | list) and len(first) == 2 else None
             if isinstance(mark, Mark):
                 raise Error(
-                    "pack() and bucket() give ranks different numbers of batches in an epoch, so they do not "
-                    "go with an EpochLoader; use reshuffle.torch.Stream(dataset, stage)"
+                    "pack(), bucket() and group() give ranks different numbers of batches in an epoch, so "
+                    "they do not go with an EpochLoader; use reshuffle.torch.Stream(dataset, stage)"
                 )
             items = chain([first], rest)
             if isinstance(mark, StreamMark):
@@ -167,7 +182,7 @@ def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
     drawn = 0
     for item, mark in pairs:
         if mark._owed is not None:
-            raise Error("a stream takes one pack() or one bucket(), not several")
+            raise Error("a stream takes one pack(), bucket() or group(), not several")
         if mark._drawn <= drawn:
             raise Error(f"a stage has repeated a mark, or yielded marks out of order. {TO_REORDER}")
         yield item, mark, range(drawn, mark._drawn)
@@ -184,6 +199,7 @@ class _Pack(_HoldingStage):
 
         batch_tokens = room = self.batch_size * self.length
         pieces: list[Any] = []
+        keys: list[str] = []
         # Behind a merger, an item of one sample counts as merged too: other ranks would join it to others.
         has_merger, samples = False, 0
         for item, mark, draws in items:
@@ -204,9 +220,9 @@ class _Pack(_HoldingStage):
                 pieces.append(tokens[used : used + room])
                 used += room
                 batch = _joined(pieces).reshape(self.batch_size, self.length)
-                pieces, room = [], batch_tokens
                 owed, cut = ((draws,), used) if used < len(tokens) else ((), 0)
                 after = StreamMark(mark._issuer, mark._drawn, mark._key, 0, owed, cut)
+                after._keys, pieces, keys, room = [*keys, *mark._lazy_keys], [], [], batch_tokens
                 after._is_merged, after._item_tokens = is_merged, len(tokens) if cut else 0
                 if cut:
                     digest, digested = zlib.crc32(tokens[digested:cut].tobytes(), digest), cut
@@ -214,6 +230,7 @@ class _Pack(_HoldingStage):
                 yield _of_kind(item, batch), after
             if used < len(tokens):
                 pieces.append(tokens[used:] if used else tokens)
+                keys += mark._lazy_keys
                 room -= len(tokens) - used
 
     def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range, samples: int) -> int:
@@ -258,98 +275,70 @@ def _joined(pieces: list[Any]) -> Any:
     return np.concatenate(pieces, dtype=np.int64, casting="unsafe")
 
 
-@dataclass(frozen=True)
-class _Bucket(_HoldingStage):
-    length: Callable[[Any], float]
-    budget: float
+class _BufferingStage(_HoldingStage):
+    """Yields a list whenever its buffer is full. Subclasses say which items go with the oldest."""
+
     buffer: int
 
     def _batches(self, items: Iterator[_Drawn]) -> Iterator[tuple[Any, StreamMark]]:
-        waiting = _Buffer(self.budget)
+        waiting = Buffer(self._new_index())
         for item, mark, draws in items:
-            length = self.length(item)
-            if not 0 <= length <= self.budget:
-                raise _BadItem(
-                    f"{mark._key} has length {length}, which does not fit bucket's budget of {self.budget}; "
-                    "raise the budget, or cut or drop such items before this stage"
-                )
-            waiting.add(item, float(length), draws)
+            waiting.add(item, self._label_of(item, mark), mark, draws)
             if len(waiting) == self.buffer:
                 yield waiting.take_batch(mark)
         while len(waiting):
             yield waiting.take_batch(mark)
 
+    def _new_index(self) -> Index:
+        raise NotImplementedError
 
-@dataclass(slots=True)
-class _Stay:
-    """One item's time in the buffer."""
-
-    draws: range
-    left_in_batch: float = math.inf
-
-
-@dataclass(frozen=True, eq=False)
-class _Waiting:
-    """The draws that were in the buffer after a batch. They are listed only if its mark is saved."""
-
-    stays: list[_Stay]
-    count: int
-    batch: int
-
-    def __iter__(self) -> Iterator[range]:
-        return (it.draws for it in self.stays[: self.count] if it.left_in_batch > self.batch)
+    def _label_of(self, item: Any, mark: StreamMark) -> Any:
+        """What the index knows the item by."""
+        raise NotImplementedError
 
 
-class _Buffer:
-    """The items that wait in `bucket`, each known by its first draw."""
+@dataclass(frozen=True)
+class _Bucket(_BufferingStage):
+    length: Callable[[Any], float]
+    budget: float
+    buffer: int
 
-    def __init__(self, budget: float) -> None:
-        self._budget, self._batches = budget, 0
-        self._by_length: list[tuple[float, int]] = []
-        self._by_age: OrderedDict[int, tuple[float, Any, _Stay]] = OrderedDict()
-        # Marks share this list, so it only grows, until a shorter one takes its place.
-        self._stays: list[_Stay] = []
+    def _new_index(self) -> Index:
+        return ByLength(self.budget)
 
-    def __len__(self) -> int:
-        return len(self._by_length)
+    def _label_of(self, item: Any, mark: StreamMark) -> float:
+        length = self.length(item)
+        if not 0 <= length <= self.budget:
+            raise _BadItem(
+                f"{mark._key} has length {length}, which does not fit bucket's budget of {self.budget}; "
+                "raise the budget, or cut or drop such items before this stage"
+            )
+        return float(length)
 
-    def add(self, item: Any, length: float, draws: range) -> None:
-        insort(self._by_length, (length, draws.start))
-        self._stays.append(stay := _Stay(draws))
-        self._by_age[draws.start] = length, item, stay
 
-    def take_batch(self, latest: StreamMark) -> tuple[list[Any], StreamMark]:
-        chosen, batch = self._around_the_oldest(), []
-        self._batches += 1
-        for _, number in self._by_length[chosen]:
-            _, item, stay = self._by_age.pop(number)
-            stay.left_in_batch = self._batches
-            batch.append(item)
-        del self._by_length[chosen]
-        if len(self._stays) > 2 * len(self):
-            self._stays = [it for it in self._stays if it.left_in_batch > self._batches]
-        owed = _Waiting(self._stays, len(self._stays), self._batches)
-        return batch, StreamMark(latest._issuer, latest._drawn, latest._key, 0, owed)
+@dataclass(frozen=True)
+class _Group(_BufferingStage):
+    key: Callable[[Any], Hashable]
+    batch_size: int
+    buffer: int
 
-    def _around_the_oldest(self) -> slice:
-        """Grows a run from the oldest item, by whichever neighbour adds less padding, while it fits."""
-        by_length, oldest = self._by_length, next(iter(self._by_age))
-        longest = self._by_age[oldest][0]
-        start = bisect_left(by_length, (longest, oldest))
-        stop = start + 1
-        while ((count := stop - start) + 1) * longest <= self._budget:
-            longer = by_length[stop][0] if stop < len(by_length) else None
-            if (
-                longer is not None
-                and (count + 1) * longer <= self._budget
-                and (not start or count * (longer - longest) <= longest - by_length[start - 1][0])
-            ):
-                longest, stop = longer, stop + 1
-            elif start:
-                start -= 1
-            else:
-                break
-        return slice(start, stop)
+    def _new_index(self) -> Index:
+        return ByKey(self.batch_size)
+
+    def _label_of(self, item: Any, mark: StreamMark) -> Hashable:
+        if not _is_found_by_value(key := self.key(item)):
+            raise _BadItem(
+                f"group's key for {mark._key} is {key!r}, by which equal keys cannot be found; return a "
+                "number that is not NaN, a string or a tuple of those, as with .item() or tuple()"
+            )
+        return key
+
+
+def _is_found_by_value(key: Any) -> bool:
+    """A tensor has a hash, but two equal ones have different hashes."""
+    if isinstance(key, tuple):
+        return all(map(_is_found_by_value, key))
+    return isinstance(key, Hashable) and not hasattr(key, "new_tensor") and key == key
 
 
 def _positive(name: str, count: int) -> int:

@@ -38,11 +38,26 @@ class StreamMark:
     _resumed_cut: Cut | None = field(default=None, repr=False, compare=False)
     # How many of the draws were samples, and not holes.
     _samples: int = field(default=0, repr=False, compare=False)
+    # The samples in the item, if it is not just the last one that was drawn.
+    _keys: Iterable[str] | None = field(default=None, repr=False, compare=False)
+
+    @property
+    def keys(self) -> list[str]:
+        """The keys of the samples in the batch, in order. A packed one has each that gave it a token."""
+        return list(self._lazy_keys)
+
+    @property
+    def _lazy_keys(self) -> Iterable[str]:
+        return (self._key,) if self._keys is None else self._keys
+
+    def _with_keys(self, keys: Iterable[str]) -> "StreamMark":
+        self._keys = keys
+        return self
 
     def _leaving(self, batch: int, skipped: int, skipped_to: int, ahead: int) -> "StreamMark":
         held = self._issuer, self._drawn, self._key, 0, self._owed, self._used_tokens
         cut = self._is_merged, self._item_tokens, self._cut_place, self._cut_digest
-        return StreamMark(*(*held, batch, skipped, skipped_to, *cut, ahead))
+        return StreamMark(*(*held, batch, skipped, skipped_to, *cut, ahead), _keys=self._keys)
 
     @property
     def _lists_what_is_held(self) -> bool:
@@ -54,5 +69,5 @@ class StreamMark:
 
 TO_REORDER = (
     "The samples are already shuffled, so they need no shuffle buffer. To batch by length use "
-    "reshuffle.bucket(), and to split items use reshuffle.pack()"
+    "reshuffle.bucket(), to batch by a key reshuffle.group(), and to split items reshuffle.pack()"
 )

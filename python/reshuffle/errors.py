@@ -53,5 +53,9 @@ class EpochRepeated(Error):
     """A dataset is read a second time with no new `set_epoch`. The message names the fix."""
 
 
+class TooManyErrors(Error):
+    """The transform has raised on more of a rank's samples of one epoch than `max_errors` allows."""
+
+
 class FellBehind(Error):
     """One rank of a `Stream` is a whole epoch behind another. The message names it, and the fix."""

@@ -14,6 +14,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
+from reshuffle.torch._bad_samples import BadSamples, attempt
 from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
@@ -43,8 +44,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         transform: Callable[[str, bytes], T] | None,
         timeout: float | None,
         local: tuple[int, int] | None,
+        bad: BadSamples,
     ) -> None:
-        self.transform = transform
+        self.transform, self._bad = transform, bad
         self._timeout = timeout
         self._socket = _reach(socket_path(socket))
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
@@ -137,6 +139,10 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         return list(starmap(self._checked_item, pairs))
 
     def _checked_item(self, key: str, sample: bytes) -> T:
+        """The item. If bad samples are allowed, it may be `Failed`, which the caller must take out."""
+        if self._bad.are_allowed:
+            item: T = attempt(self._item, key, sample)
+            return item
         try:
             return self._item(key, sample)
         except (StopIteration, IndexError) as error:

@@ -18,12 +18,14 @@ from typing import Any, TypeVar, get_args
 import torch.distributed as dist
 from torch.utils.data import get_worker_info
 
-from reshuffle import DividedTwice, Error, Progress, SampleDropped, Slice, SliceExpired, StateMismatch, Worker
+from reshuffle import DividedTwice, Error, Progress, Slice, SliceExpired, StateMismatch, Worker
 from reshuffle._changes import ChangeWatch
 from reshuffle._checkpoint import MAX_COUNT, at_step
 from reshuffle._position import Saved
-from reshuffle.torch import _counts, _state, _survivors
+from reshuffle.torch import _counts, _mending, _state, _survivors
+from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
 from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._batch_keys import Departures
 from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatches, in_parts
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.shares import Peers
@@ -59,6 +61,9 @@ class Dataset(WorkerDataset[T]):
             samples out and "pad" repeats a few, so that all ranks take the same number of steps;
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
+        on_error: What to do when the transform raises on a sample. "skip" leaves its batch one short, and
+            "replace" repeats the batch's first good item. Steps and states stay as they would be.
+        max_errors: How many of this rank's samples may fail in an epoch, before `TooManyErrors` is raised.
         discard: Gives each sample's disk space to the next epoch some time after it is read, so that
             the next epoch arrives during training. Turn it off if you read each epoch several times.
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
@@ -79,6 +84,10 @@ class Dataset(WorkerDataset[T]):
         *,
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
+        # Lets training go on past a sample that cannot be decoded. Off, since that sample is then not trained
+        # on. Turn it on if the corpus is not known to be clean. See journal/bad-samples.md.
+        on_error: OnError = "raise",
+        max_errors: int = 100,
         discard: bool = True,
         # Going from 32 machines to 31 half-way, the rest of the epoch took 0.99 slices of the link, where a
         # redo took 9.8 and trained on half of the samples twice. Off, since it makes `set_epoch` collective.
@@ -95,13 +104,14 @@ class Dataset(WorkerDataset[T]):
     ) -> None:
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
-        super().__init__(socket, transform, timeout, local)
+        super().__init__(socket, transform, timeout, local, BadSamples(on_error, max_errors))
         self._tail, self._elastic, self._early_start, self._group = tail, elastic, early_start, group
         self._discards = Discards() if discard else None
         self._cursor = Shared(Cursor())
         # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
         self._layout = SharedText()
         self._changes, self._skips = ChangeWatch(), Skips()
+        self._departures = Departures()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
@@ -200,6 +210,11 @@ class Dataset(WorkerDataset[T]):
         """The samples that this rank reads as padding in this epoch."""
         return [self.part.keys[position] for position in self._view().positions.repeated()]
 
+    @property
+    def failed_keys(self) -> list[str]:
+        """This rank's samples that `on_error` has passed over since launch, also in loader processes."""
+        return self._bad.keys(self._ranks.local_rank)
+
     def __len__(self) -> int:
         """This rank's samples in the epoch, less those before the point where it was resumed."""
         self._checks.check_length()
@@ -214,8 +229,11 @@ class Dataset(WorkerDataset[T]):
 
     def __getitems__(self, indices: Sequence[int]) -> list[T]:
         # Call a subclass's own __getitem__, which DataLoader would bypass since it prefers this method.
-        is_overridden = type(self).__getitem__ is not Dataset.__getitem__
-        items = [self[index] for index in indices] if is_overridden else self._read(indices)
+        if type(self).__getitem__ is Dataset.__getitem__:
+            items = self._read(indices)
+        else:
+            cursor, (items, seats) = self._cursor.get(), _mending.read_singly(self, indices)
+            items = self._note_departure(cursor, indices, seats) if seats else items
         self._was_read_as_a_batch = True
         return items
 
@@ -543,22 +561,34 @@ class Dataset(WorkerDataset[T]):
         items: list[T] = []
         # Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end.
         may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
-        done = 0
+        done, dropped = 0, set()
         view.announce_fillers(positions)
         for pairs in view.part._read_in_runs(positions):
             items += self._checked_items(pairs)
             first, done = done, done + max(len(pairs), 1)
+            if not pairs:
+                dropped.add(first)
             if self._discards:  # after each run, since with rounds a batch may be larger than the disk
                 read = view.positions.read_once(positions[first:done])
                 size = sum(map(len, map(itemgetter(1), pairs))) if may_gather else None
                 self._discards.add(view.part, read, size)
+        is_bad = self._bad.any_among(items)
+        if len(items) == len(indices) and not is_bad:
+            return items
         # Samples that were dropped while the read waited leave the batch as holes would.
         least = min(1, len(indices)) if self._batches or self._tail == "uneven" else len(indices)
-        if len(items) < least:
-            items += self._checked_items(
-                [_stand_in(view.part, next(iter(positions), 0))] * (least - len(items))
-            )
-        if len(items) < len(indices):
+        seats, make_item = _mending.seats_of(items, len(positions), dropped), self._checked_item
+        seats += _mending.stand_ins(view.part, next(iter(positions), 0), least - len(items), make_item)
+        others = _mending.neighbours(view, int(indices[-1]), make_item)
+        seats = self._bad.mended(self._ranks.local_rank, cursor.epoch, seats, others)
+        if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
+            return _mending.items_in(seats)
+        return self._note_departure(cursor, indices, seats)
+
+    def _note_departure(self, cursor: Cursor, indices: Sequence[int], seats: list[Seat | None]) -> list[T]:
+        """Tells the trainer's process what a batch has in place of its planned samples. Returns its items."""
+        self._departures.add(self._ranks.local_rank, cursor, indices, seats)
+        if len(items := _mending.items_in(seats)) < len(indices):
             self._skips.add(cursor.generation, int(indices[-1]) + 1, len(indices) - len(items))
         return items
 
@@ -627,14 +657,3 @@ class Dataset(WorkerDataset[T]):
     def _from_all_ranks(self, own: A) -> list[A] | None:
         """Every rank's `own`, in a collective call. None if there is no process group to ask."""
         return from_all_ranks(own, self._group) if self._has_its_group() else None
-
-
-def _stand_in(part: Slice, position: int) -> tuple[str, bytes]:
-    """The sample nearest to this position that can still be read."""
-    for distance in range(len(part)):
-        for run in part._read_in_runs(
-            [it for it in (position - distance, position + distance) if 0 <= it < len(part)]
-        ):
-            if run:
-                return run[0]
-    raise SampleDropped("every sample of this slice has been dropped; go on to the next epoch")

@@ -355,7 +355,9 @@ class EpochLoader:
                         course.hand_out(reading, mark, has_failed=has_failed)
                         if mark.is_last:
                             _read_through.add(self._samples())
-                        yield (batch, mark) if reading.is_marked and not has_failed else batch
+                        if reading.is_marked and not has_failed:
+                            batch = batch, replace(mark, _keys=self._reader.keys_of(number))
+                        yield batch
                         if has_failed:  # and the loop goes on
                             self._raised.add(span.epoch)
         finally:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from reshuffle import Error, Job
+from reshuffle.torch._bad_samples import BadSample
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._positions import Tail
 from reshuffle.torch._validation import ValidationDataset
@@ -37,11 +38,11 @@ class _LabelledImages:
         folders = key.split("/")[self._depth : -1]
         label = self.class_to_idx.get(folders[0]) if folders else None
         if label is None:
-            raise Error(f"{key} lies in no class's folder; leave it out with --exclude")
+            raise BadSample(f"{key} lies in no class's folder; leave it out with --exclude")
         try:
             image = self.loader(sample)
         except OSError as error:
-            raise Error(f"{key} is not an image ({error}); leave it out with --exclude") from error
+            raise BadSample(f"{key} is not an image ({error}); leave it out with --exclude") from error
         return (
             self.transform(image) if self.transform else image,
             self.target_transform(label) if self.target_transform else label,

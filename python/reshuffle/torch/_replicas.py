@@ -89,12 +89,17 @@ class Replica:
         return self
 
     def broadcast(
-        self, loader: DataLoader[Any], turns: range, first_round: Callable[[Any], list[Any]] | None = None
+        self,
+        loader: DataLoader[Any],
+        turns: range,
+        first_round: Callable[[Any], list[Any]] | None = None,
+        label: Callable[[Iterator[Any]], Iterator[Any]] = iter,
     ) -> Generator[Any, None, None]:
         """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`.
 
         Args:
             first_round: Takes this rank's own first batch, and gives what is left of the first round.
+            label: Takes this rank's own attempts, and gives what to send for each.
         """
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self._live_group())
@@ -103,7 +108,7 @@ class Replica:
             # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
             iter(DataLoader(cast(Any, ()), generator=loader.generator))
         # A subclass's iterator may have no `__iter__`.
-        batches = attempts(map(next, repeat(iter(loader))) if rank in self.readers else ())
+        batches = label(attempts(map(next, repeat(iter(loader))) if rank in self.readers else ()))
         if first_round:
             rest = first_round(next(batches, None))
             yield from rest[: len(turns)]

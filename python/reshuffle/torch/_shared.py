@@ -4,11 +4,14 @@ It does not use PyTorch's shared tensors. Those move to new memory whenever two 
 one, differ in their sharing strategy, and the other processes then keep reading the old memory.
 """
 
+import fcntl
+import json
 import mmap
 import os
 import struct
 import tempfile
 import weakref
+from collections.abc import Callable
 from multiprocessing.reduction import DupFd, ForkingPickler
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -61,9 +64,13 @@ class SharedFile:
         return os.pread(self.descriptor, os.fstat(self.descriptor).st_size - start, start)
 
     def write(self, contents: bytes) -> None:
-        """Overwrites the file's start, or appends if the descriptor is in that mode."""
-        if os.pwrite(self.descriptor, contents, 0) < len(contents):
-            raise OSError("/dev/shm is full; give this machine or container more shared memory")
+        """Overwrites the file's start."""
+        _check_written(os.pwrite(self.descriptor, contents, 0), contents)
+
+    def append(self, contents: bytes) -> None:
+        """Several processes may append at once. Do not `write` to such a file."""
+        fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
+        _check_written(os.write(self.descriptor, contents), contents)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return SharedFile, (self.read(),)
@@ -73,6 +80,11 @@ class SharedFile:
         os.set_inheritable(descriptor, False)
         # Exit handlers may still read the file.
         weakref.finalize(self, os.close, descriptor).atexit = False
+
+
+def _check_written(count: int, contents: bytes) -> None:
+    if count < len(contents):
+        raise OSError("/dev/shm is full; give this machine or container more shared memory")
 
 
 def _received(duplicate: Any) -> SharedFile:
@@ -126,3 +138,21 @@ class SharedText:
 
     def set(self, text: bytes) -> None:
         self._file.write(_LENGTH.pack(len(text)) + text)
+
+
+class SharedLog:
+    """Lists of JSON values in a `SharedFile`, to which any process may add."""
+
+    def __init__(self) -> None:
+        self._file, self._followed = SharedFile(), 0
+
+    def append(self, entry: list[Any]) -> None:
+        self._file.append(f"{json.dumps(entry)}\n".encode())
+
+    def follow(self, take: Callable[..., object]) -> None:
+        """Calls `take(*entry)` on each that is new to this process. Two threads may both get an entry."""
+        start = self._followed
+        lines, separator, _ = self._file.read(start).rpartition(b"\n")
+        for line in lines.splitlines():
+            take(*json.loads(line))
+        self._followed = start + len(lines) + len(separator)

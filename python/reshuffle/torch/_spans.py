@@ -2,10 +2,10 @@
 
 import copy
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, count, islice
 from typing import Any
 
 from torch.utils.data import DataLoader, SequentialSampler
@@ -14,9 +14,13 @@ from reshuffle import PositionUnknown, StateMismatch
 from reshuffle._as_saved import require_as_saved
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle._position import Position, Span
+from reshuffle.torch._batch_keys import BatchKeys, UnknownKeys, WithKeys
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._failures import attempts
 from reshuffle.torch._view import GlobalBatchSampler
+
+# How many batches' keys a replica's rank keeps. Only iterators on other threads need more than the last.
+KEPT_KEYS = 64
 
 
 class SpanReader:
@@ -44,10 +48,17 @@ class SpanReader:
         self._after_first: Iterator[Any] | None = None
         # The rest of a round that other replicas began.
         self._taken_over: list[Any] = []
+        # The keys of the open span's batches: this rank's own, from 0; and those that a replica has sent.
+        self._own_keys: Callable[[int], Iterable[str]] = _no_keys
+        self._sent_keys: dict[int, Iterable[str]] = {}
 
     def __getstate__(self) -> dict[str, Any]:
         batches: dict[str, Any] = {"_first": [], "_after_first": None, "_taken_over": []}
-        return self.__dict__ | {"_span": None, "_iterators": 0} | batches
+        return (
+            self.__dict__
+            | {"_span": None, "_iterators": 0, "_own_keys": _no_keys, "_sent_keys": {}}
+            | batches
+        )
 
     @property
     def holds_dataset(self) -> bool:
@@ -113,6 +124,8 @@ class SpanReader:
         )
         if self.is_regrouped(start, is_own=False):
             span = replace(span, first_layout=start.layout)
+        place = self.dataset._view(), self.dataset._cursor.get(), self.dataset._departures
+        self._own_keys, self._sent_keys = partial(BatchKeys, *place, self.batch_size), {}
         if self._replica and batches:
             self._after_first = self._read_anew(span)
             self._first = list(islice(self._after_first, PEEK_BATCHES))
@@ -124,6 +137,21 @@ class SpanReader:
 
     def read(self, span: Span) -> Iterator[Any]:
         """Yields each batch of the open span, or its `Failure`."""
+        return map(self._without_keys, self._read(span), count(1)) if self._replica else self._read(span)
+
+    def keys_of(self, number: int) -> Iterable[str]:
+        """The keys of the batch that `read` has just yielded, which counts from 1."""
+        return self._sent_keys.get(number, _no_keys(0)) if self._replica else self._own_keys(number - 1)
+
+    def _with_keys(self, own: Iterator[Any]) -> Iterator[WithKeys]:
+        return map(WithKeys, own, map(self._own_keys, count()))
+
+    def _without_keys(self, sent: WithKeys, number: int) -> Any:
+        self._sent_keys[number] = sent.keys
+        self._sent_keys.pop(number - KEPT_KEYS, None)
+        return sent.batch
+
+    def _read(self, span: Span) -> Iterator[Any]:
         first = self._first
         yield from map(copy.deepcopy, first)
         # The first iterator to come this far goes on from those, so that no sample is collated twice.
@@ -145,7 +173,11 @@ class SpanReader:
         first_round = partial(self._take_over, span) if span.first_layout else None
         self._iterators += 1
         try:
-            yield from replica.broadcast(loader, turns, first_round) if replica else attempts(loader)
+            yield from (
+                replica.broadcast(loader, turns, first_round, self._with_keys)
+                if replica
+                else attempts(loader)
+            )
         finally:
             self._iterators -= span is self._span
 
@@ -161,6 +193,10 @@ def _depends_on_order(workers: list[list[str]], turn: int, *, is_own: bool) -> b
     """Whether the replicas that share a machine may have taken different numbers of batches from it."""
     ahead, behind = chain(*(it[:turn] for it in workers)), chain(*(it[turn:] for it in workers))
     return bool({*ahead} & {*behind}) or (is_own and len(workers) > 1)
+
+
+def _no_keys(_batch: int) -> UnknownKeys:
+    return UnknownKeys("another iterator has moved the loader meanwhile")
 
 
 def _regrouped_apart() -> PositionUnknown:

@@ -4,13 +4,15 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Generator, Iterator
-from typing import Any, TypeVar, cast
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import Any, Literal, TypeVar, cast
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Error, MembershipMismatch, Removed, Timeout, ValidationPart
+from reshuffle.torch import _mending
+from reshuffle.torch._bad_samples import BadSamples
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks.validation import ValidationChecks
 from reshuffle.torch._failures import Batches, attempts
@@ -48,6 +50,9 @@ class ValidationDataset(WorkerDataset[T]):
     Args:
         socket: This machine's worker; by default $RESHUFFLE_SOCKET.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
+        on_error: "skip" leaves a sample out of its batch if the transform raises on it. A batch with no good
+            sample repeats another, which then counts twice.
+        max_errors: How many of this rank's samples may fail, before `TooManyErrors` is raised.
         timeout: Seconds to wait for the worker to hold its part, before raising `reshuffle.Timeout`.
         group: The ranks that divide the split, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -58,11 +63,17 @@ class ValidationDataset(WorkerDataset[T]):
         socket: str | os.PathLike[str] | None = None,
         *,
         transform: Callable[[str, bytes], T] | None = None,
+        on_error: Literal["raise", "skip"] = "raise",
+        max_errors: int = 100,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
     ) -> None:
-        super().__init__(socket, transform, timeout, local)
+        if on_error not in ("raise", "skip"):
+            raise ValueError(
+                f'validation counts each sample once, so on_error is "raise" or "skip", not {on_error!r}'
+            )
+        super().__init__(socket, transform, timeout, local, BadSamples(on_error, max_errors))
         self._members: list[str] | None = None
         self._part: ValidationPart | None = None
         self._listed_at = 0.0
@@ -78,6 +89,11 @@ class ValidationDataset(WorkerDataset[T]):
             self._members, self._listed_at = self._part.members, time.monotonic()
         return self._part
 
+    @property
+    def failed_keys(self) -> list[str]:
+        """This rank's samples that `on_error` has passed over since launch, also in loader processes."""
+        return self._bad.keys(self._ranks.local_rank)
+
     def __len__(self) -> int:
         self._checks.check_length()
         return len(self._positions(self.part))
@@ -85,8 +101,18 @@ class ValidationDataset(WorkerDataset[T]):
     def __getitem__(self, index: int) -> T:
         self._checks.check_read(index, self._ranks)
         part = self.part
-        position = self._positions(part)[index]
-        return self._checked_item(part.keys[position], part[position])
+        position = (positions := self._positions(part))[index]
+        item = self._checked_item(part.keys[position], part[position])
+        if self._bad.any_among([item]):
+            others = _mending.items_at(part, _mending.after_and_before(positions, index), self._checked_item)
+            seats = self._bad.mended(self._ranks.local_rank, None, [(0, item)], others)
+            _mending.tell_batch(self, [index], seats, is_bad=True)
+            (item,) = _mending.items_in(seats)
+        return item
+
+    def __getitems__(self, indices: Sequence[int]) -> list[T]:
+        items, seats = _mending.read_singly(self, indices)
+        return _mending.items_in(seats) if seats else items
 
     def __getstate__(self) -> dict[str, Any]:
         self._lacks_ranks()  # a spawned process has no group to go by

@@ -14,6 +14,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle._cuts import Cut
 from reshuffle._stream_mark import StreamMark
+from reshuffle.torch._bad_samples import Failed, too_many
 from reshuffle.torch._stream.epochs import Epochs
 from reshuffle.torch._stream.share import Sample, Share
 from reshuffle.torch._stream.state import Position
@@ -32,7 +33,9 @@ class _Run(NamedTuple):
 class Source:
     """Draws the samples that a position owes, and then all that follow it."""
 
-    def __init__(self, epochs: Epochs, start: Position, cut: Cut) -> None:
+    def __init__(
+        self, epochs: Epochs, start: Position, cut: Cut, record: Callable[[int, Failed], None]
+    ) -> None:
         self.issuer = uuid.uuid4().int
         self.drawn = 0
         self.batching_thread, self.has_prefetcher = 0, False
@@ -43,6 +46,8 @@ class Source:
         self._owed = [(epoch, index) for epoch, indices in start.owed.items() for index in indices]
         self._runs: list[_Run] = []
         self._cut, self._samples = cut, 0
+        # The count of good samples at the latest failure, and the epoch in which that count was first seen.
+        self._record, self._failing_since = record, (-1, 0)
         epochs.pace.epoch, epochs.pace.batches = start.epoch, start.batches
 
     def pairs(self, transforms: "Transforms") -> Generator[tuple[Any, StreamMark], None, None]:
@@ -50,6 +55,9 @@ class Source:
         for epoch, indices in self._start.owed.items():
             share = self._epochs.share(epoch)
             for index, key, item in transforms(self._epochs.chunks(share, share.not_done(indices))):
+                if type(item) is Failed:
+                    self._pass_over(epoch, item)
+                    continue
                 self._note_losses_before(draws[epoch, index])
                 self.drawn = draws[epoch, index] + 1
                 used = self._start.used_tokens.get(epoch, {}).get(index) or share.used_tokens.get(index, 0)
@@ -107,6 +115,14 @@ class Source:
             cut.divided.add(self.drawn - 1)
         return StreamMark(self.issuer, self.drawn, key, used_tokens, _resumed_cut=cut, _samples=self._samples)
 
+    def _pass_over(self, epoch: int, failed: Failed) -> None:
+        """A bad sample keeps its draw, as a dropped one does. A stream of only such would never yield."""
+        self._record(epoch, failed)
+        if self._failing_since[0] != self._samples:
+            self._failing_since = self._samples, epoch
+        elif epoch > self._failing_since[1] + 1:
+            raise too_many(f"every sample of this rank has failed in epoch {epoch - 1}", failed)
+
     def _note_losses_before(self, draw: int) -> None:
         missing = range(self.drawn, min(draw, self._cut.draws))
         self._cut.lost.update(it + 1 for it in missing if self._owed[it] not in self._epochs.never_read)
@@ -115,6 +131,9 @@ class Source:
         run = _Run(max(self.drawn, len(self._owed)), share.epoch, self._index)
         self._runs.append(run)
         for index, key, item in transforms(self._epochs.chunks(share, share.indices_from(self._index))):
+            if type(item) is Failed:
+                self._pass_over(share.epoch, item)
+                continue
             self._index = index + 1
             self.drawn = run.draw + self._index - run.first_index
             used = share.used_tokens.get(index, 0)

@@ -8,6 +8,7 @@ import warnings
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from functools import partial
 from typing import Any, Literal
 
 from torch.utils.data import get_worker_info
@@ -29,7 +30,10 @@ from reshuffle.torch._stream.source import Source, Transforms
 from reshuffle.torch._stream.stand_in import StandIn
 from reshuffle.torch._stream.state import Drawn, EpochOrder, Position, Rest, State, rank_name
 
-AFTER_AN_ERROR = "make a new iterator, which begins at the last commit"
+AFTER_AN_ERROR = (
+    "make a new iterator, which begins at the last commit. To pass over samples on which the transform "
+    'raises, make the dataset with on_error="skip"'
+)
 
 
 class Stream:
@@ -40,8 +44,9 @@ class Stream:
     exists, making a stream is a collective call.
 
     Args:
-        dataset: Do not call its `set_epoch`, or give it to a DataLoader too.
-        stages: Such as `reshuffle.pack` or `reshuffle.bucket`. One of your own maps an iterator of
+        dataset: Do not call its `set_epoch`, or give it to a DataLoader too. Unless its `on_error` is
+            "raise", bad samples are skipped.
+        stages: Such as `reshuffle.pack`, `bucket` or `group`. One of your own maps an iterator of
             `(item, mark)` pairs to another: a filter drops pairs, and a merger keeps the last mark.
         num_workers: How many processes run the dataset's transform. The batches do not depend on it.
         laggards: What happens to a rank that falls a whole epoch behind. "raise" raises `FellBehind`.
@@ -94,7 +99,7 @@ class Stream:
         epochs, start = self._open(), self._ledger.position
         cut = replace(start.cut(), may_repeat=self._may_repeat, rules_out_mergers=self._divides_old_cut)
         cut.has_pack = bool(cut.draws) or any(it.used_tokens for it in self._rests.values())
-        source = Source(epochs, start, cut)
+        source = Source(epochs, start, cut, partial(self.dataset._bad.record, self.dataset._ranks.local_rank))
         self._ledger.begin(source)
         transforms = Transforms(
             self.dataset._checked_item, self._num_workers, f"{self._rank} {start.batches}"

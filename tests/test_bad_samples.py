@@ -1,0 +1,275 @@
+"""`on_error` passes over samples on which the transform raises, and changes no position."""
+
+import io
+import json
+import logging
+from collections import Counter
+from functools import partial
+from itertools import islice
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.utils.data import ConcatDataset, DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import reshuffle
+from cluster import run_group
+from reshuffle.torch import Dataset, EpochLoader, ImageFolder, Stream, ValidationDataset, ValidationLoader
+from streams import flat, slice_keys
+
+# Seats in the first epoch's batches of 8: one and two of a batch, a whole batch, and all of the last.
+BAD = [0, 9, 12, *range(24, 33), *range(96, 101)]
+
+
+def key_unless(bad, key, _sample, error=ValueError):
+    if key in bad:
+        raise error(f"cannot decode {key}")
+    return key
+
+
+@pytest.fixture
+def job(up):
+    return up(1)
+
+
+@pytest.fixture
+def keys(job):
+    return slice_keys(job, "w0", 0)
+
+
+def open_dataset(job, bad, on_error="skip", kind=Dataset, **options):
+    transform = partial(key_unless, set(bad))
+    return kind(job.socket("w0"), tail="pad", transform=transform, on_error=on_error, **options)
+
+
+def expected(batches, bad, on_error):
+    """What the guide promises, for one rank's batches of an epoch."""
+    result = []
+    for at, batch in enumerate(batches):
+        others = flat(batches[at + 1 :]) + flat(batches[:at])[::-1]
+        good = [it for it in batch if it not in bad] or [next(it for it in others if it not in bad)]
+        result.append(good if on_error == "skip" else [good[0] if it in bad else it for it in batch])
+    return result
+
+
+def in_eights(keys):
+    return [keys[at : at + 8] for at in range(0, len(keys), 8)]
+
+
+class Subclass(Dataset):
+    def __getitem__(self, index):
+        return super().__getitem__(index)
+
+
+@pytest.mark.parametrize("kind", [Dataset, Subclass])
+@pytest.mark.parametrize("on_error", ["skip", "replace"])
+def test_batches_and_their_marks_lack_the_bad_samples(job, keys, on_error, kind, caplog):
+    bad = [keys[it] for it in BAD]
+    loader = EpochLoader(DataLoader(dataset := open_dataset(job, bad, on_error, kind), 8))
+    loader.peek(3)
+    batches, marks = zip(*loader.marked(), strict=True)
+    assert list(batches) == [it.keys for it in marks] == expected(in_eights(keys), bad, on_error)
+    assert sorted(dataset.failed_keys) == sorted(bad)
+    lines = [it.getMessage() for it in caplog.records if it.levelno == logging.WARNING]
+    assert [sum(f"ValueError: cannot decode {key}" in it for it in lines) for key in bad] == [1] * len(bad)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_loader_processes_share_the_failures_and_their_limit(job, keys, method):
+    bad, options = [keys[it] for it in BAD], {"num_workers": 2, "multiprocessing_context": method}
+    dataset = open_dataset(job, bad, max_errors=len(bad))
+    loader = EpochLoader(DataLoader(dataset, 8, persistent_workers=True, **options))
+    for epoch in range(2):
+        loader.set_epoch(epoch)
+        batches, marks = zip(*loader.marked(), strict=True)
+        wanted = expected(in_eights(slice_keys(job, "w0", epoch)), bad, "skip")
+        assert list(batches) == [it.keys for it in marks] == wanted
+        assert sorted(dataset.failed_keys) == sorted(bad)
+    (dataset := open_dataset(job, [keys[0], keys[8]], max_errors=1)).set_epoch(0)
+    with pytest.raises(reshuffle.TooManyErrors, match=r"(?s)2 of .* max_errors is 1.*cannot decode"):
+        list(DataLoader(dataset, 8, **options))
+
+
+@pytest.mark.parametrize("on_error", ["skip", "replace"])
+@pytest.mark.parametrize("flags", ["", "--readers 4", "--readers 4 --rounds 2"])
+def test_states_are_those_of_a_clean_corpus_and_resume_exactly(up, on_error, flags):
+    def open_loader(bad):
+        dataset = open_dataset(job, bad, on_error)
+        how = {"batch_sampler": dataset.batch_sampler(8)} if flags else {"batch_size": 8}
+        (loader := EpochLoader(DataLoader(dataset, **how))).set_epoch(0)
+        return loader
+
+    def run(loader):
+        steps = ((it, loader.commit(n) or loader.state_dict()) for n, it in enumerate(loader, 1))
+        return map(list, zip(*steps, strict=True))
+
+    job = up(1, *flags.split())
+    clean, clean_states = run(open_loader([]))
+    bad = [*(flat(clean)[it] for it in BAD), *clean[-1]]
+    batches, states = run(open_loader(bad))
+    assert (batches, states) == (expected(clean, bad, on_error), clean_states)
+    for step in 2, 3, len(batches) - 1:
+        (loader := open_loader(bad)).load_state_dict(states[step - 1])
+        assert [(it, mark.keys) for it, mark in loader.marked()] == [(it, it) for it in batches[step:]]
+
+
+@pytest.mark.parametrize("kind", [Dataset, Subclass])
+def test_a_plain_or_stateful_loader_resumes_after_short_batches(job, keys, kind):
+    bad = [keys[it] for it in BAD]
+    wanted = expected(in_eights(keys), bad, "skip")
+    (dataset := open_dataset(job, bad, kind=kind)).set_epoch(0)
+    loader = StatefulDataLoader(dataset, 8)
+    assert list(islice(loader, 5)) == wanted[:5]
+    state, loaders_state = dataset.state_dict(5 * 8), loader.state_dict()
+    (dataset := open_dataset(job, bad, kind=kind)).load_state_dict(state)
+    dataset.set_epoch(0)
+    assert list(DataLoader(dataset, 8)) == wanted[5:]
+    loader = StatefulDataLoader(dataset := open_dataset(job, bad, kind=kind), 8)
+    reshuffle.torch.load_loader_state(loader, loaders_state)
+    dataset.set_epoch(0)
+    assert list(loader) == wanted[5:]
+
+
+def test_a_wrapper_that_reads_single_samples_gets_the_next_good_one(job, keys):
+    (dataset := open_dataset(job, keys[1:3])).set_epoch(0)
+    assert next(iter(DataLoader(ConcatDataset([dataset]), 4))) == [keys[0], *[keys[3]] * 3]
+
+
+def test_a_replacement_is_a_copy_which_a_collate_function_may_change(job, keys):
+    def transform(key, sample):
+        return {"key": key_unless(keys[:1], key, sample)}
+
+    (dataset := Dataset(job.socket("w0"), tail="pad", transform=transform, on_error="replace")).set_epoch(0)
+    loader = DataLoader(dataset, 2, collate_fn=lambda items: [it.pop("key") for it in items])
+    assert next(iter(loader)) == [keys[1]] * 2
+
+
+@pytest.mark.parametrize("error", [StopIteration, IndexError, OSError, TimeoutError])
+def test_any_exception_of_the_transform_is_a_bad_sample(job, keys, error):
+    (dataset := open_dataset(job, [])).set_epoch(0)
+    dataset.transform = partial(key_unless, keys[:1], error=error)
+    assert flat(DataLoader(dataset, 8)) == keys[1:]
+
+
+def wrapped(message):
+    error = ValueError(message)
+    error.__cause__ = reshuffle.Unreadable("it keeps failing its hash")
+    return error
+
+
+def test_a_failure_of_ours_or_an_interrupt_is_no_bad_sample(job, keys):
+    (dataset := open_dataset(job, [], check_reads=False)).set_epoch(0)
+    for error in reshuffle.Unreachable, reshuffle.SliceExpired, reshuffle.Error, wrapped, KeyboardInterrupt:
+        dataset.transform = partial(key_unless, keys[:1], error=error)
+        with pytest.raises(type(error("")), match="cannot decode"):
+            dataset[0]
+    dataset.transform = partial(key_unless, [])
+    for epoch in 1, 2, 3, 4:
+        list(job.epoch(epoch)["w0"])
+    with pytest.raises(reshuffle.SliceExpired):
+        list(DataLoader(dataset, 8))
+    assert dataset.failed_keys == []
+
+
+def test_a_transform_that_always_fails_ends_a_loader_and_a_stream(job, corpus):
+    for most in 0, 100, 10**9:
+        (dataset := open_dataset(job, corpus, max_errors=most)).set_epoch(0)
+        with pytest.raises(reshuffle.TooManyErrors, match="cannot decode"):
+            next(iter(DataLoader(dataset, 8)))
+        with pytest.raises(reshuffle.TooManyErrors, match="cannot decode"):
+            next(iter(stream := Stream(open_dataset(job, corpus, max_errors=most))))
+        stream.close()
+
+
+def test_bad_arguments_are_refused(job):
+    for options in {"on_error": "ignore"}, {"max_errors": -1}, {"max_errors": None}, {"max_errors": 0.5}:
+        with pytest.raises(ValueError, match=next(iter(options))):
+            Dataset(job.socket("w0"), tail="pad", **options)
+    with pytest.raises(ValueError, match="each sample once"):
+        ValidationDataset(job.socket("w0"), on_error="replace")
+
+
+@pytest.mark.parametrize(("on_error", "num_workers"), [("skip", 0), ("replace", 2)])
+def test_a_stream_skips(job, keys, on_error, num_workers):
+    bad = [keys[it] for it in BAD]
+    stream = Stream(open_dataset(job, bad, on_error, max_errors=len(bad)), num_workers=num_workers)
+    wanted = [it for epoch in range(3) for it in slice_keys(job, "w0", epoch) if it not in bad]
+    assert list(islice(stream, len(wanted))) == wanted
+    assert stream.dataset.failed_keys == bad
+    with pytest.raises(reshuffle.TooManyErrors):
+        list(islice(Stream(open_dataset(job, bad, on_error, max_errors=len(bad) - 1)), 101))
+
+
+def stream_in_a_rank(dataset, method, failed):
+    torch.multiprocessing.set_start_method(method, force=True)
+    stream = Stream(dataset, num_workers=1)
+    assert len({*islice(stream, 101 - len(failed))} - {*failed}) == 101 - len(failed)
+    assert dataset.failed_keys == failed
+    stream.close()
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_a_streams_processes_need_not_be_forked(job, keys, method):
+    arguments = open_dataset(job, keys[:3]), method, keys[:3]
+    (
+        rank := torch.multiprocessing.get_context("fork").Process(target=stream_in_a_rank, args=arguments)
+    ).start()
+    rank.join()
+    assert rank.exitcode == 0
+
+
+def test_validation_skips(up):
+    socket = up(1, "--validation", "class1/*").socket("w0")
+    keys = list(ValidationDataset(socket).part.keys)
+    bad = [keys[1], *keys[5:10]]
+    dataset = ValidationDataset(socket, transform=partial(key_unless, bad), on_error="skip", max_errors=6)
+    wanted = expected([keys[:5], keys[5:10], keys[10:]], bad, "skip")
+    assert list(DataLoader(dataset, 5, num_workers=1)) == wanted
+    assert sorted(dataset.failed_keys) == sorted(bad)
+    assert list(ValidationLoader(DataLoader(dataset, 5))) == wanted
+
+
+def pixels(image):
+    return torch.tensor(image.getpixel((0, 0)), dtype=torch.float32)
+
+
+def train_on_images(folder, rank, socket):
+    dataset = ImageFolder(socket, tail="pad", transform=pixels, on_error="skip")
+    model, seen = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(3, 1)), []
+    for images, _ in EpochLoader(DataLoader(dataset, 4)):
+        model(images).sum().backward()
+        seen += images[:, 0].int().tolist()
+    (folder / f"{rank}.json").write_text(json.dumps([seen, dataset.failed_keys]))
+
+
+def test_a_bad_image_does_not_hang_ddp(up, folder, tmp_path):
+    from PIL import Image
+
+    for number in range(40):
+        Image.new("RGB", (2, 2), (number, 0, 0)).save(file := io.BytesIO(), "png")
+        (path := folder / f"class{number % 2}/{number}.png").parent.mkdir(exist_ok=True)
+        path.write_bytes(file.getvalue()[: 45 if number == 7 else None])
+    job = up(2, corpus=folder)
+    run_group(tmp_path, partial(train_on_images, tmp_path), [job.socket("w0"), job.socket("w1")])
+    seen, failed = zip(*(json.loads((tmp_path / f"{it}.json").read_text()) for it in range(2)), strict=True)
+    assert Counter(flat(seen)) == {it: 1 for it in range(40) if it != 7}
+    assert sorted(failed) == [[], ["class1/7.png"]]
+
+
+def is_seventh(key):
+    return int(Path(key).stem) % 7 == 0
+
+
+def compare_keys_in_a_split_model(bad, _rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=partial(key_unless, bad), on_error="skip")
+    pairs = list(EpochLoader(DataLoader(dataset, 8), dp_rank=0).marked())
+    assert all(batch == mark.keys for batch, mark in pairs)
+    assert len({*flat(batch for batch, _ in pairs)}) == 101 - len(bad)
+    dist.barrier()
+
+
+def test_each_rank_of_a_split_model_knows_the_keys_of_every_machines_batches(up, corpus, tmp_path):
+    check = partial(compare_keys_in_a_split_model, set(filter(is_seventh, corpus)))
+    run_group(tmp_path, check, list(map(up(2).socket, ["w0", "w0", "w1"])))
