@@ -151,6 +151,8 @@ def check_a_drawn_training(up, tmp_path, seed, on_error):
         may_pad = tail == "pad" or (tail == "drop" and dropped and when != "before")
         # Each read of a bad sample may repeat a good one. test_bad_samples.py says which.
         bad_reads = sum(due.pop(it, 0) + padded.pop(it, 0) for it in first.bad)
+        if epoch in before[0].named:  # The first launch may have read some before they were dropped.
+            bad_reads += len(dropped & {number_of(key) for it in before for key in it.failed})
         assert due - trained <= (left_out if tail == "drop" else Counter())
         assert (trained - due - (padded if may_pad else Counter())).total() <= bad_reads
     assert before[0].idle_steps + after[0].idle_steps == 0

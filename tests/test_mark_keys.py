@@ -1,6 +1,7 @@
 """`mark.keys` names the samples in a batch, behind any stages."""
 
 import pickle
+import shutil
 from itertools import islice
 
 import numpy as np
@@ -9,7 +10,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from reshuffle.torch import Dataset, EpochLoader
-from streams import BUCKET, PACK, PLACES, flat, keeping, open_stream, write_documents
+from streams import BUCKET, PACK, PLACES, flat, keeping, open_stream, slice_keys, write_documents
 from wrappers import ahead
 
 
@@ -68,3 +69,25 @@ def test_a_loaders_marks_also_once_their_epoch_is_over(up, tail, flags):
     assert len(pairs) > 21
     assert [mark.keys for _, mark in pairs] == [batch for batch, _ in pairs]
     assert pickle.loads(pickle.dumps(pairs[0][1])).keys == pairs[0][0]
+
+
+@pytest.mark.parametrize("has_sampler", [False, True])
+def test_a_loaders_marks_when_a_sample_is_dropped_while_its_read_waits(up, tmp_path, has_sampler):
+    job = up(1, "--readers", 4, "--spare", 0)
+    gone = slice_keys(job, "w0", 0)[50]
+    job.epoch(0)
+    job.kill("w0")
+    (tmp_path / "corpus" / gone).unlink()
+    job.kill("s0")  # which may have read the file already
+    job.restart("s0")
+    shutil.rmtree(job.nodes["w0"]["dir"])
+    job.restart("w0")
+    dataset = Dataset(job.socket("w0"), tail="pad", early_start=True, transform=lambda key, _: key)
+    how = {"batch_sampler": dataset.batch_sampler(8)} if has_sampler else {"batch_size": 8}
+    batches = EpochLoader(DataLoader(dataset, **how)).marked()
+    pairs = [next(batches)]
+    (tmp_path / "keys").write_text(gone)
+    job.command("corpus", "drop", "--keys", tmp_path / "keys")
+    pairs += batches
+    assert [mark.keys for _, mark in pairs] == [batch for batch, _ in pairs]
+    assert gone not in flat(batch for batch, _ in pairs)
