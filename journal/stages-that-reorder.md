@@ -30,4 +30,7 @@ Reference counts only bound the memory: an item that nobody else holds is let go
 Numbers and other values that Python shares are not followed, since a stage that adds 1 would yield the very object that an earlier sample was.
 One wrong refusal remains possible: a stage that drops or changes an object which many samples share, and later yields that same object for another sample.
 
+On a busy machine, a filter before `pack` took 15.9 to 18.6 µs a sample without the check, and 21.0 to 23.9 with it and with `mark.keys` (three alternate runs). The first version took 28, mostly in `isinstance` against abstract classes.
+`pack`, `bucket` and `group` are not checked, and cost what they did.
+
 docs/packing.md lists what cannot be seen. The same check runs behind `EpochLoader.through`.

@@ -8,13 +8,16 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
+from functools import lru_cache
 from itertools import chain
 from numbers import Number
 from operator import length_hint
+from types import NoneType
 from typing import Any
 
 from reshuffle.errors import Error
 
+_PAIR_TYPES = tuple, list
 # An item, its mark's progress, and its samples' keys.
 _Entry = tuple[Any, Any, Iterable[str]]
 
@@ -62,7 +65,7 @@ class OrderCheck:
         if self._is_pair(pair):
             item, mark = pair
             self._is_given_batches = mark._lists_what_is_held
-            if len(self._inside) >= self._sweep_at:
+            if len(self._inside) > self._sweep_at:
                 self._forget_released_items()
             progress, keys = mark._progress(), mark._lazy_keys
             self._uncovered.append((progress, keys, id(item), length_hint(item)))
@@ -84,7 +87,8 @@ class OrderCheck:
         if mark._lists_what_is_held and not self._is_given_batches:
             return pair
         own, members = self._take_out(item)
-        if covered is not None and any(it[1] <= covered for it in ([own] if own else members)):
+        earliest = own[1] if own else min((it[1] for it in members), default=None)
+        if covered is not None and earliest is not None and earliest <= covered:
             raise self._refusal("has yielded an item after a mark that had passed it")
         if members:
             return item, mark._with_keys(_Joined([it[2] for it in members]))
@@ -107,14 +111,14 @@ class OrderCheck:
 
     def _is_pair(self, pair: Any) -> bool:
         """The next stage, or the last check of the pairs, judges anything else."""
-        return isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], self._kind)
+        return isinstance(pair, _PAIR_TYPES) and len(pair) == 2 and isinstance(pair[1], self._kind)
 
     def _forget_released_items(self) -> None:
         """The stage cannot yield an item that only this check still holds."""
         for name, entry in self._inside.copy().items():
             if sys.getrefcount(entry[0]) <= 2:  # the entry, and the argument
                 self._inside.pop(name, None)
-        self._sweep_at = 2 * len(self._inside) - 2
+        self._sweep_at = max(2 * len(self._inside) - 3, 0)
 
     def _refusal(self, problem: str) -> Error:
         return Error(
@@ -126,6 +130,12 @@ class OrderCheck:
 
 def _may_be_shared(item: Any) -> bool:
     """Python may use one object for equal values of these, so its identity does not name a sample."""
-    if isinstance(item, str | bytes | tuple):
-        return len(item) < 2
-    return item is None or isinstance(item, Number | Enum)
+    kind: type = type(item)
+    is_shared = _is_shared_type(kind)
+    return len(item) < 2 if is_shared is None else is_shared
+
+
+@lru_cache
+def _is_shared_type(kind: type) -> bool | None:
+    """None if only its shortest values are."""
+    return None if issubclass(kind, str | bytes | tuple) else issubclass(kind, NoneType | Number | Enum)

@@ -6,6 +6,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import starmap
 from typing import TypeVar, cast
 
@@ -136,7 +137,8 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
         if self.transform is None and type(self)._item is WorkerDataset._item:
             return cast("list[T]", list(pairs))
-        return list(starmap(self._checked_item, pairs))
+        make_item = partial(attempt, self._item) if self._bad.are_allowed else self._checked_item
+        return list(starmap(make_item, pairs))
 
     def _checked_item(self, key: str, sample: bytes) -> T:
         """The item. If bad samples are allowed, it may be `Failed`, which the caller must take out."""

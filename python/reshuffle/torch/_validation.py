@@ -110,7 +110,12 @@ class ValidationDataset(WorkerDataset[T]):
             (item,) = _mending.items_in(seats)
         return item
 
-    def __getitems__(self, indices: Sequence[int]) -> list[T]:
+    @property
+    def __getitems__(self) -> Callable[[Sequence[int]], list[T]] | None:
+        """None if not needed, since a loader would then bypass a wrapper that forwards attributes."""
+        return self._read_batch if self._bad.are_allowed else None
+
+    def _read_batch(self, indices: Sequence[int]) -> list[T]:
         items, seats = _mending.read_singly(self, indices)
         return _mending.items_in(seats) if seats else items
 
