@@ -13,6 +13,7 @@ use crate::key::printable;
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+pub(crate) const ALLOW_BAD_ROWS: &str = "replace it with a whole copy, leave it out with --exclude, or skip up to N such lines in all with --max-bad-rows N";
 pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
 pub(crate) const PUT_SHARD_BACK: &str = "put it back, or give --allow-missing-shards if the gap is meant";
 pub(crate) const REPLACE_OR_REPACK: &str =
@@ -126,7 +127,10 @@ impl CorpusError {
             Self::NoCorpus { .. }
                 | Self::Empty { .. }
                 | Self::Changed { .. }
-                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK | PUT_SHARD_BACK, .. }
+                | Self::Unusable {
+                    remedy: REPLACE | ALLOW_BAD_ROWS | REPLACE_OR_REPACK | PUT_SHARD_BACK,
+                    ..
+                }
         )
     }
 

@@ -56,8 +56,8 @@ pub use index::{
 };
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    Manifest, SharedManifest, default_manifest_path, default_staging_root, earlier_manifest_paths,
-    keep_cache_under_at_worst, key_under, locate, staging_path,
+    MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, default_staging_root,
+    earlier_manifest_paths, keep_cache_under_at_worst, key_under, locate, staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;

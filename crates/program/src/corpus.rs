@@ -13,8 +13,8 @@ use clap::{
     builder::{OsStringValueParser, TypedValueParser},
 };
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow,
-    Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
+    Format, IndexOptions, Location, MAX_BAD_ROWS, Manifest, NamedSource, Selection, Sharing, Sources,
+    TokenWindow, Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
     keep_cache_under_at_worst, staging_path,
 };
 use reshuffle_plan::SizeProfile;
@@ -59,6 +59,12 @@ pub struct SelectionFlags {
     // names it. See journal/doubts-that-one-flag-waives.md.
     #[arg(long)]
     trust_corpus: bool,
+    /// Leave out up to N malformed JSONL lines in all, and print their keys. Other rows keep their numbers, and
+    /// commands that find the manifest need no flag
+    // Spares rewriting shards for a few bad lines; nothing else is gained. Off, since a cut download would lose its
+    // rows unnoticed. Give it where the lines are known to be bad at their origin. See journal/bad-rows.md.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=MAX_BAD_ROWS))]
+    max_bad_rows: u64,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -135,6 +141,7 @@ impl SelectionFlags {
                 (false, true) => Waiver::MissingShards,
                 (false, false) => Waiver::Nothing,
             },
+            max_bad_rows: self.max_bad_rows,
             staging_root: self.staging.clone(),
             sharing: None,
         }
@@ -159,6 +166,8 @@ pub struct CorpusSpec {
     pub typed_paths: Vec<PathBuf>,
     pub selection: Selection,
     pub waiver: Waiver,
+    /// Like the waiver, this is no part of a job's identity.
+    pub max_bad_rows: u64,
     /// `--staging`. Without it, indexing stages nothing.
     pub staging_root: Option<PathBuf>,
     /// The senders among which indexing and staging are divided.
@@ -213,7 +222,16 @@ impl CorpusSpec {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
         let (selection, sharing) = (self.selection.clone(), self.sharing.clone());
         let typed_paths = self.typed_paths.clone();
-        IndexOptions { selection, typed_paths, waiver: self.waiver, staging, sharing, ..Default::default() }
+        let max_bad_rows = Some(self.max_bad_rows).filter(|&most| most > 0);
+        IndexOptions {
+            selection,
+            typed_paths,
+            waiver: self.waiver,
+            max_bad_rows,
+            staging,
+            sharing,
+            ..Default::default()
+        }
     }
 
     /// The same flags again, for a node's command line.
@@ -222,6 +240,7 @@ impl CorpusSpec {
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
         args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
         args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
+        args.extend((self.max_bad_rows > 0).then(|| format!("--max-bad-rows={}", self.max_bad_rows)));
         if let Some(root) = &self.staging_root {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }

@@ -148,7 +148,7 @@ impl JobManifests {
     ) -> Result<NewFiles, CorpusError> {
         let sources = self.sources_beside(spec, name, &corpus.location);
         adding(corpus, IndexOptions { inherited, ..corpus.index_options() }, verdicts, sources, |it| {
-            it.index()
+            it.index().inspect(|new| new.manifest.iter().for_each(|it| it.warn_of_bad_rows(Some(name))))
         })
     }
 

@@ -26,6 +26,8 @@ pub struct Context<'a> {
     pub encoding: Encoding,
     /// A manifest has the file's samples, and its hashes will judge them. No check that came later may refuse it.
     pub is_indexed: bool,
+    /// How many malformed lines of JSONL are left out before the file is refused. It changes no other row.
+    pub max_bad_rows: u64,
 }
 
 impl Context<'_> {
@@ -55,4 +57,6 @@ pub struct Found {
     /// How many entries of a shard are no data.
     pub left_out: u64,
     pub end: TarEnd,
+    /// The numbers of the malformed rows that were left out.
+    pub bad_rows: Vec<u64>,
 }

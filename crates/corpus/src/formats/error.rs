@@ -2,12 +2,19 @@
 
 use std::{fmt::Display, io};
 
-use crate::{CorpusError, error::REPLACE, file_kind::FileKind, key::printable};
+use crate::{
+    CorpusError,
+    error::{ALLOW_BAD_ROWS, REPLACE},
+    file_kind::FileKind,
+    key::printable,
+};
 
 pub enum FormatError {
     /// The file is not what its format says. Holds the detail.
     Damaged(String),
     Truncated,
+    /// One line of JSONL is malformed, and may not be left out. Holds the detail.
+    BadRow(String),
     /// The file may be sound, but cannot be used like this.
     Refused {
         problem: String,
@@ -43,6 +50,9 @@ impl FormatError {
         match self {
             Self::Damaged(detail) => {
                 CorpusError::unusable(name, format!("is damaged, or is not {kind}: {detail}"), REPLACE)
+            }
+            Self::BadRow(detail) => {
+                CorpusError::unusable(name, format!("is damaged, or is not {kind}: {detail}"), ALLOW_BAD_ROWS)
             }
             Self::Truncated => {
                 CorpusError::unusable(name, format!("is truncated, or is not {kind}"), REPLACE)

@@ -10,15 +10,14 @@ use reshuffle_compression::MAX_SAMPLE_BYTES;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use super::{error::FormatError, schema::RowSchema, sink::Sink};
+use super::{Context, Found, error::FormatError, schema::RowSchema, sink::Sink};
 
-/// Blank lines are not rows. In the schema, a chosen column that no line has is left without a type.
-pub fn divide(
-    mut reader: impl BufRead,
-    columns: &BTreeSet<String>,
-    sink: &mut dyn Sink,
-) -> Result<Option<RowSchema>, FormatError> {
-    let (mut line, mut rows, mut never_seen) = (Vec::new(), 0, columns.clone());
+/// Blank lines are not rows. A malformed line is a row that has a number and no sample.
+///
+/// In the schema, a chosen column that no line has is left without a type.
+pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
+    let columns = &context.selection.columns;
+    let (mut line, mut rows, mut never_seen, mut bad_rows) = (Vec::new(), 0, columns.clone(), Vec::new());
     for line_number in 1u64.. {
         line.clear();
         if (&mut reader).take(MAX_SAMPLE_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
@@ -27,22 +26,35 @@ pub fn divide(
         if line.len() > MAX_SAMPLE_BYTES {
             return Err(FormatError::sample_too_large());
         }
-        let damaged = |detail: &str| FormatError::damaged(format!("line {line_number} {detail}"));
-        let text = str::from_utf8(&line).map_err(|_| damaged("is not UTF-8"))?;
-        let text = text.trim_start_matches('\u{feff}').trim_ascii();
-        if text.is_empty() {
-            continue;
+        match row_in(&line, columns, &mut never_seen) {
+            Ok(None) => continue,
+            Ok(Some(row)) => sink.write_row(rows, row.as_bytes())?,
+            Err(_) if (bad_rows.len() as u64) < context.max_bad_rows => bad_rows.push(rows),
+            Err(flaw) => return Err(FormatError::BadRow(format!("line {line_number} {flaw}"))),
         }
-        let row = if columns.is_empty() {
-            is_object(text).then_some(Cow::Borrowed(text))
-        } else {
-            project(text, columns, &mut never_seen).map(Cow::Owned)
-        };
-        sink.write_row(rows, row.ok_or_else(|| damaged("is not a whole JSON object"))?.as_bytes())?;
         rows += 1;
     }
     let seen = columns.iter().map(|column| (&column[..], (!never_seen.contains(column)).then_some("JSON")));
-    Ok((rows > 0 && !columns.is_empty()).then(|| RowSchema::flat(seen)))
+    let schema = (rows > bad_rows.len() as u64 && !columns.is_empty()).then(|| RowSchema::flat(seen));
+    Ok(Found { schema, bad_rows, ..Found::default() })
+}
+
+/// Returns `None` for a blank line, and what is wrong with a malformed one.
+fn row_in<'a>(
+    line: &'a [u8],
+    columns: &BTreeSet<String>,
+    never_seen: &mut BTreeSet<String>,
+) -> Result<Option<Cow<'a, str>>, &'static str> {
+    let text = str::from_utf8(line).map_err(|_| "is not UTF-8")?.trim_start_matches('\u{feff}').trim_ascii();
+    if text.is_empty() {
+        return Ok(None);
+    }
+    let row = if columns.is_empty() {
+        is_object(text).then_some(Cow::Borrowed(text))
+    } else {
+        project(text, columns, never_seen).map(Cow::Owned)
+    };
+    row.map(Some).ok_or("is not a whole JSON object")
 }
 
 fn is_object(text: &str) -> bool {

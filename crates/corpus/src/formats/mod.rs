@@ -62,7 +62,7 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::Parquet => found.schema = parquet::divide(input, context, sink)?,
             FileKind::Arrow => found.schema = arrow_ipc::divide(input, context, sink)?,
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
-            FileKind::Jsonl => found.schema = jsonl::divide(input.decompressed()?, columns, sink)?,
+            FileKind::Jsonl => found = jsonl::divide(input.decompressed()?, context, sink)?,
             FileKind::Tar => found = tar::divide(input.reader(), context, sink)?,
             // A cut would have broken the compression, so how the tar file ends is no sign of one.
             FileKind::CompressedTar => {
@@ -75,6 +75,9 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             }
             FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
+        if !found.bad_rows.is_empty() {
+            refuse_pointer(input)?;
+        }
         Ok(found)
     };
     // The Parquet and Arrow libraries panic on some damaged files, and the error must still name the file.
@@ -86,10 +89,16 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
 
 /// To its format's reader, a pointer to a file that was never fetched only looks damaged.
 fn with_true_cause(error: FormatError, input: Input) -> FormatError {
-    let may_be_a_pointer = matches!(error, FormatError::Damaged(_) | FormatError::Truncated)
-        && input.size() <= signatures::MAX_POINTER_BYTES;
-    let bytes = may_be_a_pointer.then(|| input.read(0..input.size()).ok()).flatten();
-    bytes
-        .and_then(|bytes| signatures::refuse_stand_in(&input.file.path, &bytes, input.size()).err())
-        .unwrap_or(error)
+    match error {
+        FormatError::Damaged(_) | FormatError::Truncated | FormatError::BadRow(_) => {
+            refuse_pointer(input).err().unwrap_or(error)
+        }
+        error => error,
+    }
+}
+
+fn refuse_pointer(input: Input) -> Result<(), FormatError> {
+    let is_small = input.size() <= signatures::MAX_POINTER_BYTES;
+    let bytes = is_small.then(|| input.read(0..input.size()).ok()).flatten();
+    bytes.map_or(Ok(()), |bytes| signatures::refuse_stand_in(&input.file.path, &bytes, input.size()))
 }

@@ -101,7 +101,7 @@ pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Re
         }
         None => {}
     }
-    Ok(Found { left_out, end, schema: None })
+    Ok(Found { left_out, end, ..Found::default() })
 }
 
 /// The entries with one stem that have been read so far.

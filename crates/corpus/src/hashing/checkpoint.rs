@@ -27,7 +27,7 @@ use crate::{
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
 const VERSION: u8 = b'6';
 /// Raise it when a record gains a field. Earlier records then fail their checksums, and their files are read again.
-const RECORD_LAYOUT: u8 = 1;
+const RECORD_LAYOUT: u8 = 2;
 
 const LENGTH_BYTES: u64 = 8;
 const PART_SAMPLES: usize = 4096;

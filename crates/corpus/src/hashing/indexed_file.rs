@@ -26,6 +26,8 @@ pub struct IndexedFile {
     pub copy: Option<StagedCopy>,
     pub schema: Option<Box<RowSchema>>,
     pub note: FileNote,
+    /// The numbers of the malformed rows that were left out.
+    pub bad_rows: Vec<u64>,
 }
 
 pub type ByPath = FxHashMap<Vec<u8>, IndexedFile>;
@@ -101,14 +103,22 @@ impl IndexedFile {
             conversion: conversion_hash(context.conversions, &file.path),
             ..FileNote::default()
         };
-        Ok(Self { file, samples, parts: Vec::new(), copy, schema: found.schema.map(Box::new), note })
+        Ok(Self {
+            file,
+            samples,
+            parts: Vec::new(),
+            copy,
+            schema: found.schema.map(Box::new),
+            note,
+            bad_rows: found.bad_rows,
+        })
     }
 
     /// The files that a manifest was made from.
     pub fn all_in(manifest: &Manifest, files: &Files) -> Result<ByPath, CorpusError> {
         let empty = |file: File, copy| {
-            let (samples, parts, schema, note) = Default::default();
-            Self { file, samples, parts, copy, schema, note }
+            let (samples, parts, schema, note, bad_rows) = Default::default();
+            Self { file, samples, parts, copy, schema, note, bad_rows }
         };
         let staged = files.staged.iter().map(|staged| empty(staged.file.clone(), Some(staged.copy)));
         let in_place = files.without_samples.iter().map(|file| empty(file.clone(), None));
@@ -126,6 +136,9 @@ impl IndexedFile {
         }
         for (path, note) in &files.findings.notes {
             all.entry(path.clone()).and_modify(|indexed| indexed.note = *note);
+        }
+        for (path, rows) in &files.findings.bad_rows {
+            all.entry(path.clone()).and_modify(|indexed| indexed.bad_rows = rows.clone());
         }
         for indexed in all.values_mut() {
             indexed.schema = files.schemas.get(indexed.note.schema).cloned().flatten().map(Box::new);

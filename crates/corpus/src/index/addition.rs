@@ -18,11 +18,11 @@ use super::{
     recover::newer_files,
 };
 use crate::{
-    CorpusError, IndexProgress, Location, Manifest,
+    CorpusError, IndexProgress, Location, Manifest, default_manifest_path,
     file_kind::folder_of,
     filter::Filter,
     hashing::{ByPath, Checkpoint, IndexedFile},
-    manifest::{Files, Origin, beside},
+    manifest::{BadRows, Files, Origin, beside},
     progress::ProgressMeter,
     source::{self, FileTime, Patience, Storage},
 };
@@ -140,6 +140,11 @@ impl Adding<'_> {
     /// With what the job's sources have settled at this place.
     fn options_for_the_whole(&self) -> Result<IndexOptions, CorpusError> {
         let (mut options, root) = (self.options.clone(), root_of(self.location));
+        let indexed_before = Manifest::open(&default_manifest_path(self.location, &options.selection));
+        let mut excused = match indexed_before.as_ref().map(Manifest::origin) {
+            Ok(Origin::Files(files)) => files.findings.bad_rows.clone(),
+            _ => BadRows::new(),
+        };
         for source in self.sources {
             let Some((own_root, root)) = source.location.as_ref().and_then(root_of).zip(root.as_ref()) else {
                 continue;
@@ -154,8 +159,11 @@ impl Adding<'_> {
                 // One that had no samples may only just have been opened.
                 own.retain(|_, it| !it.samples.is_empty());
                 options.accepted.extend(own.into_keys().filter_map(here));
+                let bad_rows = files.findings.bad_rows.clone().into_iter();
+                excused.extend(bad_rows.filter_map(|(path, rows)| Some((here(path)?, rows))));
             }
         }
+        options.excused_rows = Some(excused);
         for source in self.sources_here() {
             let Origin::Files(files) = source.manifest.origin() else { continue };
             let notes = BTreeMap::from_iter(files.findings.notes.iter().map(|it| (&it.0, it.1.schema)));
@@ -340,6 +348,7 @@ fn only(all: &Files, kept: &ByPath) -> Files {
     files.without_samples.retain(|it| kept.contains_key(&it.path));
     files.tallies.retain(|it| kept.contains_key(&it.0.path));
     files.findings.notes.retain(|it| kept.contains_key(&it.0));
+    files.findings.bad_rows.retain(|path, _| kept.contains_key(path));
     files.conversions.retain(|path, it| kept.contains_key(path) || *it == Default::default());
     let mut others = Vec::from_iter(
         files.staged.extract_if(.., |it| !kept.contains_key(&it.file.path)).map(|it| it.file.path),

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, path::Path, time::SystemTime};
 
 use super::{
+    bad_rows::BadRowBudget,
     classes, held_out,
     listing::{Listing, has_todays_checks, names},
     options::IndexOptions,
@@ -33,6 +34,9 @@ const LEAST_SAMPLES_A_TALLY: u64 = 8;
 const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
 /// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
 const MOST_CHECKPOINT_BYTES_A_SAMPLE: u64 = 4;
+
+/// Judges a file as soon as it has been read.
+type FileCheck<'a> = &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync);
 
 /// One indexing of `source`, into a manifest at `path`. The caller holds the manifest's lock.
 #[derive(Clone, Copy)]
@@ -150,6 +154,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     paths.sort();
     let partitioning = Partitioning::of(paths.into_iter().map(Vec::as_slice), selection, encoding);
     let unconverted = Conversions::new();
+    let budget = BadRowBudget::new(source, options, old.as_ref());
     let context = |file: &File| Context {
         conversions: &unconverted,
         exclusions: &exclusions,
@@ -159,6 +164,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         listed: listed.get(&file.path),
         encoding,
         is_indexed: false,
+        max_bad_rows: budget.most_in(&file.path),
     };
     let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
@@ -168,7 +174,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room_for_mirrors(bytes)));
     let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
     let has_mirrors = staging.is_some();
-    let mut read_all = |mut files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
+    let mut read_all = |mut files: Vec<File>, conversions: &Conversions, check: FileCheck| {
         if staging.is_none()
             && files.iter().any(|file| FileKind::of(&file.path, selection.format).is_staged())
         {
@@ -185,7 +191,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
                 Some(folder) if is_mirrored => mirroring(input, folder, read)?,
                 _ => read(input)?,
             };
-            schema.map_or(Ok(()), |schema| schema.check(&indexed))?;
+            check(&indexed)?;
             meter.add(1, 0);
             Ok::<_, CorpusError>(indexed)
         };
@@ -194,7 +200,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         if let Some((sharing, deal)) = &shares {
             let on_part = &|part: &IndexedFile| {
                 meter.add(1, part.file.stamp.bytes);
-                schema.map_or(Ok(()), |schema| schema.check(part))
+                check(part)
             };
             let (context, checkpoint) =
                 (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
@@ -209,8 +215,9 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Ok::<_, CorpusError>(indexed)
     };
     let schema = SchemaCheck::new(source);
-    indexed.iter().try_for_each(|file| schema.check(file))?;
-    indexed.extend(read_all(unknown, &unconverted, Some(&schema))?);
+    let check = |file: &IndexedFile| budget.spend_on(file).and_then(|()| schema.check(file));
+    indexed.iter().try_for_each(check)?;
+    indexed.extend(read_all(unknown, &unconverted, &check)?);
     // Only all schemas together say which files differ from the rest, so those are read twice.
     let mut conversions = schema.finish(&indexed, options)?;
     conversions.extend(deleted.into_iter().map(|path| (path.clone(), Default::default())));
@@ -218,7 +225,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         |it: &mut IndexedFile| it.note.conversion != conversion_hash(&conversions, &it.file.path);
     let outdated = Vec::from_iter(indexed.extract_if(.., is_outdated).map(|it| it.file));
     if !outdated.is_empty() {
-        indexed.extend(read_all(outdated, &conversions, None)?);
+        indexed.extend(read_all(outdated, &conversions, &|_| Ok(()))?);
     }
     indexed.sort_unstable_by(|a, b| a.file.path.cmp(&b.file.path));
 
@@ -268,6 +275,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let without_samples = indexed.iter().filter(|it| it.copy.is_none() && it.samples.is_empty());
     let noted = indexed.iter().filter(|it| it.note != FileNote::default());
     findings.notes = noted.map(|it| (it.file.path.clone(), it.note)).collect();
+    let with_bad_rows = indexed.iter().filter(|it| !it.bad_rows.is_empty());
+    findings.bad_rows = with_bad_rows.map(|it| (it.file.path.clone(), it.bad_rows.clone())).collect();
     if let Some(shards) = names(indexed.iter().filter(|it| it.note.left_out > 0).map(|it| &it.file)) {
         let entries: u64 = indexed.iter().map(|it| it.note.left_out).sum();
         findings.notices.push(format!(

@@ -8,6 +8,7 @@ use std::{
 use reshuffle_folder::refuse_planted;
 
 use super::{
+    bad_rows,
     files::Indexing,
     given::{Strays, check_files},
     listing,
@@ -17,6 +18,7 @@ use super::{
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
     default_manifest_path,
+    doubt::Doubt,
     error::shown,
     manifest::{Origin, Part, beside, read_only_twin, write_mixture},
     mixture::staging_of,
@@ -36,6 +38,29 @@ pub fn index(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
+    let manifest = index_quietly(location, manifest_path, options, progress)?;
+    for doubt in doubts(&manifest).filter(|_| options.waiver == Waiver::Everything) {
+        tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
+    }
+    manifest.warn_of_what_it_leaves_out();
+    Ok(manifest)
+}
+
+fn doubts(manifest: &Manifest) -> impl Iterator<Item = &Doubt> {
+    let sources = manifest.parts().iter().map(|part| &part.manifest).chain([manifest]);
+    sources.filter_map(|source| match source.origin() {
+        Origin::Files(files) => files.findings.doubt.as_ref(),
+        _ => None,
+    })
+}
+
+/// As [`index`], without saying what the manifest leaves out.
+fn index_quietly(
+    location: &Location,
+    manifest_path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
     let mut manifest = open_or_make(location, manifest_path, options, progress)?;
     if !options.has_begun && !listing::has_todays_checks(&manifest) {
         let again = IndexOptions { refresh: true, ..options.clone() };
@@ -49,15 +74,8 @@ pub fn index(
             );
         }
     }
-    for source in manifest.parts().iter().map(|part| &part.manifest).chain([&manifest]) {
-        if let Origin::Files(files) = source.origin() {
-            options.raise(files.findings.doubt.as_ref())?;
-            if let (Some(doubt), Waiver::Everything) = (&files.findings.doubt, options.waiver) {
-                tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
-            }
-        }
-    }
-    manifest.warn_of_what_it_leaves_out();
+    doubts(&manifest).try_for_each(|doubt| options.raise(Some(doubt)))?;
+    bad_rows::check_total(&manifest, options)?;
     Ok(manifest)
 }
 
@@ -223,7 +241,9 @@ fn index_mixture(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    mix(sources, path, options, |_, source, own, options| index(&source.location, own, options, progress))
+    mix(sources, path, options, |_, source, own, options| {
+        index_quietly(&source.location, own, options, progress)
+    })
 }
 
 /// Likewise, with each source's manifest from `index_part`.
@@ -233,6 +253,7 @@ pub(super) fn mix(
     options: &IndexOptions,
     index_part: impl Fn(usize, &NamedSource, &Path, &IndexOptions) -> Result<Manifest, CorpusError>,
 ) -> Result<Manifest, CorpusError> {
+    let mut max_bad_rows = options.max_bad_rows;
     let part = |(number, source): (usize, &NamedSource)| {
         let selection = sources.selection_for(source, &options.selection);
         let cached = default_manifest_path(&source.location, &selection);
@@ -242,9 +263,17 @@ pub(super) fn mix(
             _ = reshuffle_folder::copy(&cached, &own);
         }
         let staging = options.staging.as_deref().map(|folder| staging_of(source, &selection, folder));
-        let options =
-            IndexOptions { refresh: true, sets_aside: false, selection, staging, ..options.clone() };
-        Ok(Part { name: source.name().into(), manifest: index_part(number, source, &own, &options)? })
+        let options = IndexOptions {
+            refresh: true,
+            sets_aside: false,
+            selection,
+            staging,
+            max_bad_rows,
+            ..options.clone()
+        };
+        let manifest = index_part(number, source, &own, &options)?;
+        max_bad_rows = max_bad_rows.map(|most| most.saturating_sub(manifest.keys_of_bad_rows().len() as u64));
+        Ok(Part { name: source.name().into(), manifest })
     };
     write_mixture(
         &sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?,

@@ -1,6 +1,7 @@
 //! Makes a manifest, or checks that the one already there still describes the corpus.
 
 mod addition;
+mod bad_rows;
 mod classes;
 mod files;
 mod given;

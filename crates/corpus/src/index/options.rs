@@ -8,6 +8,7 @@ use std::{
 use crate::{
     CorpusError, Format, Location, Selection, Sharing,
     doubt::{Doubt, Waiver},
+    manifest::BadRows,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -20,6 +21,11 @@ pub struct IndexOptions {
     /// earlier version stands.
     pub has_begun: bool,
     pub waiver: Waiver,
+    /// How many malformed JSONL lines may be left out in all. With `None`, only those that the earlier manifest has left
+    /// out. It does not bind a job that has begun, whose digest judges the result.
+    pub max_bad_rows: Option<u64>,
+    /// For an addition, the bad rows that were allowed before. They replace the earlier manifest's, and are not counted.
+    pub excused_rows: Option<BadRows>,
     pub selection: Selection,
     /// Those of its globs that were not typed for this corpus, and so need match nothing.
     pub inherited: BTreeSet<String>,

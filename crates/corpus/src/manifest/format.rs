@@ -6,6 +6,7 @@
 //!
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
+//! If indexing has left out bad rows, a sealed list of them follows the summary, and counts towards its length.
 //! Earlier versions differ only in the summary, which [`earlier`] converts.
 
 use std::{collections::BTreeSet, num::NonZeroU32};
@@ -13,7 +14,12 @@ use std::{collections::BTreeSet, num::NonZeroU32};
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
-use super::{earlier, parts::Mixed, tally::Tally};
+use super::{
+    bad_rows::{BadRows, MAX_BAD_ROWS},
+    earlier,
+    parts::Mixed,
+    tally::Tally,
+};
 use crate::{
     Selection, Synthetic,
     doubt::Doubt,
@@ -97,6 +103,9 @@ pub struct Findings {
     pub exclusions: Exclusions,
     /// As in [`Context`].
     pub token_bytes: Option<NonZeroU32>,
+    /// These are sealed by themselves after the summary, so that a manifest with none is as 0.4.0 wrote it.
+    #[serde(skip)]
+    pub bad_rows: BadRows,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,11 +125,24 @@ pub struct FileNote {
 
 impl Summary {
     pub fn seal(&self) -> Vec<u8> {
-        seal(self, 0)
+        let mut sealed = seal(self, 0);
+        if let Origin::Files(files) = &self.origin
+            && !files.findings.bad_rows.is_empty()
+        {
+            sealed.extend(seal(&files.findings.bad_rows, self.salt));
+        }
+        sealed
     }
 
     pub fn unseal(sealed: &[u8], version: u8) -> Option<Self> {
-        if version == VERSION { unseal(sealed, 0) } else { earlier::summary(sealed, version) }
+        if version != VERSION {
+            return earlier::summary(sealed, version);
+        }
+        let (mut summary, rest): (Self, _) = unseal_first(sealed, 0)?;
+        if let (Origin::Files(files), [_, ..]) = (&mut summary.origin, rest) {
+            files.findings.bad_rows = unseal(rest, summary.salt)?;
+        }
+        Some(summary)
     }
 }
 
@@ -157,6 +179,7 @@ impl Files {
             exclusions: &self.findings.exclusions,
             token_bytes: self.findings.token_bytes.or(self.selection.window.and_then(|it| it.token_bytes)),
             is_indexed: true,
+            max_bad_rows: MAX_BAD_ROWS,
         }
     }
 

@@ -1,5 +1,6 @@
 //! Every sample's key, size and hash, read from a file on demand.
 
+mod bad_rows;
 mod earlier;
 mod format;
 mod parts;
@@ -13,6 +14,7 @@ mod tally;
 mod tests;
 mod write;
 
+pub use bad_rows::{BadRows, MAX_BAD_ROWS};
 pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};

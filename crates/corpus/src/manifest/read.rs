@@ -126,12 +126,14 @@ impl Manifest {
     }
 
     pub fn warn_of_what_it_leaves_out(&self) {
-        self.parts().iter().for_each(|part| part.manifest.warn_of_what_it_leaves_out());
-        if let Origin::Files(files) = self.origin() {
-            for notice in &files.findings.notices {
-                tracing::warn!("{}", printable(notice.as_bytes()));
+        for source in self.parts().iter().map(|part| &part.manifest).chain([self]) {
+            if let Origin::Files(files) = source.origin() {
+                for notice in &files.findings.notices {
+                    tracing::warn!("{}", printable(notice.as_bytes()));
+                }
             }
         }
+        self.warn_of_bad_rows(None);
     }
 
     /// Refuses a manifest that was made under other settings, since it would list other samples.

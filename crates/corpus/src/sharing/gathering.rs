@@ -163,10 +163,10 @@ impl Gathering<'_> {
         let Context { selection, partitioning, encoding, token_bytes, .. } = (self.context)(&files[0]);
         let (corpus, selection) = (self.source.location().to_string(), selection.clone());
         let task = |file: &File| {
-            let Context { listed, conversions, exclusions, .. } = (self.context)(file);
+            let Context { listed, conversions, exclusions, max_bad_rows, .. } = (self.context)(file);
             let (conversion, excluded) =
                 (conversions.get(&file.path).cloned(), exclusions.get(&file.path).cloned());
-            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded }
+            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows }
         };
         let method = Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes };
         (method, files.iter().map(task).collect())

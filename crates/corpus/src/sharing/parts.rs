@@ -187,6 +187,7 @@ impl PartMaker {
             token_bytes: method.token_bytes,
             encoding: method.encoding,
             is_indexed: false,
+            max_bad_rows: task.max_bad_rows,
         };
         let note_progress = |_| self.activity.note_progress();
         let meter = ProgressMeter::new(&note_progress);

@@ -28,6 +28,7 @@ pub struct Task {
     pub listed: Option<ListedFile>,
     pub conversion: Option<Conversion>,
     pub excluded: Option<Excluded>,
+    pub max_bad_rows: u64,
 }
 
 /// The answer to one task is any number of the first three, and then one of the others.

@@ -2,7 +2,8 @@
 //!
 //! It is named `COPY.FILE.contents`, and has a [`Reading`], and then each sample's stem, unless that is a row, its size,
 //! and the start of its hash.
-//! That of a mirror is empty, since its samples lie where they do in the file.
+//! Rows are numbered by their places, so one that was left out as malformed has an entry of size 0.
+//! The list of a mirror is empty, since its samples lie where they do in the file.
 
 use std::{
     fs, iter,
@@ -43,10 +44,6 @@ impl Reading {
     pub fn of(file: &File, context: Context, compressor: &str) -> Self {
         Self(twox_hash::XxHash3_64::oneshot_with_seed(context.reading(&file.path), compressor.as_bytes()))
     }
-
-    pub fn begin_a_list(self) -> Vec<u8> {
-        postcard::to_extend(&self, Vec::new()).expect("these types always encode")
-    }
 }
 
 pub type Mark = [u8; 4];
@@ -55,10 +52,33 @@ pub fn mark_of(hash: &[u8; 32]) -> Mark {
     *hash.first_chunk().expect("a hash is longer")
 }
 
-pub fn add(list: &mut Vec<u8>, sample: &Extent) {
-    let stem = if let SampleName::Stem(stem) = &sample.name { Some(stem) } else { None };
-    *list = postcard::to_extend(&(stem, sample.size, mark_of(&sample.hash)), std::mem::take(list))
-        .expect("these types always encode");
+/// A list that is being written.
+pub struct List {
+    pub bytes: Vec<u8>,
+    entries: u64,
+}
+
+impl List {
+    pub fn new(reading: Reading) -> Self {
+        Self {
+            bytes: postcard::to_extend(&reading, Vec::new()).expect("these types always encode"),
+            entries: 0,
+        }
+    }
+
+    pub fn add(&mut self, sample: &Extent) {
+        while matches!(sample.name, SampleName::Row(number) if number > self.entries) {
+            self.push(None, 0, Mark::default());
+        }
+        let stem = if let SampleName::Stem(stem) = &sample.name { Some(&**stem) } else { None };
+        self.push(stem, sample.size, mark_of(&sample.hash));
+    }
+
+    fn push(&mut self, stem: Option<&[u8]>, size: u64, mark: Mark) {
+        self.bytes = postcard::to_extend(&(stem, size, mark), std::mem::take(&mut self.bytes))
+            .expect("these types always encode");
+        self.entries += 1;
+    }
 }
 
 /// Where these samples lie in the copy.

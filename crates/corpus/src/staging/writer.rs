@@ -45,9 +45,9 @@ pub fn stage_file(
     let mut write_and_rename = || {
         let file = create_anew(&unfinished, 0o600).inspect(make_erasable).map_err(failed)?;
         let mut file = BufWriter::with_capacity(1 << 20, file);
-        let mut list = contents::Reading::of(input.file, context, &compressor()).begin_a_list();
+        let mut list = contents::List::new(contents::Reading::of(input.file, context, &compressor()));
         let on_sample = &mut |sample| {
-            contents::add(&mut list, &sample);
+            list.add(&sample);
             on_sample(sample)
         };
         let staged =
@@ -55,7 +55,7 @@ pub fn stage_file(
         if is_wanted(&staged.copy) {
             let (path, draft) = (folder.folder.path_of(&staged.copy), folder.unfinished_path());
             create_anew(&draft, 0o600)
-                .and_then(|mut it| it.write_all(&list))
+                .and_then(|mut it| it.write_all(&list.bytes))
                 .and_then(|()| fs::rename(&draft, contents::path_beside(&path, input.file)))
                 .inspect_err(|_| _ = fs::remove_file(&draft))
                 .and_then(|()| file.flush())

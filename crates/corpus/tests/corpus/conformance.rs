@@ -208,6 +208,8 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
     let in_format = |format| IndexOptions {
+        max_bad_rows: None,
+        excused_rows: None,
         spent: Default::default(),
         accepted: Default::default(),
         are_integers: Default::default(),

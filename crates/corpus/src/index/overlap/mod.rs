@@ -247,6 +247,7 @@ impl<'a> Pair<'a> {
             token_bytes: None,
             encoding: *encoding,
             is_indexed: true,
+            max_bad_rows: crate::MAX_BAD_ROWS,
         };
         let meter = ProgressMeter::new(&|_| ());
         IndexedFile::read(

@@ -70,7 +70,7 @@ impl Counts {
         let mut read = files.iter().filter(|it| exclusions.get(&it.file.path) != Some(&Excluded::All));
         read.find_map(|shard| {
             let (count, list) = self.0.get(&shard.file.path)?;
-            let found = shard.samples.count + shard.note.excluded;
+            let found = shard.samples.count + shard.note.excluded + shard.bad_rows.len() as u64;
             (found + shard.note.left_out < *count).then(|| {
                 let problem = format!("has only {found} of the {count} samples that {list} counts");
                 Doubt::new(DoubtKind::ShortShard, source.name(&shard.file.path), problem)
