@@ -264,7 +264,12 @@ def is_seventh(key):
 
 def compare_keys_in_a_split_model(bad, _rank, socket):
     dataset = Dataset(socket, tail="pad", transform=partial(key_unless, bad), on_error="skip")
-    pairs = list(EpochLoader(DataLoader(dataset, 8), dp_rank=0).marked())
+    loader = EpochLoader(DataLoader(dataset, 8), dp_rank=0)
+    pairs = list(islice(loader.marked(), 5))
+    loader.commit(5)  # in the middle of a round of turns
+    loader.load_state_dict(loader.state_dict())
+    loader.set_epoch(0)
+    pairs += loader.marked()
     assert all(batch == mark.keys for batch, mark in pairs)
     assert len({*flat(batch for batch, _ in pairs)}) == 101 - len(bad)
     dist.barrier()

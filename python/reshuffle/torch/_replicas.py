@@ -93,13 +93,13 @@ class Replica:
         loader: DataLoader[Any],
         turns: range,
         first_round: Callable[[Any], list[Any]] | None = None,
-        label: Callable[[Iterator[Any]], Iterator[Any]] = iter,
+        label: Callable[[Any], Any] = lambda it: it,
     ) -> Generator[Any, None, None]:
         """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`.
 
         Args:
             first_round: Takes this rank's own first batch, and gives what is left of the first round.
-            label: Takes this rank's own attempts, and gives what to send for each.
+            label: Takes each of this rank's own attempts in turn, and gives what to send for it.
         """
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self._live_group())
@@ -108,16 +108,16 @@ class Replica:
             # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
             iter(DataLoader(cast(Any, ()), generator=loader.generator))
         # A subclass's iterator may have no `__iter__`.
-        batches = label(attempts(map(next, repeat(iter(loader))) if rank in self.readers else ()))
+        batches = attempts(map(next, repeat(iter(loader))) if rank in self.readers else ())
         if first_round:
-            rest = first_round(next(batches, None))
+            rest = first_round(label(next(batches, None)))
             yield from rest[: len(turns)]
             turns = turns[len(rest) :]
         elif rank in self.readers[: turns.start]:
-            next(batches)  # trained on before a resume
+            label(next(batches))  # trained on before a resume
         for turn in turns:
             reader = self.readers[turn % len(self.readers)]
-            message = [next(batches) if reader == rank else None]
+            message = [label(next(batches)) if reader == rank else None]
             dist.broadcast_object_list(message, reader, self._live_group())
             yield message[0]
 

@@ -143,8 +143,10 @@ class SpanReader:
         """The keys of the batch that `read` has just yielded, which counts from 1."""
         return self._sent_keys.get(number, _no_keys(0)) if self._replica else self._own_keys(number - 1)
 
-    def _with_keys(self, own: Iterator[Any]) -> Iterator[WithKeys]:
-        return map(WithKeys, own, map(self._own_keys, count()))
+    def _labeller(self) -> Callable[[Any], WithKeys]:
+        """Gives each of this rank's own batches its keys, from the span's first on."""
+        keys = map(self._own_keys, count())
+        return lambda batch: WithKeys(batch, next(keys))
 
     def _without_keys(self, sent: WithKeys, number: int) -> Any:
         self._sent_keys[number] = sent.keys
@@ -174,7 +176,7 @@ class SpanReader:
         self._iterators += 1
         try:
             yield from (
-                replica.broadcast(loader, turns, first_round, self._with_keys)
+                replica.broadcast(loader, turns, first_round, self._labeller())
                 if replica
                 else attempts(loader)
             )
