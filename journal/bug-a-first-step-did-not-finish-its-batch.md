@@ -16,6 +16,6 @@ To start where the saving run did costs one step, and loses nothing. `untrained=
 **Left.** If only some batches have several steps, a save within the first of those is a plain loop's, and so is all that the resumed loop does. No fix is possible.
 
 **Later.** A tester of this fix lost 4 of 96 samples in three ways. A resumed run that saved again before its first step dropped the note, and now keeps it.
-A checkpoint of 0.3.0 and the loader's own `state_dict()` have no note. That is a known issue, and no fix has been tried.
+A checkpoint of 0.3.0 and the loader's own `state_dict()` have no note. A missing note now means that the state may be from a first step, so the same refusal follows.
 
 **Tests.** `test_a_first_steps_checkpoint_is_still_refused_once_it_is_saved_again`, `test_a_loop_with_several_steps_a_batch_refuses_the_checkpoint_of_its_first`, and for the right programs `test_the_checkpoint_of_a_plain_first_step_resumes`.

@@ -6,6 +6,10 @@ Found by a tester of split models. 0.3.0 has it too.
 
 **Cause.** A DataLoader's new iterator draws a seed, and only readers made one.
 
-**Fix.** Every rank draws one seed as a pass begins. A transform that runs in the trainer's process still draws only on the reader, which is a known issue. No fix has been tried: to set the global generator aside while reading would race with a loop behind a prefetcher's thread.
+**Fix.** Every rank draws one seed as a pass begins.
+
+**Later.** A transform that ran in the trainer's process still drew only on the reader. It now has generators of its own, as it would in a loader's process, which are swapped in for each batch.
+Their seed is a hash of the generator's state after the iterator's draw, so it differs in each pass and costs no further draw. A fixed fallback seed for iterators that hide theirs would have repeated the augmentations in each epoch.
+A prefetcher's thread swaps nothing, since the loop draws meanwhile. There the guide still asks for loader processes. To broadcast the reader's state instead would overwrite generators that differ on purpose, as for dropout.
 
 **Test.** `test_a_replicas_ranks_with_one_seed_draw_the_same_numbers`.

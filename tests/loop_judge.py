@@ -44,6 +44,12 @@ def new_loader(socket, state=None, batch_size=BATCH, **options):
     return loader
 
 
+def named(loader):
+    """Names the epoch, as a loop must after a load."""
+    loader.set_epoch(loader.next_epoch)
+    return loader
+
+
 def places_in(batches):
     return [place for batch in batches for place in batch["x"].tolist()]
 
@@ -68,9 +74,9 @@ class Run:
 
     @cached_property
     def epochs(self):
-        """A resumed loop names its first epoch only where the loader would raise otherwise."""
+        """A resumed loop names its first epoch, and a new one does not."""
         first = self.loader.next_epoch
-        if self.loader._course._awaits_loop:
+        if self.loader._course.needs_epoch:
             self.loader.set_epoch(first)
         return range(first, EPOCHS)
 

@@ -310,7 +310,7 @@ def with_wrappers(run):
         model.load_state_dict(saved["model"])
         loader.load_state_dict(saved["data"])
         epoch = chance.choice([saved["epoch"] if saved["counts"] else loader.next_epoch, loader.next_epoch])
-        if loader._course._awaits_loop:  # any other state must resume with no epoch named
+        if loader._course.needs_epoch:
             loader.set_epoch(epoch)
 
     def visit(place):
@@ -353,6 +353,7 @@ def with_accelerate(run):
     loader.set_epoch(0)  # since earlier runs in this process have read it
     if path.exists():
         accelerator.load_state(path)
+        loader.set_epoch(loader.next_epoch)
 
     def visit(place):
         if run.is_stop(place):

@@ -122,8 +122,8 @@ def program(
             optimizer.zero_grad()
 
     for epoch in range(loader.next_epoch, EPOCHS):
-        # Gradients may carry over, or the state may owe batches of a pass that ran out.
-        if (tells == "count" and accumulation > 1) or (tells and loader._course._awaits_loop):
+        # Gradients may carry over, or the loop has just been resumed.
+        if (tells == "count" and accumulation > 1) or loader._course.needs_epoch:
             loader.set_epoch(epoch)
         if tells in ("one_for_one", "stage"):
             items = loader.through(wrap if tells == "stage" else one_for_one(wrap))
@@ -290,6 +290,7 @@ def test_a_resumed_rest_may_be_shorter_than_a_step(open_dataset, order):
     accelerator.prepare(torch.optim.SGD(model.parameters()))
     loader.commit(len(list(islice(loader, 12))))
     loader.load_state_dict(loader.state_dict())
+    loader.set_epoch(0)
     for batch in islice(chain(loader, loader), 2):
         accelerator.backward(model(**batch)["loss"])
     assert model.trained_on == order[96:109]
@@ -314,6 +315,7 @@ def test_a_checkpoint_with_no_position_loads_with_untrained(open_dataset, order,
         prepared(open_dataset())[0].load_state(tmp_path / "saved")
     resumer, resumed = prepared(open_dataset(), untrained=1)
     resumer.load_state(tmp_path / "saved")
+    resumed.set_epoch(0)
     assert numbers_in(resumed) == order[32:101]
 
 
@@ -440,6 +442,7 @@ def test_loaders_of_one_job_keep_their_positions_only_under_names(open_dataset, 
     trained = train_on(loader)
     saver.save_state(tmp_path / "saved")
     resumer.load_state(tmp_path / "saved")
+    resumed.set_epoch(resumed.next_epoch)
     assert trained + numbers_in(resumed) == order
     with pytest.raises(reshuffle.Error, match="give each a name"):
         numbers_in(replaced)
@@ -504,4 +507,8 @@ def test_a_first_steps_state_with_no_note_loses_nothing(open_dataset, order, tmp
     first = train_in_parts(open_dataset(), [2], saves=(saved := tmp_path / "saved"))
     file = saved / "custom_checkpoint_0.pkl"
     torch.save({"reshuffle": torch.load(file, weights_only=False)["reshuffle"]}, file)
-    assert first + train_in_parts(open_dataset(), [2] * 13, resumes=saved) == order[:101]
+    with pytest.raises(reshuffle.PositionUnknown, match="several steps on a batch"):
+        train_in_parts(open_dataset(), [2] * 13, resumes=saved)
+    assert first == order[:4]
+    assert train_in_parts(open_dataset(), [2] * 13, resumes=saved, untrained=0) == order[8:101]
+    assert train_in_parts(open_dataset(), [1] * 13, resumes=saved) == order[8:101]

@@ -215,6 +215,7 @@ def test_a_checkpoint_stays_valid_across_changes(up, tmp_path, folder):
     assert set(job.epoch(1)["w0"].keys) == (old | new).keys() - gone
     resumed = open_loader()
     resumed.load_state_dict(state)
+    resumed.set_epoch(resumed.next_epoch)
     assert list(map(list, resumed)) == [[key for key in batch if key not in gone] for batch in batches[5:]]
 
 

@@ -208,7 +208,9 @@ def test_a_rank_that_restarts_alone_after_a_drop_stays_in_step(up, corpus, tail,
         batching = {"batch_size": 6} if is_plain else {"batch_sampler": dataset.batch_sampler(24)}
         workers = {"num_workers": 1} if state else {}
         loader, batches = EpochLoader(DataLoader(dataset, collate_fn=list, **batching, **workers)), []
-        loader.load_state_dict(state) if state else loader.set_epoch(0)
+        if state:
+            loader.load_state_dict(state)
+        loader.set_epoch(loader.next_epoch)
         for count, batch in enumerate(loader, 1):
             batches.append(batch)
             loader.commit(count)

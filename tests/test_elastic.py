@@ -241,6 +241,7 @@ def elastic_loader(cluster, state, name="w0", **options):
     loader = EpochLoader(DataLoader(dataset, 4))
     if state:
         loader.load_state_dict(state)
+        loader.set_epoch(loader.next_epoch)
     return loader
 
 

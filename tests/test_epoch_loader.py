@@ -14,7 +14,7 @@ from torch.utils.data import DataLoader, IterableDataset, Subset, default_collat
 
 import reshuffle
 from as_saved import only_as_saved, switched_on
-from loop_judge import AHEAD, COUNTS, EPOCHS, MARKS, Places, judge, new_loader, places_in
+from loop_judge import AHEAD, COUNTS, EPOCHS, MARKS, Places, judge, named, new_loader, places_in
 from reshuffle.torch import EpochLoader
 from stop_and_resume import fetch_ahead
 from test_loops import epochs
@@ -40,12 +40,13 @@ def train(loader, batches=None, every=1):
 
 def resumed_after(socket, batches, every=1):
     train(saver := new_loader(socket), batches, every)
-    return new_loader(socket, saver.state_dict())
+    return named(new_loader(socket, saver.state_dict()))
 
 
 def rest_after(socket, state, **options):
     loader = new_loader(socket, batch_size=7)
     loader.load_state_dict(state, **options)
+    loader.set_epoch(loader.next_epoch)
     return [place for _ in range(loader.next_epoch, EPOCHS) for place in train(loader)]
 
 
@@ -70,7 +71,7 @@ def test_a_state_from_any_batch_resumes_with_another_batch_size(socket, names_th
     for saved_epoch, read, state in saved:
         loader, rest = new_loader(socket, state, 7), []
         assert loader.state_dict() == state
-        for epoch in range(saved_epoch if names_the_epoch else loader.next_epoch, EPOCHS):
+        for epoch in range(saved_epoch if names_the_epoch else named(loader).next_epoch, EPOCHS):
             if names_the_epoch:
                 loader.set_epoch(epoch)
             rest += train(loader)
@@ -120,6 +121,7 @@ def test_a_mark_that_goes_back_or_is_anothers_raises(socket):
     with pytest.raises(reshuffle.EpochRepeated, match="goes back"):
         loader.commit(first)
     loader.load_state_dict(loader.state_dict())
+    loader.set_epoch(loader.next_epoch)
     for other in loader, new_loader(socket):
         with pytest.raises(reshuffle.Error, match="another loader's"):
             other.commit(third)
@@ -274,8 +276,37 @@ def test_a_loop_with_its_own_count_of_epochs_may_log_next_epoch(socket):
     assert [place for _ in range(1, EPOCHS) for place in train(loader)] == ORDER[96:]
 
 
+@pytest.mark.parametrize("batches", [5, 13])
+def test_a_resumed_loop_may_only_look_until_it_names_its_epoch(socket, batches):
+    train(saver := new_loader(socket), batches)
+    loader, rest = new_loader(socket, saver.state_dict()), ORDER[40:101] if batches == 5 else ORDER[101:]
+    loader.commit(0)
+    assert places_in(loader.peek(4)) == places_in(islice(loader, 4)) == rest[:32]
+    for it in loader, pickle.loads(pickle.dumps(loader)):
+        for call in partial(train, it, 1), partial(next, iter(it)), it.end_epoch:
+            with pytest.raises(reshuffle.PositionUnknown, match=r"set_epoch\(epoch\) before each pass"):
+                call()
+    assert loader.state_dict() == saver.state_dict()
+    loader.dataset.set_epoch(loader.next_epoch)
+    assert train(loader) == rest
+
+
+SWALLOWS_ERRORS = """
+try:
+    list(loader)
+except Exception:
+    pass
+"""
+
+
+@pytest.mark.parametrize("remedy", ["", "loader.set_epoch(0)"])
+def test_a_refused_pass_whose_error_was_swallowed_fails_the_process(socket, remedy):
+    status, log = end_of_resumed(socket, resumed_after(socket, 5).state_dict(), SWALLOWS_ERRORS + remedy)
+    assert (status, "set_epoch(epoch)" in log) == ((0, False) if remedy else (1, True))
+
+
 def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):
-    loader = new_loader(socket, resumed_after(socket, 12).state_dict(), collate_fn=raising_at(100))
+    loader = named(new_loader(socket, resumed_after(socket, 12).state_dict(), collate_fn=raising_at(100)))
     assert [places_in(passing_over_errors(loader)) for _ in range(2)] == [[], ORDER[101:]]
 
 
@@ -537,6 +568,7 @@ def test_owed_batches_of_0_2_0_that_get_no_pass_fail_the_process(socket, remedy)
 
 BY_A_BARS_TOTAL = """
 import tqdm
+loader.set_epoch(0)
 for number, _ in enumerate(bar := tqdm.tqdm(loader), 1):
     if number % 4 == 0 or number == bar.total:
         loader.commit(number)

@@ -92,6 +92,7 @@ def read_elastically(state, stop, _rank, socket):
     loader = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(18), collate_fn=list))
     if state:
         loader.load_state_dict(state)
+        loader.set_epoch(loader.next_epoch)
     batches = list(islice(loader, stop))
     loader.commit(len(batches))
     return batches, loader.state_dict()

@@ -52,8 +52,7 @@ def train(cluster, ranks, tail, *, state=None, stop=None, is_plain=False, global
         loader, batches = EpochLoader(DataLoader(dataset, collate_fn=list, **batching, **options)), []
         if state:
             loader.load_state_dict(json.loads(json.dumps(state)))
-        else:
-            loader.set_epoch(0)
+        loader.set_epoch(loader.next_epoch)
         for n, batch in enumerate(islice(loader, stop), 1):
             batches.append(batch)
             loader.commit(n)

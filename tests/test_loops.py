@@ -519,7 +519,12 @@ def test_a_loop_may_log_the_length_once_a_whole_pass_has_shown_that_it_does_not_
 def test_a_look_before_the_loop_never_uses_up_a_resumed_rest(socket, look):
     def program(run):
         list(look(run.loader))
-        run.epochs = range(run.loader.next_epoch, EPOCHS)  # with no `set_epoch`, which would undo the look
+        if not names_the_epoch:
+            run.epochs = range(run.loader.next_epoch, EPOCHS)
         epochs(run)
 
+    names_the_epoch = False
     assert set(outcomes(socket, program, COUNTS, Error)) == {"exact", "refused"}
+    names_the_epoch = True
+    found = outcomes(socket, program, COUNTS, Error)
+    assert (found["wrong"], found["exact"] > found["refused"]) == (0, True), found

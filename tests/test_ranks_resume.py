@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import Process, run_group
-from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, new_loader, places_in
+from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, named, new_loader, places_in
 from reshuffle.torch import EpochLoader, _counts, _group
 from test_epoch_loader import passing_over_errors, raising_at, train
 from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
@@ -54,6 +54,7 @@ def commit_other_marks(rank, socket):
     def resumed(state, **options):
         loader = EpochLoader(DataLoader(Places(socket, elastic=True, **options), 4))
         loader.load_state_dict(state)
+        loader.set_epoch(loader.next_epoch)
         return places_in(loader)
 
     loader = new_loader(socket, batch_size=4)
@@ -74,7 +75,7 @@ def test_a_state_of_marks_serves_other_ranks_only_after_gather(up, tmp_path):
 
 def count_past_a_bad_batch(rank, socket):
     def train_on(state, batches=None):
-        loader, trained = new_loader(socket, state, 4, collate_fn=raising_at(17)), []
+        loader, trained = named(new_loader(socket, state, 4, collate_fn=raising_at(17))), []
         for number, batch in enumerate(islice(passing_over_errors(loader), batches), 1):
             trained += places_in([batch])
             loader.commit(number)
@@ -106,6 +107,7 @@ def stand_at_one_batch(_rank, socket):
         whole = places_in(loader.peek(13))
         trained = train(loader.through(stage), 6)
         resumed.load_state_dict(of_rank_0(loader.state_dict()), **options)
+        resumed.set_epoch(resumed.next_epoch)
         assert trained + places_in(resumed) == whole
 
 
@@ -128,6 +130,7 @@ def split_a_model(rank, socket):
     assert (trained[: len(first)], trained) == (first, of_rank_0(trained))
     for count, state in saves[:-1]:
         (loader := replica()).load_state_dict(state)
+        loader.set_epoch(loader.next_epoch)
         assert train(loader) == trained[count:]
 
     (loader := replica(collate_fn=raising_at(7 if rank else None))).set_epoch(0)
@@ -190,7 +193,7 @@ def save_while_the_store_is_frozen(rank, socket):
             assert loader.dataset.state_dict(consumed=12)["start"] == 12
             with pytest.warns(UserWarning, match="only this rank"):
                 state = loader.state_dict()
-    assert trained + places_in(new_loader(socket, state)) == [it % 101 for it in range(rank, 102, 2)]
+    assert trained + places_in(named(new_loader(socket, state))) == [it % 101 for it in range(rank, 102, 2)]
 
 
 def test_a_save_ends_though_the_groups_store_is_frozen(up, tmp_path):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 import time
@@ -9,6 +10,7 @@ from functools import partial
 from itertools import chain, islice
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -389,10 +391,18 @@ def test_one_rank_may_peek_past_the_batches_that_a_resume_owes(up, tmp_path):
 
 
 def draw_beside_a_random_transform(folder, rank, socket):
-    torch.manual_seed(0)
-    dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.rand(1))
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
-    (folder / f"{rank}.json").write_text(json.dumps([torch.rand(1).item() for _ in loader]))
+    def draw(*_):
+        return torch.rand(1, dtype=torch.float64).item(), random.random(), np.random.rand()
+
+    for seed in torch.manual_seed, random.seed, np.random.seed:
+        seed(0)
+    loader = EpochLoader(
+        DataLoader(Dataset(socket, tail="pad", transform=draw), 4, collate_fn=list), dp_rank=0
+    )
+    steps = [(batch, draw()) for _ in range(2) for batch in loader]
+    (folder / f"{rank}.json").write_text(json.dumps(steps))
+    in_transform = [it for batch, _ in steps for sample in batch for it in sample]
+    assert len(set(in_transform)) == 2 * 101 * 3, "each sample of each epoch has other draws"
 
 
 def test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform(up, tmp_path):

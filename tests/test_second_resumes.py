@@ -8,7 +8,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import in_parallel, run_group
 from framework_runs import refusals, start_workers
-from loop_judge import COUNTS, EPOCHS, MARKS, SAMPLES, UNTOLD, Places, Run, new_loader, places_in
+from loop_judge import COUNTS, EPOCHS, MARKS, SAMPLES, UNTOLD, Places, Run, named, new_loader, places_in
 from reshuffle.torch import EpochLoader
 from test_loops import WRAPPERS, accumulating, plain, way_of
 
@@ -79,7 +79,7 @@ def test_a_state_keeps_the_epoch_that_was_named_while_batches_were_owed(socket, 
     run.loader.set_epoch(1)
     resumed = new_loader(socket, run.loader.state_dict())
     assert resumed.next_epoch == 1
-    assert run.trained + places_in(resumed) == list(range(EPOCHS * SAMPLES))
+    assert run.trained + places_in(named(resumed)) == list(range(EPOCHS * SAMPLES))
 
 
 def test_ranks_that_are_placed_by_hand_resume_their_owed_batches_from_one_state(socket):
@@ -104,7 +104,7 @@ def commit_after_gathering(rank, socket):
     loader.commit(marks[rank])
     loader.gather()
     loader.commit(marks[-1])
-    assert places_in(new_loader(socket, loader.state_dict(), batch_size=4)) == whole[24:]
+    assert places_in(named(new_loader(socket, loader.state_dict(), batch_size=4))) == whole[24:]
 
 
 def test_a_state_has_a_commit_that_followed_gather(socket, tmp_path):

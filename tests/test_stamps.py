@@ -473,7 +473,9 @@ def open_apart(socket, global_batch, state=None, tail="uneven"):
     loader = EpochLoader(
         DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch), collate_fn=list)
     )
-    loader.set_epoch(0) if state is None else loader.load_state_dict(state)
+    if state:
+        loader.load_state_dict(state)
+    loader.set_epoch(loader.next_epoch)
     return loader
 
 

@@ -43,4 +43,6 @@ def test_a_stored_checkpoint_goes_on_with_its_batches(resumed, saved, kind, make
     resumed.epoch(saved[kind]["epoch"])
     loader = make(resumed)
     loader.load_state_dict(saved[kind]["state"])
+    if kind == "loader":
+        loader.set_epoch(loader.next_epoch)
     assert batches_of(loader, len(saved[kind]["next"])) == saved[kind]["next"]

@@ -52,6 +52,7 @@ def test_stored_checkpoints_resume_at_their_sample(resumed, saved):
 
     loader = loader_of(resumed, "w1")
     loader.load_state_dict(saved["loader"])
+    loader.set_epoch(loader.next_epoch)
     assert [key for batch in loader for key in batch] == saved["slices"]["w1"][BATCH:]
 
     survivors = sorted(saved["rest"])

@@ -3,11 +3,14 @@
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NoReturn
 
 from reshuffle import _exit
 from reshuffle._marks import PEEK_BATCHES, Mark, Tally
 from reshuffle._position import Position, Saved, Span
 from reshuffle.errors import EpochRepeated, Error, PositionUnknown
+
+_REFUSED_PASS = "a refused pass"
 
 
 def is_repeat(earlier: Sequence[int], length: int) -> bool:
@@ -103,6 +106,8 @@ class Course:
         """Whether commits account for the batches that are handed out."""
         self.is_staged = False
         """Whether stages read it, whose marks end with their pass."""
+        self.needs_epoch = False
+        """Whether a state has been loaded, and the loop has yet to say which epoch it is in."""
         self.job = job
         self.commits = Commits(self._edge(0))
         self.current = Pass(self._edge(0), 0)
@@ -114,6 +119,8 @@ class Course:
         self._read_epoch = -1
         self._has_left = self._awaits_loop = self._has_handed_out = False
         self._counted: Reading | None = None
+        # Why a pass was refused for want of `set_epoch`, until that is called.
+        self._refusal: str | None = None
 
     @property
     def position(self) -> Position:
@@ -143,7 +150,19 @@ class Course:
         is_untouched = not (self.commits.latest or self._previous or self._is_finished())
         return self._loaded_start if self._loaded and is_untouched else None
 
+    def check_epoch_is_named(self) -> None:
+        """Raises if a resumed loop commits or ends a pass before it has named its epoch."""
+        if self.needs_epoch and not self.is_led:
+            self._refuse(
+                self._refusal
+                or "a state was loaded, and nothing has said which epoch the loop is in, so it could train "
+                "an epoch too many or too few. To fix it, call loader.set_epoch(epoch) before each pass, "
+                "with your loop's own count of epochs. A loop that counts only steps calls "
+                "loader.set_epoch(loader.next_epoch) once, after loading"
+            )
+
     def commit(self, mark: Mark) -> None:
+        self.check_epoch_is_named()
         rest = self._previous
         is_first_word = not (self.is_told or self.commits.latest or self.current.is_named)
         if rest and rest.may_be_a_look and mark.epoch > rest.epoch and is_first_word:
@@ -178,6 +197,8 @@ class Course:
 
     def end_epoch(self) -> None:
         """Commits all of the pass that the loop has been in. A look at the one after it does not count."""
+        if self._refusal or self.current.furthest.attempts:
+            self.check_epoch_is_named()
         self._see_to_owed()
         ending, previous = self.current, self._previous
         has_begun = ending.is_read_through or ending.furthest.attempts > PEEK_BATCHES or self._has_commit()
@@ -225,7 +246,8 @@ class Course:
 
     def set_epoch(self, epoch: int) -> None:
         current, start = self.current, self.resumes_from
-        self._awaits_loop = False
+        self._awaits_loop, self.needs_epoch, self._refusal = False, False, None
+        _exit.forget((_REFUSED_PASS, self.job))
         self._see_to_owed()
         if epoch == current.epoch + 1 and current.is_read_through:
             self._move_on(is_named=True)
@@ -259,8 +281,10 @@ class Course:
             return current
         if current.may_be_a_look and not self._has_commit():
             raise _rest_was_not_committed(self.epoch)
+        if self._previous or self._refusal:
+            self.check_epoch_is_named()
         if self._awaits_loop:
-            raise PositionUnknown(
+            self._refuse(
                 f"epoch {self._read_epoch} was read to its end, but its last batches were not committed. "
                 "To fix it, call loader.set_epoch(epoch) before each pass, with your loop's own count of "
                 "epochs. If the loop drops those batches on purpose, call loader.end_epoch() before saving"
@@ -325,6 +349,12 @@ class Course:
             return None
         before = [span for it in readings for span in it.spans if span.epoch == last.epoch - 1]
         return Saved.of_untold([*before[-1:], last.span], last.batches)
+
+    def _refuse(self, problem: str) -> NoReturn:
+        """The refusal stands until `set_epoch`, since a prefetcher may take the error for the pass's end."""
+        self._refusal = problem
+        _exit.owe((_REFUSED_PASS, self.job), problem)
+        raise PositionUnknown(problem)
 
     def _see_to_owed(self) -> None:
         if self.start.epoch < self.epoch:

@@ -20,6 +20,11 @@ def settle(thing: Hashable) -> None:
     _owed[thing] = None
 
 
+def forget(thing: Hashable) -> None:
+    """As `settle`, but the thing may be owed again."""
+    _owed.pop(thing, None)
+
+
 @atexit.register
 def _report_owed() -> None:
     for problem in filter(None, _owed.values()):

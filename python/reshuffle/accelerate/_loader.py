@@ -112,8 +112,8 @@ class Slots:
             loader.load_state_dict(
                 loader.at_last_step(states[name]) if is_loader_state(state) else states[name]
             )
-        for name in state.get(AT_FIRST_STEP, ()):
-            self.loaders[name].resumes_first_step = not Saved.parse(states[name]).untold
+        for name in states.keys() - state.get(AT_FIRST_STEP, states):
+            self.loaders[name].resumes_first_step = False
 
     def watch_optimizers(self) -> None:
         for optimizer in self.accelerator._optimizers:
@@ -194,7 +194,7 @@ class PreparedLoader(FrameworkLoader):
         self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
         self.resumes_first_step = False
-        """Whether the loaded checkpoint was saved while `may_owe_steps` held."""
+        """Whether the loaded checkpoint may have been saved while `may_owe_steps` held."""
         # How many batches have had a step of all optimizers, since it was made or loaded.
         self._steps = 0
         self._forget_batches()
@@ -223,7 +223,10 @@ class PreparedLoader(FrameworkLoader):
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         super().load_state_dict(state, untrained=untrained)
         self._forget_batches()
-        self._steps, self.resumes_first_step = 0, False
+        # Only a note beside the state can say that it is from no first step. 0.3.0 saved no such note.
+        saved = Saved.parse(state)
+        has_begun = saved.position.is_mid_epoch or saved.position.is_over
+        self._steps, self.resumes_first_step = 0, has_begun and not saved.untold
         # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
         self._accelerator.step -= self._accelerator.step % self._accelerator.gradient_accumulation_steps
 
@@ -289,8 +292,8 @@ class PreparedLoader(FrameworkLoader):
             self._lose_count()  # a batch has several steps, so the first does not cover it
             if self.resumes_first_step and is_first_batch and self._untrained != 0:
                 raise PositionUnknown(
-                    "this loop takes several steps on a batch, but the checkpoint was saved after a run's "
-                    "very first step, and counts that batch as done. To lose nothing, start from where that "
+                    "this loop takes several steps on a batch, but the checkpoint may be from a run's very "
+                    "first step, and counts that batch as done. If so, lose nothing by starting where that "
                     "run did, one step earlier, with loader.commit(0, ahead=True) before the loop and "
                     "loader.commit(n) after each batch's last step. To go on after that batch instead, pass "
                     "prepare(accelerator, loader, untrained=0)"

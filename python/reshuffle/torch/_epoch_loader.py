@@ -147,6 +147,8 @@ class EpochLoader:
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         """Makes the next pass go on from there. With `Dataset(elastic=True)`, also on other machines.
 
+        Call `set_epoch` afterwards. Until then, a commit or the end of a pass raises `PositionUnknown`.
+
         Args:
             untrained: For a state that was saved with no commit: how many of the last batches that had been
                 handed out had not reached the weights. For one that has only another rank's position, 0 says
@@ -174,6 +176,7 @@ class EpochLoader:
         self.dataset._take_asked_epoch()
         self.dataset._loader_resumes = saved
         self._load(saved)
+        self._course.needs_epoch = True
 
     @property
     def next_epoch(self) -> int:
@@ -263,6 +266,7 @@ class EpochLoader:
         vars(twin).update(vars(self), _course=Course(self._job), _reading=None, _hinted=None)
         twin._lengths = copy.copy(self._lengths)
         twin._course.is_led, twin._course.is_told = course.is_led, course.is_told
+        twin._course.needs_epoch = course.needs_epoch
         if saved.untold:
             twin._untold = saved
         elif not course.is_new:
@@ -360,6 +364,7 @@ class EpochLoader:
                             self._raised.add(span.epoch)
         finally:
             reading.is_open = False
+        course.check_epoch_is_named()
         course.run_out(current, reading)
         if goes_by_length and current is course.current:
             current.ran_out_after = length

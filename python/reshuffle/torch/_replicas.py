@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain, count, repeat
+from itertools import chain, count
 from typing import Any, cast
 
 import torch.distributed as dist
@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
+from reshuffle.torch._generators import read_apart
 from reshuffle.torch._group import collect, from_all_ranks, group_store, has_process_group, post
 from reshuffle.torch._ranks import Ranks
 
@@ -102,8 +103,7 @@ class Replica:
         if rank not in self.readers or (loader.persistent_workers and loader._iterator is not None):
             # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
             iter(DataLoader(cast(Any, ()), generator=loader.generator))
-        # A subclass's iterator may have no `__iter__`.
-        batches = attempts(map(next, repeat(iter(loader))) if rank in self.readers else ())
+        batches = attempts(read_apart(loader) if rank in self.readers else ())
         if first_round:
             rest = first_round(next(batches, None))
             yield from rest[: len(turns)]

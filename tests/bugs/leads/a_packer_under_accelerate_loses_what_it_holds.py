@@ -1,8 +1,7 @@
 """Under Accelerate, a resume loses the tokens that the program's own packer held, with no error.
 
-Promise: "The loader knows what has been trained on if your loop calls `accelerator.backward` for each
-batch before it takes the next" (docs/accelerate.md). "You can stop in the middle of an epoch, and resume
-without repeating or missing a sample, even on other machines" (docs/resuming.md).
+Limit: a step finishes the batch in hand (docs/accelerate.md). A packer that carries its rest over makes
+the same calls as one that throws it away.
 
 Seen: a generator cuts each batch into rows of 80 tokens, and carries the rest over. The program never
 commits. A checkpoint after step 3 loses the 60 tokens that were carried, and so the epoch's last 20 fill
@@ -50,6 +49,7 @@ def train(_rank, folder, saves_at, resumes):
             accelerator.load_state(folder)
         except reshuffle.PositionUnknown:
             return None
+    loader.set_epoch(0)
     for step, rows in enumerate(in_rows(loader, 80), 1):
         accelerator.backward(-model(rows).sum())
         optimizer.step(), optimizer.zero_grad()

@@ -1,0 +1,19 @@
+# A resumed loop names its epoch
+
+**The problem.** A loop saved its own count of epochs after an epoch's last step, and resumed with no `set_epoch`. The loader was one epoch further, so the loop trained an epoch too many.
+We demanded `set_epoch` only for a state that owed batches, and took any other loop to be at `next_epoch`. That was a guess. Every guide and example already calls `set_epoch` after a load, and our modules for Lightning and the Trainer name each epoch themselves.
+
+A second bug hid even that demand. A prefetcher that swallows errors turned the refusal into an empty pass, and `end_epoch()` then gave the owed batches up.
+
+**The rule.** After a load, the loader raises `PositionUnknown` at a commit, at the end of a pass, at `end_epoch()` after a read and at a second pass, until the epoch is named.
+A refusal stands: each of those raises it again, and if the program never names an epoch, the process exits with status 1.
+
+| where to raise | result |
+|---|---|
+| At the first batch | Not built. The guide allows `next(iter(loader))` at any time. |
+| At the fourth batch, where a peek ends | Built first. A test of a look at five batches failed, and the guide allows one such look, as for normalization statistics. |
+| At a commit or the end of a pass | Kept. A loop that trains meets it at its first step, before it can save. |
+
+**Cost.** Several dozen tests had skipped the call. Most needed one line in a helper.
+
+**Tests.** `test_a_resumed_loop_may_only_look_until_it_names_its_epoch`, `test_a_refused_pass_whose_error_was_swallowed_fails_the_process`.
