@@ -1,6 +1,6 @@
 # A replica's ranks must fetch together
 
-Three hangs, which are open. Found by a tester of split models. 0.3.0 has them too.
+Three hangs, of which the last has [since been fixed](a-peek-on-one-rank.md). Found by a tester of split models. 0.3.0 has them too.
 
 ## A rank that is a batch ahead
 

@@ -4,18 +4,22 @@ import json
 import pickle
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import pytest
+import torch.distributed as dist
 from torch.utils.data import DataLoader, IterableDataset, Subset, default_collate
 
 import reshuffle
 from as_saved import only_as_saved, switched_on
+from cluster import run_group
 from loop_judge import AHEAD, COUNTS, EPOCHS, MARKS, Places, judge, named, new_loader, places_in
 from reshuffle.torch import EpochLoader
+from reshuffle.torch._group import from_all_ranks
 from stop_and_resume import fetch_ahead
 from test_loops import epochs
 from wrappers import progress_bar
@@ -329,7 +333,8 @@ def test_a_look_that_stays_open_does_not_hold_a_short_rest_back(socket):
 def test_owed_batches_lead_the_epoch_that_the_loop_names(socket, look):
     loader = resumed_after(socket, None, every=4)
     loader.set_epoch(1)
-    assert places_in(islice(loader, look)) == places_in(loader.peek(look))
+    assert places_in(islice(loader, look)) == ORDER[96:][: max(8 * look - 3, 0)]
+    assert places_in(loader.peek(look)) == (ORDER[96:101] if look else []), "a peek stays in one epoch"
     assert (loader.next_epoch, loader.next_pass_length()) == (1, 14)
     trained = []
     for number, batch in enumerate(loader, 1):
@@ -382,11 +387,58 @@ def test_an_iterator_raises_once_the_epoch_is_set_under_it(socket):
         next(batches)
 
 
-def test_one_rank_may_peek_before_the_others_have_come_to_the_epoch(socket):
-    loader, batches = EpochLoader(DataLoader(Places(socket, local=(0, 2), timeout=2), 8)), None
-    with suppress(reshuffle.Timeout):
-        batches = loader.peek()
-    assert batches
+def peek_on_rank_0(elastic, rank, socket):
+    """The other ranks wait for rank 0 in a collective call, as in making a DistributedDataParallel."""
+
+    def peek():
+        peeked = places_in(loader.peek(2)) if rank == 0 else []
+        dist.barrier()
+        return peeked
+
+    def check_pass(batches=None):
+        peeked, trained = peek(), train(loader, batches)
+        assert (len(peeked), trained[: len(peeked)]) == (8 * (rank == 0), peeked)
+        return trained
+
+    def open_loader():
+        return EpochLoader(DataLoader(Places(socket, elastic=elastic, timeout=20), 4))
+
+    loader = open_loader()
+    trained = [check_pass(), check_pass(3)]  # before any epoch, and after a whole pass
+    loader.set_epoch(2)  # after a pass that stopped early
+    trained.append(check_pass(3))
+    state, loader = loader.state_dict(), open_loader()
+    loader.set_epoch(3)
+    train(loader, 1)
+    loader.load_state_dict(state)
+    peek()
+    loader.set_epoch(2)
+    trained[2] += train(loader)
+    assert [len(it) for it in trained] == [34, 12, 34]
+    for epoch in 0, 2:
+        everyone = from_all_ranks({(socket, it) for it in trained[epoch]})  # places count in each slice
+        assert (len(set(chain(*everyone))), {it // 101 for it in trained[epoch]}) == (101, {epoch})
+
+
+@pytest.mark.parametrize("elastic", [False, True])
+def test_one_rank_may_peek_before_the_others_have_come_to_the_epoch(up, tmp_path, elastic):
+    job = up(3 if elastic else 1)
+    run_group(tmp_path, partial(peek_on_rank_0, elastic), [job.socket(f"w{it * elastic}") for it in range(3)])
+
+
+def peek_while_another_rank_trains(rank, socket):
+    loader = EpochLoader(DataLoader(Places(socket, elastic=True, timeout=20), 4))
+    trained = []
+    for number, batch in enumerate(loader, 1):
+        time.sleep(1.5 * (rank == 1 and number == 2))
+        trained += places_in([batch])
+        loader.commit(number)
+    peeked = places_in(loader.peek()) if rank == 0 else []  # and rank 1 goes straight on to the next pass
+    assert (len(set(trained)), train(loader)[: len(peeked)]) == (51, peeked)
+
+
+def test_a_peek_at_the_next_epoch_takes_no_slice_from_a_slower_rank(socket, tmp_path):
+    run_group(tmp_path, peek_while_another_rank_trains, [socket] * 2)
 
 
 def test_stages_give_bare_batches_whose_count_commits_their_marks(socket):

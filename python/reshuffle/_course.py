@@ -147,7 +147,7 @@ class Course:
     @property
     def resumes_from(self) -> Position | None:
         """The loaded position, until training has gone on from it."""
-        is_untouched = not (self.commits.latest or self._previous or self._is_finished())
+        is_untouched = not (self.commits.latest or self._previous or self.is_finished())
         return self._loaded_start if self._loaded and is_untouched else None
 
     def check_epoch_is_named(self) -> None:
@@ -237,12 +237,12 @@ class Course:
                 f"no pass for them. To train on them, call loader.set_epoch({self.start.epoch}) and make one "
                 "pass. To drop them, call loader.end_epoch() after the loop",
             )
-        return self.epoch + self._is_finished()
+        return self.epoch + self.is_finished()
 
     def is_past(self, epoch: int) -> bool:
         """Whether naming this epoch would go back."""
         start = self.resumes_from
-        return epoch < (start.epoch if start else self.epoch + (self._is_finished() or self._has_commit()))
+        return epoch < (start.epoch if start else self.epoch + (self.is_finished() or self._has_commit()))
 
     def set_epoch(self, epoch: int) -> None:
         current, start = self.current, self.resumes_from
@@ -256,7 +256,7 @@ class Course:
             self.current = Pass(self._edge(start.next_epoch) if is_past else start, epoch, is_named=True)
         elif epoch != current.epoch:
             self._jump(Pass(self._edge(epoch), epoch, is_named=True), self._edge(epoch))
-        elif self._is_finished():
+        elif self.is_finished():
             # This pass may only evaluate, so the position stays until it has a commit.
             self.commits = Commits(self.position)
             self._loaded, self.current = None, Pass(self._edge(epoch), epoch, is_named=True)
@@ -269,7 +269,7 @@ class Course:
 
     def open_pass(self) -> Pass:
         """The pass that a new iterator reads."""
-        if self._is_finished():
+        if self.is_finished():
             self._move_on(is_named=False)
         return self.current
 
@@ -364,7 +364,8 @@ class Course:
         """Whether any batch of the current pass is committed."""
         return self.commits.latest is not None and self.commits.latest.epoch >= self.start.epoch
 
-    def _is_finished(self) -> bool:
+    def is_finished(self) -> bool:
+        """Whether a new iterator would read the next epoch."""
         current, latest = self.current, self.commits.latest
         if self.is_led:
             return False

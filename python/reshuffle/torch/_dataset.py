@@ -9,7 +9,7 @@ import sys
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from operator import itemgetter
@@ -30,6 +30,7 @@ from reshuffle.torch._checks.shares import Peers
 from reshuffle.torch._discards import Discards
 from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
+from reshuffle.torch._peeks import Peeks, Request
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
 from reshuffle.torch._replicas import Replica
@@ -121,6 +122,11 @@ class Dataset(WorkerDataset[T]):
         self._asked_epoch: int | None = None
         self._is_beginning = False
         self._loader_resumes: Saved | None = None
+        # For its peeks, which one rank may make alone: the exchange with the other ranks, whether this is a
+        # peek, and the point to resume from that the ranks have yet to compare.
+        self._peeks: Peeks | None = None
+        self._is_peeking = False
+        self._to_compare: tuple[int, str | None, int] | None = None
         if elastic:
             waits_for_members[id(self)] = self
         self._learn_ranks(group)
@@ -267,7 +273,7 @@ class Dataset(WorkerDataset[T]):
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None}
+        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None, "_peeks": None}
 
     # States.
 
@@ -378,10 +384,11 @@ class Dataset(WorkerDataset[T]):
                 is_common = (
                     state and (self._batches or self._tail != "uneven") and not _state.is_by_rank(state)
                 )
-                check_ranks_agree((epoch, checkpoint, start if is_common else 0), self._group)
+                self._to_compare = epoch, checkpoint, start if is_common else 0
+                self._compare_with_other_ranks()
             if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
                 ranks.check_equal(self._tail)
-            with suppress(AskAgain):
+            with suppress(AskAgain), self._asking(epoch, members, checkpoint):
                 part = self._ask(self._worker(), epoch, self._timeout, members, checkpoint, start, on_wait)
         if late:
             late.check_slice(part)
@@ -398,6 +405,21 @@ class Dataset(WorkerDataset[T]):
             log.info("epoch %d: this rank repeats %d samples as padding", epoch, repeated)
         if suspicion:
             suspicion.check()
+
+    def _compare_with_other_ranks(self) -> None:
+        """A collective call, so a peek leaves it to the pass."""
+        if self._to_compare and not self._is_peeking:
+            point, self._to_compare = self._to_compare, None
+            check_ranks_agree(point, self._group)
+
+    def _asking(
+        self, epoch: int, members: list[str] | None, checkpoint: str | None
+    ) -> AbstractContextManager[None]:
+        if self._peeks is None:
+            return nullcontext()
+        return self._peeks.asking(
+            Request(epoch, members, checkpoint, self._early_start), is_peek=self._is_peeking
+        )
 
     def _ask(
         self,

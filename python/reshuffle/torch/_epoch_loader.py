@@ -22,9 +22,11 @@ from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
 from reshuffle.torch._checks.lightning import check_resume
 from reshuffle.torch._checks.stack import fetching_trainer
+from reshuffle.torch._dataset import last_leases
 from reshuffle.torch._failures import Batches, Failure
 from reshuffle.torch._group import Flags
 from reshuffle.torch._lightning_length import pass_on_length
+from reshuffle.torch._peeks import Peeks
 from reshuffle.torch._spans import SpanReader
 
 # Each job, worker and local rank of which a loader in this process has read an epoch through.
@@ -80,6 +82,10 @@ class EpochLoader:
         self._hinted: Reading | None = None
         # Whether the program has named an epoch itself, and not only a framework through `sampler`.
         self._has_been_named = False
+        if (group := self.dataset._known_group) and group.size > 1:
+            if self.dataset._peeks:
+                self.dataset._peeks.stop()
+            self.dataset._peeks = Peeks(self._job, self.dataset._worker(), group, self._may_ask_for_a_peek)
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -254,10 +260,18 @@ class EpochLoader:
         return Staged(self, stages)
 
     def peek(self, batches: int = 1) -> list[Any]:
-        """The next pass's first batches. It never counts as a pass."""
+        """The next pass's first batches. It never counts as a pass, and one rank may call it alone.
+
+        It reads only one epoch. So it returns fewer if a resume has left fewer of that, even if the pass then
+        goes on into the next.
+        """
         self._follow_dataset()
-        spans = map(self._open_span, self._epochs_of(self._course.open_pass()))
-        with closing(Batches(it for span in spans for it in self._attempts(span))) as first:
+        self.dataset._is_peeking = True
+        try:
+            span = self._open_span(self._peeked_epoch(self._course.open_pass()))
+        finally:
+            self.dataset._is_peeking = False
+        with closing(Batches(self._attempts(span))) as first:
             return list(islice(first, batches))
 
     def __getstate__(self) -> dict[str, Any]:
@@ -401,6 +415,23 @@ class EpochLoader:
         if latest and (spans := current.furthest.spans):
             past.append(spans[-1].epoch)
         return range(max([current.start.epoch, *past]), current.epoch + 1)
+
+    def _peeked_epoch(self, current: Pass) -> int:
+        """The epoch that the pass is in. A move to its other epoch would need every rank."""
+        reached = [it.spans[-1].epoch for it in current.readings if it.is_open and it.spans]
+        return max([self._epochs_of(current).start, *reached])
+
+    def _may_ask_for_a_peek(self, epoch: int | None) -> bool:
+        """As `Peeks` needs it. Another thread calls this, so it changes nothing."""
+        course, current = self._course, self._course.current
+        if course.is_led or self.dataset._asked_epoch is not None:
+            return False
+        if course.is_finished():
+            return epoch in (None, current.epoch + 1)
+        if any(it.is_open and it.attempts > PEEK_BATCHES for it in current.readings):
+            return False
+        # A rank that has no slice yet loses nothing, even if it has loaded a state of another epoch.
+        return epoch in (None, self._peeked_epoch(current)) or self.dataset._socket not in last_leases
 
     def _pass_length(self, current: Pass) -> int:
         epochs, whole = self._epochs_of(current), self._most_batches() or self._next_batches()
