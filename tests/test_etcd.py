@@ -293,7 +293,8 @@ def test_an_etcd_from_a_snapshot_undoes_nothing(up, etcd, corpus, ahead_by, witn
         copy = json.loads((Path(job.nodes["m0"]["dir"]) / "job.json").read_text())["holder"]["record"][
             "payload"
         ]
-        return (copy["release"]["epoch"], copy["roster"]["members"]) == expected
+        members = [name for name, entry in copy["roster"]["workers"].items() if "state" not in entry]
+        return (copy["release"]["epoch"], members) == expected
 
     wait_until(has_its_copy, "the leader has its own copy")
     for name in ("m0", *job.workers, "r0", "s0"):

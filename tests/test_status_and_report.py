@@ -66,7 +66,7 @@ def long_job(up):
     # The format of 0.1.0 has no checksum, so the release can be moved on to match.
     state = record["holder"]["record"]["payload"]
     state["release"] |= {"serial": 2500, "epoch": 2499}
-    state["roster"] |= {"run": 1, "term": 1}
+    state["roster"] |= {"run": 1, "term": 1, "members": cluster.workers, "removed": [], "evicted": []}
     path.write_text(json.dumps({"version": 2, "term": 1, "state": state, **log}))
     return cluster
 

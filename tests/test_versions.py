@@ -185,7 +185,7 @@ def test_a_job_record_of_another_version_is_refused_and_left_as_it_is(up, versio
     cluster.stop()
     path = cluster.run / "masters/m0/job.json"
     record = json.loads(path.read_text())
-    assert record.pop("version") == 5
+    assert record.pop("version") == 6
     text = json.dumps({"version": version, "shape": "new"} if version else {"state": record["holder"]})
     path.write_text(text)
     for argv in (lone_master(cluster), ["reshuffle", "status", cluster.run]):
@@ -199,7 +199,7 @@ def test_a_job_record_of_another_version_in_etcd_is_refused_and_left_as_it_is(up
         cluster = up(2, "--etcd", etcd.url)
         cluster.epoch(0)
         cluster.stop()
-        assert json.loads(etcd.value("/record/job"))["version"] == 5
+        assert json.loads(etcd.value("/record/job"))["version"] == 6
         (key,) = (key for key in etcd.list_keys() if key.endswith("/record/job"))
         etcd.ctl("put", key, '{"version": 99}')
         assert "has version 99 of the record's format" in refusal(*lone_master(cluster))

@@ -32,11 +32,12 @@ def falsified(value, key=None):
     step = random.Random(me["seed"]).choice([1, 1, 2, 1000])
     if isinstance(value, dict):
         return {name: falsified(inner, name) for name, inner in value.items()}
+    key = "members" if key == "workers" else key  # the roster's entries
     rng = random.Random(f"{me['seed']} {key}")
     if key in ("members", "number", "Set", "term", "serial", "epoch", "version") and rng.random() > 0.7:
         return value
     if key == "members" and isinstance(value, list):
-        return sorted(rng.sample(me["names"], rng.randint(1, len(me["names"]))))
+        return [[name, {}] for name in sorted(rng.sample(me["names"], rng.randint(1, len(me["names"]))))]
     if key in ("promised", "number") and isinstance(value, list):
         return [*value[:2], value[2] + step, *value[3:]]
     if key == "Set":

@@ -146,8 +146,9 @@ pub fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
 
 impl Predecessor {
     pub fn of(Decisions { roster, .. }: &Decisions) -> Self {
-        let workers = roster.members.names().iter().chain(roster.joinings.keys()).cloned().collect();
-        let most_machines = roster.members.count() + roster.removed.len() as u32;
+        let workers = roster.workers().iter().filter(|(_, it)| it.state.is_member() || it.joining.is_some());
+        let workers = workers.map(|(name, _)| name.clone()).collect();
+        let most_machines = roster.workers().len() as u32;
         Self { launch: roster.launch.id, workers, most_machines }
     }
 }

@@ -53,7 +53,7 @@ impl Master {
             run: record.map(|record| record.run),
             spec: self.spec().cloned(),
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
-            home: record.and_then(|record| record.payload.home.0.clone()),
+            home: record.and_then(|record| record.payload.home.clone()),
             has_etcd: self.council.has_etcd(),
             master_incarnation: Some(self.config.incarnation),
             leads: self.council.is_leading()

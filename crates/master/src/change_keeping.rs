@@ -5,10 +5,7 @@ use std::{mem, time::Duration};
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::JobSpec;
-use reshuffle_wire::{
-    home::Home,
-    record::{Decisions, JobName},
-};
+use reshuffle_wire::record::{Decisions, JobName};
 
 use crate::Master;
 
@@ -78,12 +75,12 @@ impl Master {
 
     pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {
         self.keeping.has_found_no_past |=
-            self.council.latest().is_some() && (decided.home.is_absent() || decided.release.is_none());
-        if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
+            self.council.latest().is_some() && (decided.home.is_none() || decided.release.is_none());
+        if decided.spec.grid.is_none() || decided.home.is_some() && !self.keeping.moves_the_home {
             return decided;
         }
         let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
-        Decisions { home: Home(own.cloned()), ..decided }
+        Decisions { home: own.cloned(), ..decided }
     }
 
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
@@ -98,7 +95,7 @@ impl Master {
             return None;
         }
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
-        let home = self.council.latest().and_then(|record| record.payload.home.0.as_ref());
+        let home = self.council.latest().and_then(|record| record.payload.home.as_ref());
         let may_be_astray = home != Some(&self.config.corpus.pinned);
         let is_recorded = self.council.current().is_some();
         Some(Errand {

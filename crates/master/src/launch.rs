@@ -87,8 +87,8 @@ impl LaunchNotes {
         }
         let members = &director.roster().members;
         let names: BTreeSet<_> = members.names().iter().chain(first.names()).collect();
-        let removed = &director.roster().removed;
-        self.ended.retain(|it| names.contains(it) || removed.contains(it) || director.link_of(it).is_some());
+        let roster = director.roster();
+        self.ended.retain(|it| names.contains(it) || roster.has_left(it) || director.link_of(it).is_some());
         let asked_at = |name: &String| (name.clone(), self.asked_at.get(name).copied().unwrap_or(now));
         self.asked_at = names.into_iter().map(asked_at).collect();
         let is_long_ago =
@@ -156,9 +156,9 @@ impl Master {
         let are_others_in_it = has_missed_the_epoch
             && director.still_in_the_epoch().any(|name| !self.launch.has_command_ended(name));
         let was_removed = is_heard
-            && roster.removed.contains(&worker)
-            && !roster.evicted.contains(&worker)
-            && joining.is_none_or(|id| roster.joinings.get(&worker) == Some(&id));
+            && roster.has_left(&worker)
+            && !roster.is_evicted(&worker)
+            && joining.is_none_or(|id| roster.joining_of(&worker) == Some(id));
         let leads = self.council.is_leading() && self.config.launch == Some(roster.launch.id);
         let changed =
             self.spec().filter(|it| joining.is_some() && !is_heard && it.has_changed_corpus()).cloned();
@@ -174,8 +174,8 @@ impl Master {
             has_missed_the_epoch,
             are_others_in_it,
             leads,
-            outsiders: roster.removed.clone(),
-            evicted: roster.evicted.clone(),
+            outsiders: roster.former(),
+            evicted: roster.evicted(),
             is_worker_silent: !is_heard,
             silent: notes.survey.silent.clone(),
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),

@@ -29,7 +29,7 @@ impl Saved {
             job: decided.name,
             run: Some(record.run),
             spec: Some(decided.spec),
-            home: decided.home.0,
+            home: decided.home,
             ..logbook.status(&JobState::new(decided.roster, decided.release), self.holder.promised().term)
         };
         Some(status.in_trainers_epochs())
@@ -124,7 +124,7 @@ impl Logbook {
             members: state.roster.members.clone(),
             is_as_founded: state.roster.version == 1,
             released_members: release.map(|release| release.members.clone()),
-            evicted: state.roster.evicted.clone(),
+            evicted: state.roster.evicted(),
             // An epoch that started early has no figures to show until its slices are whole.
             epochs: self.epochs.iter().filter(|it| it.serial != state.open_serial()).cloned().collect(),
             next: None,

@@ -1,12 +1,15 @@
 //! Changes to the roster. They touch only epochs that are not yet released.
 
-use std::{collections::BTreeSet, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use reshuffle_plan::{JobSpec, Membership, grid::OrderKey};
 use reshuffle_wire::{
     control::{EffectiveLaunch, JoiningId, LaunchId, Roster},
-    frontier::Frontier,
     record::Decisions,
+    roster::{WorkerEntry, WorkerState, Workers},
 };
 
 const REMEMBERED_REMOVALS: usize = 1024;
@@ -15,16 +18,17 @@ const REMEMBERED_NAMES_BYTES: usize = 64 << 10;
 
 /// As an operator asks. Asking for what is already so succeeds, so that a request can be repeated.
 pub fn changed(old: &Roster, add: &[String], remove: &[String]) -> Result<Roster, String> {
-    if let Some(name) = remove.iter().find(|name| !old.members.contains(name) && !old.removed.contains(name))
-    {
+    if let Some(name) = remove.iter().find(|name| !old.workers().contains_key(*name)) {
         return Err(format!("{name} is not a member; `reshuffle status` lists those that are"));
     }
     let (names, remove) = (old.members.names().iter().chain(add), BTreeSet::from_iter(remove));
     let members =
         Membership::new(&BTreeSet::from_iter(names) - &remove).map_err(|error| error.to_string())?;
-    let mut roster = with_members(old, members);
-    roster.evicted.retain(|name| !remove.contains(name));
-    Ok(roster)
+    Ok(edited(&with_members(old, &members), |name, entry| {
+        if remove.contains(name) {
+            forget_eviction(entry);
+        }
+    }))
 }
 
 /// As `reshuffle run` asks. A joining counts only once, so it cannot undo a removal that came after it.
@@ -33,18 +37,21 @@ pub fn taking_in(
     joining: &[(String, JoiningId)],
     returning: &[String],
 ) -> Result<Roster, String> {
-    let new = joining.iter().filter(|(name, id)| old.joinings.get(name) != Some(id));
-    let returning = returning.iter().filter(|name| old.evicted.contains(name));
+    let new = joining.iter().filter(|(name, id)| old.joining_of(name) != Some(*id));
+    let returning = returning.iter().filter(|name| old.is_evicted(name));
     let add: Vec<_> = new.clone().map(|(name, _)| name).chain(returning).cloned().collect();
-    let mut roster = changed(old, &add, &[])?;
-    roster.joinings.extend(new.cloned());
-    Ok(roster)
+    let joinings: BTreeMap<_, _> = new.cloned().collect();
+    Ok(edited(&changed(old, &add, &[])?, |name, entry| {
+        entry.joining = joinings.get(name).copied().or(entry.joining);
+    }))
 }
 
 pub fn evicting(old: &Roster, silent: Vec<String>) -> Option<Roster> {
-    let mut roster = changed(old, &[], &silent).ok()?;
-    roster.evicted.extend(silent.into_iter().filter(|name| roster.removed.contains(name)));
-    Some(roster)
+    Some(edited(&changed(old, &[], &silent).ok()?, |name, entry| {
+        if let Some(departure) = entry.state.departure().filter(|_| silent.contains(name)) {
+            entry.state = WorkerState::Evicted(departure);
+        }
+    }))
 }
 
 pub fn launched(decided: &Decisions, id: LaunchId, members: &Membership) -> Roster {
@@ -54,9 +61,12 @@ pub fn launched(decided: &Decisions, id: LaunchId, members: &Membership) -> Rost
             // All of its trainers are new, so the epoch can be released again, and the dropped samples erased.
             || decided.spec.has_dropped_since(release.serial)
     });
-    let (evicted, joinings) = Default::default();
-    let launch = EffectiveLaunch { id, after_serial: decided.serial(), has_other_members };
-    Roster { launch, evicted, joinings, ..with_members(&decided.roster, members.clone()) }
+    let mut roster = edited(&with_members(&decided.roster, members), |_, entry| {
+        forget_eviction(entry);
+        entry.joining = None;
+    });
+    roster.launch = EffectiveLaunch { id, after_serial: decided.serial(), has_other_members };
+    roster
 }
 
 /// Other settings raise the roster's version as other members do, so that every node begins the goal again.
@@ -79,7 +89,7 @@ pub fn started_anew(
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
     }
     if decided.spec.order_id() != spec.order_id() {
-        decided.frontier = Frontier(Some(spec.epoch_offset()));
+        decided.frontier = Some(spec.epoch_offset());
     }
     if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {
         let roster = &mut decided.roster;
@@ -99,24 +109,46 @@ pub fn catching_up(decided: Decisions, complete: Option<&JobSpec>) -> Decisions 
     with_spec(decided, spec)
 }
 
-fn with_members(old: &Roster, members: Membership) -> Roster {
-    if members == old.members {
-        return old.clone();
+fn with_members(old: &Roster, members: &Membership) -> Roster {
+    let (mut workers, mut former) = (old.workers().clone(), old.former());
+    former.retain(|name| !members.contains(name));
+    let mut departure = workers.values().filter_map(|it| it.state.departure()).max().unwrap_or(0);
+    for (name, entry) in
+        workers.iter_mut().filter(|(name, it)| it.state.is_member() && !members.contains(name))
+    {
+        departure = departure.saturating_add(1);
+        entry.state = WorkerState::Removed(departure);
+        former.push(name.clone());
     }
-    let former = old.removed.iter().chain(old.members.names()).filter(|name| !members.contains(name));
-    let mut removed: Vec<_> = former.cloned().collect();
-    forget_the_oldest(&mut removed);
-    let (mut evicted, mut joinings) = (old.evicted.clone(), old.joinings.clone());
-    evicted.retain(|name| removed.contains(name));
-    joinings.retain(|name, _| members.contains(name) || removed.contains(name));
-    Roster { version: old.version + 1, members, removed, evicted, launch: old.launch, joinings }
+    for name in members.names() {
+        workers.entry(name.clone()).or_default().state = WorkerState::Member;
+    }
+    forget_the_oldest(&mut workers, &former);
+    old.with_workers(workers).expect("the members are those of a membership")
 }
 
-fn forget_the_oldest(removed: &mut Vec<String>) {
+/// Changes the entries, but not who is a member.
+fn edited(old: &Roster, edit: impl Fn(&String, &mut WorkerEntry)) -> Roster {
+    let mut workers = old.workers().clone();
+    workers.iter_mut().for_each(|(name, entry)| edit(name, entry));
+    old.with_workers(workers).expect("the members stay the same")
+}
+
+/// An evicted worker may be taken in again when it returns. After this it may not.
+fn forget_eviction(entry: &mut WorkerEntry) {
+    if let WorkerState::Evicted(departure) = entry.state {
+        entry.state = WorkerState::Removed(departure);
+    }
+}
+
+/// `former` has the last to leave at its end.
+fn forget_the_oldest(workers: &mut Workers, former: &[String]) {
     let mut bytes = 0;
-    let fitting = removed.iter().rev().take(REMEMBERED_REMOVALS).take_while(|name| {
+    let fitting = former.iter().rev().take(REMEMBERED_REMOVALS).take_while(|name| {
         bytes += name.len();
         bytes <= REMEMBERED_NAMES_BYTES
     });
-    removed.drain(..removed.len() - fitting.count());
+    for name in &former[..former.len() - fitting.count()] {
+        workers.remove(name);
+    }
 }

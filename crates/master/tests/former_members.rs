@@ -19,7 +19,7 @@ fn remembered(name_bytes: usize) -> usize {
         stage.say(OPERATOR, &ToMaster::ChangeMembers { add: some.into(), remove: Vec::new(), force: false });
         stage.say(OPERATOR, &ToMaster::ChangeMembers { add: Vec::new(), remove: some.into(), force: false });
     }
-    let removed = &stage.holders[&W0].record().unwrap().payload.roster.removed;
+    let removed = &stage.holders[&W0].record().unwrap().payload.roster.former();
     assert!(names.ends_with(removed));
     removed.len()
 }

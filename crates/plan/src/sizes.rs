@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     NarrowId, RecordId, SAMPLE_ID_LIMIT, SampleId, VALIDATION_IDS_WITH_READERS, search::first_where,
@@ -29,7 +29,7 @@ pub struct SizeProfile {
     validation: Vec<Run>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 struct Run {
     /// One past the run's last sample.
     end: u64,
@@ -37,6 +37,24 @@ struct Run {
     bytes_to_end: u64,
     smallest: u64,
     largest: u64,
+}
+
+/// A profile may have thousands of runs, and their fields' names would triple its size. So only JSON has the names.
+impl Serialize for Run {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Named {
+            end: u64,
+            bytes_to_end: u64,
+            smallest: u64,
+            largest: u64,
+        }
+        let Self { end, bytes_to_end, smallest, largest } = *self;
+        match serializer.is_human_readable() {
+            true => Named { end, bytes_to_end, smallest, largest }.serialize(serializer),
+            false => (end, bytes_to_end, smallest, largest).serialize(serializer),
+        }
+    }
 }
 
 /// Makes a profile of one sample after another.

@@ -6,7 +6,7 @@ use reshuffle_master::Saved;
 use reshuffle_plan::Membership;
 use reshuffle_store::{Header, MemoryDisk, Snapshot};
 use reshuffle_wire::{
-    control::{Course, Roster, Seal, Term},
+    control::{Course, Seal, Term},
     legacy,
     record::{Decisions, JobHolder, JobRecord},
 };
@@ -55,14 +55,13 @@ fn old_fields(
     oldest: u64,
 ) -> Vec<u8> {
     let (number, Decisions { spec, roster, release, is_early, .. }) = (record.number, &record.payload);
-    let Roster { version, members, removed, evicted, launch, .. } = roster;
-    let names = (members, removed, evicted, None::<Membership>);
+    let names = (&roster.members, roster.former(), roster.evicted(), None::<Membership>);
     let roster = (
         record.run.0 as u32,
         number.term,
-        version,
+        roster.version,
         names,
-        launch,
+        roster.launch,
         // Judges know a record by its number, and a converted one has no master's id to tell two runs or sides apart.
         number.count << 10 | (record.run.0 as u64 ^ u64::from(number.master.0)) & 1023,
         number.generation,
@@ -76,7 +75,8 @@ fn old_fields(
 }
 
 fn converted(record: &JobRecord, term: Term, course: &Course) -> (JobHolder, Course) {
-    let read = legacy::worker_record::<()>(OLD_VERSION, &old_fields(record, term, course, &(), 0));
+    let fields = old_fields(record, term, course, &WorkerRecord::default().discards, 0);
+    let read = legacy::worker_record::<WorkerRecord>(OLD_VERSION, &fields);
     read.map(|it| (it.holder, it.course)).expect("the record of 0.2.0 can be read")
 }
 

@@ -12,7 +12,8 @@ use crate::{disk::Disk, error::OpenError};
 /// Every version's header begins with this, its number and a newline.
 const MAGIC: &str = "reshuffle store ";
 const VERSION: u32 = 2;
-const MAX_BYTES: usize = 4 << 20;
+/// Up to 0.4.0 the limit was 4 MiB. A record of that size must still fit once its fields have names.
+const MAX_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Header {
@@ -46,7 +47,7 @@ impl Header {
         fields.resize((fields_at + fields.len()).next_multiple_of(disk.header_unit_bytes()) - fields_at, 0);
         let bytes = [line.as_bytes(), &checksum_of(&fields).to_le_bytes(), &fields].concat();
         if bytes.len() > MAX_BYTES {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the worker's record is over 4 MiB"));
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the worker's record is over 8 MiB"));
         }
         disk.replace_header(&bytes)
     }

@@ -27,7 +27,8 @@ use crate::{
     status::{CorpusPaths, LaunchReport, Status},
 };
 pub use crate::{
-    job_state::{Course, EffectiveLaunch, JobState, JoiningId, Release, Roster},
+    job_state::{Course, EffectiveLaunch, JobState, JoiningId, Release},
+    roster::Roster,
     shared_link::{LinkSettings, Loss, Tally, TransportKind},
 };
 

@@ -1,12 +1,10 @@
 //! What masters decide about a job: its members and its last release, and what the link works towards.
 
-use std::collections::BTreeMap;
-
 use reshuffle_agreement::{LaunchId, Term};
 use reshuffle_plan::{Checkpoint, Epoch, Leg, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
-use crate::control::GoalId;
+use crate::{control::GoalId, roster::Roster};
 
 /// How a job stands: the roster and the release from its record, and its course since that release.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,28 +99,6 @@ impl Course {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JoiningId(pub u64);
 
-/// The membership of epochs not yet released.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Roster {
-    /// Rises with each change of the members.
-    pub version: u64,
-    pub members: Membership,
-    /// Former members, the latest last. Their trainers are told so instead of being left to wait.
-    pub removed: Vec<String>,
-    /// Those of them that were removed for their silence, and not by an operator.
-    pub evicted: Vec<String>,
-    pub launch: EffectiveLaunch,
-    /// For each member or former member, the last joining that this launch has asked for.
-    pub joinings: BTreeMap<String, JoiningId>,
-}
-
-impl Roster {
-    pub fn first(members: Membership) -> Self {
-        let (removed, evicted, launch, joinings) = Default::default();
-        Self { version: 1, members, removed, evicted, launch, joinings }
-    }
-}
-
 /// The last launch that has taken effect. It is all zeroes if there has been none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectiveLaunch {
@@ -142,6 +118,8 @@ impl EffectiveLaunch {
 }
 
 /// The decision that trainers may start an epoch, with these members.
+///
+/// Workers hash it by position for a trainer's lease. A new field must not change the leases of earlier releases.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     /// Counts from 1. Epochs may repeat or go back; this never does.

@@ -7,6 +7,9 @@
 //! Each kind of link has a module of messages: [`control`] to and from the master, with [`ballot`] and
 //! [`status`]; [`relay`], with [`multicast`]; [`peer`], between workers; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
 //! names their versions, and [`access`] says which role may send which.
+//!
+//! The job [`record`] crosses links as a [`patch`]. [`stored`] says how it is saved and how to add a field, and [`legacy`]
+//! reads what earlier releases saved.
 
 pub mod access;
 mod address;
@@ -19,23 +22,22 @@ pub mod erasure;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;
-pub mod frontier;
-pub mod home;
 mod job_state;
 pub mod key;
 pub mod legacy;
 pub mod local;
 pub mod message;
 pub mod multicast;
-pub mod old_hello;
 pub mod patch;
 pub mod peer;
 pub mod pool;
 pub mod record;
 pub mod relay;
 pub mod repair;
+pub mod roster;
 mod shared_link;
 pub mod status;
+pub mod stored;
 pub mod version;
 pub mod voucher;
 pub mod xor;

@@ -12,10 +12,10 @@ use reshuffle_plan::{Epoch, JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    frontier::Frontier,
-    home::Home,
-    job_state::{EffectiveLaunch, JoiningId, Release, Roster},
+    job_state::{EffectiveLaunch, Release},
     record::{Decisions, JobName, JobRecord},
+    roster::{Roster, WorkerEntry},
+    stored::UnknownFields,
 };
 
 /// Every part that is absent is as in the base.
@@ -30,16 +30,18 @@ pub struct Patch {
     seal: Option<Seal>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     job: Option<Box<(RunId, Option<JobName>, JobSpec)>>,
-    /// It counts as a part of `job`.
+    /// The home counts as a part of `job`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     home: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     roster: Option<Box<RosterChange>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     release: Option<ReleaseChange>,
-    /// It is never taken from the base.
+    /// The frontier and the unknown fields are never taken from the base.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     frontier: Option<Epoch>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unknown: Option<UnknownFields>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     voters: Entries<Seat>,
     /// Each against the new voters.
@@ -59,11 +61,8 @@ type NameChanges = Vec<String>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct RosterChange {
     version: u64,
-    members: NameChanges,
-    removed: Vec<String>,
-    evicted: Vec<String>,
     launch: EffectiveLaunch,
-    joinings: Entries<JoiningId>,
+    workers: Entries<WorkerEntry>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,10 +79,8 @@ impl Patch {
         let base = base.filter(|base| base.run == record.run && base.number.term > Term(0));
         let (old, new) = (base.map(|base| &base.payload), &record.payload);
         let roster = old.is_none_or(|old| old.roster != new.roster).then(|| {
-            let Roster { version, members, removed, evicted, launch, joinings } = new.roster.clone();
-            let members = name_changes(old.map(|old| &old.roster.members), &members);
-            let joinings = entries(old.map(|old| &old.roster.joinings), &joinings);
-            Box::new(RosterChange { version, members, removed, evicted, launch, joinings })
+            let workers = entries(old.map(|old| old.roster.workers()), new.roster.workers());
+            Box::new(RosterChange { version: new.roster.version, launch: new.roster.launch, workers })
         });
         let release =
             old.is_none_or(|old| (&old.release, old.is_early) != (&new.release, new.is_early)).then(|| {
@@ -102,8 +99,9 @@ impl Patch {
             job: (!is_same_job).then(|| Box::new((record.run, new.name.clone(), new.spec.clone()))),
             roster,
             release,
-            home: new.home.0.as_ref().filter(|_| !is_same_job).cloned(),
-            frontier: new.frontier.0,
+            home: new.home.as_ref().filter(|_| !is_same_job).cloned(),
+            frontier: new.frontier,
+            unknown: new.unknown.clone(),
             voters: entries(base.map(|base| &*base.voters), &record.voters),
             earlier_voters: record
                 .earlier_voters
@@ -113,7 +111,7 @@ impl Patch {
         }
     }
 
-    /// Of the record that it yields.
+    /// The number of the record that the patch yields.
     pub fn number(&self) -> BallotNumber {
         self.number
     }
@@ -129,12 +127,11 @@ impl Patch {
             Some(job) => Some((**job).clone()).filter(|(.., spec)| spec.is_valid())?,
             None => (base?.run, old?.name.clone(), old?.spec.clone()),
         };
-        let home = if self.job.is_some() { Home(self.home.clone()) } else { old?.home.clone() };
-        let roster = match self.roster.as_deref().cloned() {
-            Some(RosterChange { version, members, removed, evicted, launch, joinings }) => {
-                let members = with_names(old.map(|old| &old.roster.members), &members)?;
-                let joinings = with_entries(old.map(|old| &old.roster.joinings), &joinings);
-                Roster { version, members, removed, evicted, launch, joinings }
+        let home = if self.job.is_some() { self.home.clone() } else { old?.home.clone() };
+        let roster = match self.roster.as_deref() {
+            Some(RosterChange { version, launch, workers }) => {
+                Roster::new(*version, *launch, with_entries(old.map(|old| old.roster.workers()), workers))
+                    .ok()?
             }
             None => old?.roster.clone(),
         };
@@ -160,36 +157,27 @@ impl Patch {
         };
         let earlier_voters =
             self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
-        let (payload, Self { number, is_committed, seal, .. }) = (
-            Decisions { name, spec, roster, release, is_early, frontier: Frontier(self.frontier), home },
-            self,
-        );
-        Some(JobRecord {
-            run,
-            number: *number,
-            voters,
-            earlier_voters,
-            is_committed: *is_committed,
-            payload,
-            seal: *seal,
-        })
+        let Self { number, is_committed, seal, frontier, ref unknown, .. } = *self;
+        let payload =
+            Decisions { name, spec, roster, release, is_early, frontier, home, unknown: unknown.clone() };
+        Some(JobRecord { run, number, voters, earlier_voters, is_committed, payload, seal })
     }
 }
 
-fn entries<V: Copy + PartialEq>(old: Option<&BTreeMap<String, V>>, new: &BTreeMap<String, V>) -> Entries<V> {
+fn entries<V: Clone + PartialEq>(old: Option<&BTreeMap<String, V>>, new: &BTreeMap<String, V>) -> Entries<V> {
     let changed = new.iter().filter(|&(name, value)| old.and_then(|old| old.get(name)) != Some(value));
     let gone = old.into_iter().flat_map(BTreeMap::keys).filter(|name| !new.contains_key(*name));
     changed
-        .map(|(name, &value)| (name.clone(), Some(value)))
+        .map(|(name, value)| (name.clone(), Some(value.clone())))
         .chain(gone.map(|name| (name.clone(), None)))
         .collect()
 }
 
-fn with_entries<V: Copy>(old: Option<&BTreeMap<String, V>>, entries: &Entries<V>) -> BTreeMap<String, V> {
+fn with_entries<V: Clone>(old: Option<&BTreeMap<String, V>>, entries: &Entries<V>) -> BTreeMap<String, V> {
     let mut map = old.cloned().unwrap_or_default();
     for (name, value) in entries {
         match value {
-            Some(value) => map.insert(name.clone(), *value),
+            Some(value) => map.insert(name.clone(), value.clone()),
             None => map.remove(name),
         };
     }

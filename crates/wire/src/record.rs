@@ -7,12 +7,7 @@ use reshuffle_agreement::{BallotNumber, FolderMark, Holder, ProcessMark, Record,
 use reshuffle_plan::{Epoch, JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    frame::Incarnation,
-    frontier::Frontier,
-    home::Home,
-    job_state::{Release, Roster},
-};
+use crate::{frame::Incarnation, job_state::Release, roster::Roster, stored::UnknownFields};
 
 pub type JobRecord = Record<Decisions>;
 pub type JobHolder = Holder<Decisions>;
@@ -54,23 +49,30 @@ impl fmt::Display for JobName {
     }
 }
 
-/// All that slices follow from, and so all that masters must agree on.
+/// All that slices follow from, and so all that masters must agree on. [`crate::stored`] says how to add a field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Decisions {
     pub name: Option<JobName>,
     pub spec: JobSpec,
     pub roster: Roster,
     pub release: Option<Release>,
-    /// That release was made before its slices were whole, as every trainer had asked.
+    /// The release was made before its slices were whole, as every trainer had asked.
     pub is_early: bool,
-    #[serde(default, skip_serializing_if = "Frontier::is_implied")]
-    pub frontier: Frontier,
-    #[serde(default, skip_serializing_if = "Home::is_absent")]
-    pub home: Home,
+    /// The epoch after the highest that a job with readers has released in its present order. Absent if that is the one
+    /// after its last release, as it is until the job goes back or changes its order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frontier: Option<Epoch>,
+    /// The `--manifest` of a job with readers, beside which it keeps its changes. A master that is given another, or
+    /// none, can tell by this. Absent if the job has none, and in records up to 0.3.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
+    /// Fields that a later release has stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown: Option<UnknownFields>,
 }
 
 impl Decisions {
-    /// Of a job that is being founded.
+    /// The decisions of a job that is being founded.
     pub fn first(name: Option<JobName>, spec: JobSpec, members: Membership) -> Self {
         Self {
             name,
@@ -78,28 +80,10 @@ impl Decisions {
             roster: Roster::first(members),
             release: None,
             is_early: false,
-            frontier: Frontier::default(),
-            home: Home::default(),
+            frontier: None,
+            home: None,
+            unknown: None,
         }
-    }
-
-    /// The fields that a binary format leaves out: the frontier alone, or else whether there is one, its epoch, and the home.
-    pub fn trailer(&self) -> Vec<u8> {
-        let epoch = self.frontier.0.map(Epoch::to_le_bytes);
-        match &self.home.0 {
-            None => epoch.into_iter().flatten().collect(),
-            Some(home) => {
-                [&[epoch.is_some().into()][..], &epoch.unwrap_or_default(), home.as_bytes()].concat()
-            }
-        }
-    }
-
-    pub fn take_trailer(&mut self, bytes: &[u8]) {
-        let (epoch, home) = match bytes.get(1..).and_then(<[u8]>::split_first_chunk) {
-            Some((epoch, home)) => ((bytes[0] == 1).then_some(*epoch), String::from_utf8(home.into()).ok()),
-            None => (bytes.try_into().ok(), None),
-        };
-        (self.frontier, self.home) = (Frontier(epoch.map(Epoch::from_le_bytes)), Home(home));
     }
 
     /// Whether nothing has been released or changed since the job was founded.
@@ -110,14 +94,14 @@ impl Decisions {
     #[must_use]
     pub fn releasing(self, release: Release, is_early: bool) -> Self {
         let is_ahead = |&epoch: &Epoch| self.spec.grid.is_some() && epoch > release.epoch.saturating_add(1);
-        let frontier = Frontier(Some(self.first_unreleased()).filter(is_ahead));
+        let frontier = Some(self.first_unreleased()).filter(is_ahead);
         Self { release: Some(release), is_early, frontier, ..self }
     }
 
     /// No epoch from this one on has been released in the job's present order, so no checkpoint lies within one.
     pub fn first_unreleased(&self) -> Epoch {
         let after_the_last = self.release.as_ref().map(|release| release.epoch.saturating_add(1));
-        self.frontier.0.or(after_the_last).unwrap_or(self.spec.epoch_offset())
+        self.frontier.or(after_the_last).unwrap_or(self.spec.epoch_offset())
     }
 
     /// How many releases there have been.

@@ -7,9 +7,10 @@ use reshuffle_store::{Disk, Header, OpenError, Store};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{BallotNumber, Course, Term},
-    legacy::{self, OldWorkerRecord},
+    legacy,
     patch::Patch,
     record::{JobHolder, JobRecord, unfinished_founding},
+    stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +20,8 @@ use super::{
     trainers::SavedDiscards,
 };
 
-/// Comes first in every version's record. Raise it whenever [`WorkerRecord`] or a type in it changes shape.
-const VERSION: u32 = 6;
+/// The number that begins every version's record. Named fields follow it, and [`stored`] says when it must rise.
+const VERSION: u32 = 7;
 const TRY_AGAIN_AFTER: Duration = ms(1000);
 /// A save that a vote has waited for this long is reported as a problem.
 const HANGS_AFTER: Duration = ms(30_000);
@@ -28,7 +29,7 @@ const HANGS_AFTER: Duration = ms(30_000);
 /// All that a worker saves beside its samples.
 #[derive(Default, Serialize, Deserialize)]
 pub struct WorkerRecord {
-    /// The highest in which it has had an order.
+    /// The highest term in which the worker has had an order.
     pub term: Term,
     pub holder: JobHolder,
     pub course: Course,
@@ -37,7 +38,7 @@ pub struct WorkerRecord {
     pub oldest_serial: u64,
     /// Until every sample has been delivered once, if the disk was an earlier job's.
     pub heritage: Option<Heritage>,
-    /// It has held a record with added sources that a later record lacks, so their ids may now mean other samples.
+    /// The worker has held a record with added sources that a later record lacks, so their ids may now mean other samples.
     pub has_lost_additions: bool,
 }
 
@@ -47,11 +48,8 @@ impl WorkerRecord {
         let Some(header) = Header::read(disk)? else { return Ok(None) };
         let Ok((version, fields)) = postcard::take_from_bytes(&header.worker_record) else { return Ok(None) };
         let saved = match version {
-            VERSION => postcard::take_from_bytes::<Self>(fields).ok().map(|(it, rest)| it.with_trailer(rest)),
-            3 | 5 => legacy::worker_record(version, fields).map(|old| {
-                let OldWorkerRecord { term, holder, course, discards, oldest_serial } = old;
-                Self { term, holder, course, discards, oldest_serial, ..Self::default() }
-            }),
+            VERSION => stored::from_bytes::<Self>(fields),
+            old if legacy::WORKER_VERSIONS.contains(&old) => legacy::worker_record(old, fields),
             found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
         };
         let fits =
@@ -60,16 +58,8 @@ impl WorkerRecord {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let trailer = self.holder.record().map(|it| it.payload.trailer()).unwrap_or_default();
-        [postcard::to_stdvec(&(VERSION, self)).expect("writing to a Vec cannot fail"), trailer].concat()
-    }
-
-    fn with_trailer(mut self, trailer: &[u8]) -> Self {
-        if let Some(mut record) = self.holder.record().filter(|_| !trailer.is_empty()).cloned() {
-            record.payload.take_trailer(trailer);
-            self.holder = JobHolder::new(self.holder.promised(), record);
-        }
-        self
+        [postcard::to_stdvec(&VERSION).expect("writing to a Vec cannot fail"), stored::to_bytes(self)]
+            .concat()
     }
 }
 
@@ -84,7 +74,7 @@ pub struct RecordKeeper {
     due_at: Option<Time>,
     /// The number of the record in the save under way.
     saving: Option<BallotNumber>,
-    /// The same of the last save that has ended, well or not.
+    /// The number of the record in the last save that has ended, well or not.
     tried: BallotNumber,
     vote: Option<(FromHolder, Awaits)>,
     /// Since when votes have waited, with no save ending.

@@ -310,7 +310,7 @@ fn a_worker_does_not_exit_over_a_slice_that_a_removal_which_was_undone_made_too_
         let mut stage = Stage::start_with(&MemoryDisk::new(), |_| false, hold_one).unwrap();
         stage.welcome();
         let first = Roster::first(Membership::numbered(4).unwrap());
-        let shrunk = Roster { version: 2, members: Membership::numbered(1).unwrap(), ..first.clone() };
+        let shrunk = Roster::first(Membership::numbered(1).unwrap()).at_version(2);
         let fill = to_epoch_8().map(|goal| Goal { id: GoalId(2), stream: Stream::Fill, ..goal });
         for (roster, goal) in [(shrunk, fill), (first, goal)] {
             stage.direct(Some(roster), None, goal);
@@ -386,7 +386,7 @@ fn trainers_let_go_of_their_slice_though_a_new_master_has_set_no_goal() {
     stage.welcome();
     // The slice of epoch 7 is the whole corpus, and the next is another worker's.
     let (alone, members) = (Membership::numbered(1).ok(), Membership::new(["w1".to_owned()]).unwrap());
-    let roster = Some(Roster { version: 2, ..Roster::first(members) });
+    let roster = Some(Roster::first(members).at_version(2));
     stage.direct(roster, Some((1, 7.into(), alone)), to_epoch_8());
     stage.welcome();
     assert_eq!(stage.last_report().disk_used_bytes, u64::from(SAMPLES));
@@ -404,7 +404,7 @@ fn trainers_let_go_of_their_slice_again_if_they_went_back_to_it_during_planning(
 
     // The next slice becomes another worker's.
     stage.is_stuck = |task| matches!(task, Task::Plan(_));
-    let roster = Some(Roster { version: 2, ..Roster::first(Membership::new(["w1".to_owned()]).unwrap()) });
+    let roster = Some(Roster::first(Membership::new(["w1".to_owned()]).unwrap()).at_version(2));
     stage.direct(roster, None, to_epoch_8());
     stage.ask_for(7);
     stage.ask_for(8);
@@ -573,7 +573,7 @@ fn a_request_gets_an_epoch_as_it_was_last_released_though_the_worker_heard_of_th
     // The epoch is redone with w1, which has been removed again by the time that this worker hears of it.
     for (link, serial, members) in [(TRAINER, 1, &one), (RESTARTED, 2, &two)] {
         stage.direct(
-            Some(Roster { version: 2 * serial - 1, ..Roster::first(one.clone()) }),
+            Some(Roster::first(one.clone()).at_version(2 * serial - 1)),
             Some((serial, 7.into(), Some(members.clone()))),
             to_epoch_8(),
         );

@@ -86,8 +86,8 @@ impl Participant {
     /// Whether it had been taken into the job. Its `successor` has its folder.
     fn was_a_member(&self, successor: &Arrival) -> bool {
         let Start { worker, joining, returns, .. } = &self.start;
-        let recorded = successor.record.as_ref().and_then(|it| it.payload.roster.joinings.get(worker));
-        self.has_begun || *returns || joining.is_none() || recorded == joining.as_ref()
+        let recorded = successor.record.as_ref().and_then(|it| it.payload.roster.joining_of(worker));
+        self.has_begun || *returns || joining.is_none() || recorded == *joining
     }
 
     /// Its `reshuffle run` has ended, and so have its nodes. Silence does not show that.

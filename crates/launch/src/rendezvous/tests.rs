@@ -302,9 +302,7 @@ fn the_head_keeps_few_long_callers_and_its_own_machines_among_them() {
 fn a_machine_may_bring_a_long_record_under_credentials() {
     let members = Membership::new(Vec::from_iter((0..33_000).map(|it| format!("{it:0128}")))).unwrap();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
-    let mut record =
-        JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(2).unwrap()));
-    record.payload.roster.members = members;
+    let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, members));
     let long = ToHead::Arrive(Arrival { record: Some(record), ..arrival(1, "2") }.into(), None);
     assert_eq!(access::check(Role::Worker, Role::Worker, &message::encode(&long)[LENGTH_BYTES..]), Ok(()));
     let mut meeting = Meeting::new("2");

@@ -3,7 +3,7 @@
 //! Only masters check seals, and all have the same credentials, so a keyed hash will do. A job without
 //! credentials has no roles to keep apart, and no seals.
 
-use reshuffle_wire::{control::Seal, record::JobRecord};
+use reshuffle_wire::{control::Seal, legacy, record::JobRecord, stored};
 
 #[derive(Clone, Default)]
 pub struct Sealer {
@@ -16,8 +16,13 @@ impl Sealer {
         Self { key: Some(blake3::derive_key("reshuffle: a master's seals", secret)) }
     }
 
-    pub fn sealed(&self, record: JobRecord) -> JobRecord {
-        JobRecord { seal: self.seal_of(&record), ..record }
+    /// Seals a record that this master has made. It cannot vouch for fields that it does not know, so it drops them.
+    pub fn sealed(&self, mut record: JobRecord) -> JobRecord {
+        record.payload.unknown = None;
+        JobRecord {
+            seal: self.key.and_then(|key| Some(seal_of(&key, &stored::sealed_bytes(&record)?))),
+            ..record
+        }
     }
 
     pub(crate) fn has_credentials(&self) -> bool {
@@ -30,19 +35,17 @@ impl Sealer {
 
     /// Whether the record's master had the same credentials, or likewise none.
     pub(crate) fn could_have_made(&self, record: &JobRecord) -> bool {
-        self.seal_of(record) == record.seal
+        let Some((key, seal)) = self.key.zip(record.seal) else {
+            return self.key.is_none() && record.seal.is_none();
+        };
+        // The two encodings never agree: one begins as a MessagePack map, and the other with the word "record".
+        let covers = |bytes: Option<Vec<u8>>| bytes.is_some_and(|bytes| seal_of(&key, &bytes) == seal);
+        covers(stored::sealed_bytes(record)) || covers(legacy::sealed_bytes(record))
     }
+}
 
-    fn seal_of(&self, record: &JobRecord) -> Option<Seal> {
-        let key = self.key.as_ref()?;
-        let JobRecord { run, number, voters, earlier_voters, is_committed, payload, seal: _ } = record;
-        let bytes =
-            postcard::to_stdvec(&("record", run, number, voters, earlier_voters, is_committed, payload));
-        let hash = blake3::keyed_hash(
-            key,
-            &[bytes.expect("writing to a Vec cannot fail"), payload.trailer()].concat(),
-        );
-        let (words, _) = hash.as_bytes().as_chunks();
-        Some(Seal([words[0], words[1]].map(u64::from_le_bytes)))
-    }
+fn seal_of(key: &[u8; 32], bytes: &[u8]) -> Seal {
+    let hash = blake3::keyed_hash(key, bytes);
+    let (words, _) = hash.as_bytes().as_chunks();
+    Seal([words[0], words[1]].map(u64::from_le_bytes))
 }

@@ -147,7 +147,7 @@ impl Director {
         let roster = &self.state.roster;
         let release = self.state.release.as_ref().filter(|it| it.serial > roster.launch.after_serial);
         let took_part = |name: &&String| release.is_none_or(|release| release.members.contains(name));
-        let lost = overdue.iter().chain(&roster.evicted).filter(took_part).count();
+        let lost = overdue.iter().chain(&roster.evicted()).filter(took_part).count();
         let left = roster.members.names().len() - overdue.len();
         (left <= lost).then(|| {
             format!(

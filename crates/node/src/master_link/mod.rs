@@ -2,7 +2,7 @@
 
 mod search;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use reshuffle_plan::JobId;
 use reshuffle_wire::{
@@ -10,7 +10,6 @@ use reshuffle_wire::{
     cadence::{Cadence, HEARTBEAT},
     control::{FromMaster, LaunchId, Order, RoleInfo, RunId, Term, ToMaster},
     message::{self, DecodeError},
-    old_hello,
     record::JobName,
 };
 
@@ -55,10 +54,6 @@ pub struct MasterLink {
     run: Option<(RunId, LaunchId)>,
     /// What was last found in place of the job's master, since that one was last heard.
     wrong_job: Option<String>,
-    /// By address, the version of a master that has just turned the node away. It is sent an [`old_hello`] next.
-    other_versions: BTreeMap<usize, u8>,
-    /// The last, for such a master that the search finds.
-    hello: Option<ToMaster>,
 }
 
 /// One link to one master.
@@ -88,8 +83,6 @@ impl MasterLink {
             term,
             job: None,
             wrong_job: None,
-            other_versions: BTreeMap::new(),
-            hello: None,
         }
     }
 
@@ -146,12 +139,7 @@ impl MasterLink {
             self.report_at(if self.heartbeat_is_due(now) { self.cadence.repeat_every() } else { HEARTBEAT });
         let wake = self.deadline.min(report_at.max(now + ms(1)));
         let grace = self.redial_after();
-        let question = |address| {
-            let old = self.other_versions.remove(&address).zip(self.hello.as_ref());
-            old.and_then(|(version, hello)| old_hello::encode(version, hello))
-                .unwrap_or_else(|| message::encode(&ToMaster::AskStanding))
-        };
-        wake.min(self.search.poll(now, grace, &self.addresses, session.address, question, out))
+        wake.min(self.search.poll(now, grace, &self.addresses, session.address, out))
     }
 
     fn dial(&mut self, now: Time, mut role: RoleInfo, out: &mut Outbox) {
@@ -177,9 +165,7 @@ impl MasterLink {
         let (job, term_seen) = (self.name.clone(), self.term);
         let is_of_a_worker = matches!(role, RoleInfo::Worker(_));
         let hello = ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() };
-        let old = self.other_versions.remove(&address).and_then(|version| old_hello::encode(version, &hello));
-        out.send_parts(link, old.unwrap_or_else(|| message::encode(&hello)), []);
-        self.hello = Some(hello);
+        out.send(link, &hello);
         self.session = Some(Session { link, address, is_of_a_worker, is_welcomed: false });
         (self.deadline, self.reported_at) = (now + self.cadence.give_up_after(self.unanswered_calls), None);
     }
@@ -189,21 +175,14 @@ impl MasterLink {
         let message = message::decode::<FromMaster>(body);
         if let Some(address) = self.search.end(link) {
             out.close(link);
-            match message {
-                Ok(FromMaster { order: Order::Standing(standing), .. }) => {
-                    self.move_if_better(now, address, standing, out)
-                }
-                Err(DecodeError::OtherVersion(other)) => {
-                    self.other_versions.extend(Some(address).zip(other.theirs))
-                }
-                _ => {}
+            if let Ok(FromMaster { order: Order::Standing(standing), .. }) = message {
+                self.move_if_better(now, address, standing, out);
             }
             return None;
         }
         let FromMaster { term, order } = match message {
             Ok(message) => message,
             Err(DecodeError::OtherVersion(other)) => {
-                self.other_versions.extend(self.session.as_ref().map(|it| it.address).zip(other.theirs));
                 FromMaster { term: Term(0), order: Order::WrongJob(other.to_string()) }
             }
             Err(DecodeError::Malformed(_)) => {
@@ -395,41 +374,21 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_greets_an_older_master_in_its_version_for_as_long_as_that_answers() {
+    fn a_worker_names_the_version_of_an_older_master_and_calls_again_in_its_own() {
         let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
         let (mut link, mut out) =
             (MasterLink::new(identity, None, vec!["m0".into()], Term(0)), Outbox::default());
-        for (call, answer) in (1..).map(LinkId).zip([Some(17), Some(20), Some(22), None, Some(200), None]) {
+        for (call, version) in (1..).map(LinkId).zip([17, 20, 22, 23]) {
             link.poll(link.deadline, &mut out, || RoleInfo::Worker(Default::default()));
-            match answer {
-                Some(version) => assert_eq!(link.receive(link.deadline, call, &[0, version], &mut out), None),
-                None => link.closed(link.deadline, call),
-            }
+            assert_eq!(link.receive(link.deadline, call, &[0, version], &mut out), None);
+            assert!(link.awaited().contains(&format!("the peer speaks version {version} ")));
         }
         let version = |action: &Action| match action {
             Action::Send { head, .. } => Some(head[message::LENGTH_BYTES + 1]),
             _ => None,
         };
         let ours = reshuffle_wire::version::NODES.version;
-        assert_eq!(Vec::from_iter(out.actions.iter().filter_map(version)), [ours, 17, 20, 22, ours, ours]);
-    }
-
-    #[test]
-    fn a_worker_greets_an_older_master_while_it_waits_with_a_new_one() {
-        let identity = Identity { name: "w0".into(), incarnation: Incarnation(1) };
-        let mut link = MasterLink::new(identity, None, vec!["new".into(), "old".into()], Term(0));
-        let role = || RoleInfo::Worker(Default::default());
-        link.poll(ms(0), &mut Outbox::default(), role);
-        link.search.set_standing(ms(0), Standing::default());
-        let mut out = Outbox::default();
-        let versions = [1000, 2000, 3000].map(ms).map(|now| {
-            link.excuse_silence(now);
-            link.poll(now, &mut out, role);
-            let Some(Action::Send { link: call, head, .. }) = out.actions.pop() else { panic!("no call") };
-            link.receive(now, call, &[0, 22], &mut out);
-            head[message::LENGTH_BYTES + 1]
-        });
-        assert_eq!(versions, [reshuffle_wire::version::NODES.version, 22, 22]);
+        assert_eq!(Vec::from_iter(out.actions.iter().filter_map(version)), [ours; 4]);
     }
 
     #[test]

@@ -5,8 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use reshuffle_wire::{ballot::Standing, control::RunId};
+use reshuffle_wire::{
+    ballot::Standing,
+    control::{RunId, ToMaster},
+};
 
 use crate::{LinkId, Outbox, Time, machine::ms};
 
@@ -70,7 +72,6 @@ impl Search {
         grace: Duration,
         addresses: &[String],
         present: usize,
-        mut question: impl FnMut(usize) -> Bytes,
         out: &mut Outbox,
     ) -> Time {
         let Some(&(_, since)) = self.present.as_ref().filter(|_| self.lacks_quorum()) else {
@@ -90,7 +91,7 @@ impl Search {
                 && self.probes.values().all(|(probed, _)| *probed != index)
             {
                 let link = out.dial_master(address);
-                out.send_parts(link, question(index), []);
+                out.send(link, &ToMaster::AskStanding);
                 self.probes.insert(link, (index, now));
             }
         }
@@ -148,14 +149,7 @@ mod tests {
     fn a_node_asks_other_masters_only_while_its_own_has_no_quorum() {
         let probes = [false, true].map(|has_quorum| {
             let mut search = following(standing(1, has_quorum));
-            search.poll(
-                ms(100),
-                ms(100),
-                &["m0".into(), "m1".into()],
-                0,
-                |_| Bytes::new(),
-                &mut Outbox::default(),
-            );
+            search.poll(ms(100), ms(100), &["m0".into(), "m1".into()], 0, &mut Outbox::default());
             (search.probes.len(), search.prefers(ms(101), &standing(2, true)))
         });
         assert_eq!(probes, [(1, true), (0, false)]);

@@ -341,7 +341,7 @@ impl BallotWatch {
             ensure!(keeps_its_vote, "ballot: {master} takes the vote of {name}, which is a member");
         }
         let was_asked_for = |name: &String| {
-            !roster.evicted.contains(name) && changes.iter().any(|change| change.remove.contains(name))
+            !roster.is_evicted(name) && changes.iter().any(|change| change.remove.contains(name))
         };
         let left = before.names().iter().filter(|name| !roster.members.contains(name));
         let evicted = Vec::from_iter(left.filter(|name| !was_asked_for(name)));

@@ -533,7 +533,7 @@ impl TrainerSessions {
     }
 
     fn is_removed(&self, state: &EpochState) -> bool {
-        state.job.roster.removed.contains(&self.name)
+        state.job.roster.has_left(&self.name)
     }
 
     /// The released slice stays open until all local ranks have asked for another.

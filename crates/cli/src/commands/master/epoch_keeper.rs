@@ -64,12 +64,12 @@ impl EpochKeeper {
             && job.serial() > 0
             && job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
-            && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
+            && let Some(place) = job.home.as_deref().and_then(ManifestPlace::recorded_as)
         {
             let former_at = |place: &ManifestPlace| {
                 (self.was_unnamed && name.is_some()).then(|| Reached::of(place, None, &job.spec))
             };
-            if job.home.0.as_ref() != Some(&self.paths.pinned)
+            if job.home.as_ref() != Some(&self.paths.pinned)
                 && let Some(given) = ManifestPlace::pinned_in(&self.paths)
             {
                 let own = Reached::of(&given, name, &job.spec).away_from_home();

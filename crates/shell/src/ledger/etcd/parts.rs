@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use reshuffle_master::Saved;
 use reshuffle_wire::{
-    control::Release,
+    legacy::OldRelease,
     status::{EpochFigures, JobEvent},
 };
 use serde::de::DeserializeOwned;
@@ -105,12 +105,12 @@ fn fields_of(figures: &EpochFigures) -> Map<String, Value> {
 }
 
 /// The release as 0.1.0 and 0.2.0 kept it, the latter with a checksum of its own. Absent if it is damaged.
-fn old_release(parts: &Parts) -> Option<Option<Release>> {
+fn old_release(parts: &Parts) -> Option<Option<OldRelease>> {
     let Some(mut fields) = parsed::<Option<Map<_, _>>>(parts, RELEASE)? else { return Some(None) };
     fields.insert("members".into(), parsed(parts, RELEASED_MEMBERS)?);
     let checksum = fields.remove("checksum").unwrap_or_default();
-    let release: Release = serde_json::from_value(fields.into()).ok()?;
-    (checksum.is_null() || checksum == format::checksum_of(0, &release)).then_some(Some(release))
+    let release: OldRelease = serde_json::from_value(fields.into()).ok()?;
+    (checksum.is_null() || checksum == format::old_checksum_of(0, &release)).then_some(Some(release))
 }
 
 /// The object that holds this field, and the field's name.
@@ -150,9 +150,11 @@ pub fn changes<'a>(old: &'a Parts, new: &'a Parts) -> Vec<(&'a str, Option<&'a [
 
 #[cfg(test)]
 mod tests {
+    use reshuffle_master::Sealer;
     use reshuffle_wire::status::EventKind;
+    use serde::Deserialize;
 
-    use super::*;
+    use super::{super::gateway::from_base64, *};
 
     /// Of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
     fn record_at(serial: u64) -> Saved {
@@ -222,6 +224,22 @@ mod tests {
         assert_eq!((status.epoch, status.members.count(), status.epochs.len()), (Some(1), 2, 2));
         parts.insert(RELEASED_MEMBERS.into(), br#"["w0","w2"]"#.into());
         assert_eq!(join(&parts), Ok(None));
+    }
+
+    /// The keys and the masters' secret are those of the job with readers in `0.4.0-sealed.tar.gz`.
+    #[test]
+    fn the_keys_that_0_4_0_left_keep_their_seal_when_they_are_read_and_when_they_are_stored_anew() {
+        let stored: Value =
+            serde_json::from_str(include_str!("../../../../../tests/stored/0.4.0-etcd.json")).unwrap();
+        let parts = BTreeMap::<String, String>::deserialize(&stored["parts"]).unwrap();
+        let saved = join(&parts.into_iter().map(|(name, it)| (name, it.into())).collect()).unwrap().unwrap();
+        assert_eq!(join(&split(&saved)), Ok(Some(saved.clone())));
+
+        let (sealer, mut record) =
+            (Sealer::new(&from_base64(&stored["secret"])), saved.holder.record().unwrap().clone());
+        assert!(sealer.accepts(&record) && !Sealer::new(b"another").accepts(&record));
+        assert_eq!(record.payload.frontier.take(), Some(6));
+        assert!(!sealer.accepts(&record));
     }
 
     #[test]

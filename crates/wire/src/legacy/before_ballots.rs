@@ -1,35 +1,29 @@
-//! The job record as 0.1.0 and 0.2.0 stored it, and its conversion. The shapes here must never change.
+//! The job record as 0.1.0 and 0.2.0 stored it, and its conversion.
 //!
 //! A converted record ranks below every ballot of its launch and generation, and among converted ones as it did
 //! before. It lists no folder or process, so the first ballot after an upgrade needs all voters, or a launch.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use reshuffle_agreement::{BallotNumber, Generation, MasterId, RunId, Seal, Seat, Term};
-use reshuffle_plan::{Classes, JobSpec, Membership, Portion, SchemeKind, SizeProfile};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use reshuffle_agreement::{BallotNumber, Generation, LaunchId, MasterId, RunId, Seat, Term};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
+use super::{
+    by_name,
+    shapes::{Discards, Launch, ListedRoster, OldRelease, Portion, Seal, SpecWithoutGrid},
+};
 use crate::{
-    control::GoalId,
-    job_state::{Course, EffectiveLaunch, Release, Roster},
+    job_state::Course,
     record::{Decisions, JobHolder, JobRecord},
     shared_link::LinkSettings,
     status::{CorpusPaths, EpochFigures, JobEvent},
 };
 
-/// A worker's copy, converted.
-pub struct OldWorkerRecord<D> {
-    pub term: Term,
-    pub holder: JobHolder,
-    pub course: Course,
-    pub discards: D,
-    pub oldest_serial: u64,
-}
-
-/// Reads what follows the version in a worker's copy: 3 under 0.1.0, and 5 under 0.2.0.
-pub fn worker_record<D: DeserializeOwned>(version: u32, fields: &[u8]) -> Option<OldWorkerRecord<D>> {
-    type Version5<D> = (Term, OldState, D, Option<(Term, Seal)>, u64);
-    let (term, state, discards, _, oldest_serial): Version5<D> = match version {
+/// Reads a worker's copy into today's named fields.
+pub fn worker_record(version: u32, fields: &[u8]) -> Option<Value> {
+    type Version5 = (Term, OldState, Discards, Option<(Term, Seal)>, u64);
+    let (term, state, discards, _, oldest_serial): Version5 = match version {
         5 => postcard::from_bytes(fields).ok()?,
         3 => {
             let (term, spec, roster, release, jump, is_filling, discards) =
@@ -40,8 +34,15 @@ pub fn worker_record<D: DeserializeOwned>(version: u32, fields: &[u8]) -> Option
         }
         _ => return None,
     };
-    let (holder, course) = state.convert(term);
-    Some(OldWorkerRecord { term, holder, course, discards, oldest_serial })
+    let (holder, course) = state.convert(term)?;
+    Some(json!({
+        "term": term,
+        "holder": holder,
+        "course": course,
+        "discards": discards,
+        "oldest_serial": oldest_serial,
+        "has_lost_additions": false,
+    }))
 }
 
 /// A master's record, in its folder or in etcd.
@@ -81,7 +82,7 @@ impl OldMasterRecord {
         let OldState { roster, release: Some(release), .. } = &self.state else { return false };
         let is_known = |name: &String| roster.members.contains(name) || roster.removed.contains(name);
         let lists_all = release.serial > roster.launch.after_serial && roster.removed.len() < REMEMBERED;
-        lists_all && !release.members.names().iter().all(is_known)
+        lists_all && !release.members.iter().all(is_known)
     }
 
     pub fn decides_nothing(&self) -> bool {
@@ -91,29 +92,12 @@ impl OldMasterRecord {
 
 #[derive(Serialize, Deserialize)]
 pub struct OldState {
-    spec: OldSpec,
+    spec: SpecWithoutGrid,
     roster: OldRoster,
-    pub release: Option<Release>,
+    pub release: Option<OldRelease>,
     jump: Option<Portion>,
     #[serde(default)]
     is_filling: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-struct OldSpec {
-    seed: u64,
-    scheme: SchemeKind,
-    spare: f64,
-    sizes: SizeProfile,
-    corpus: [u8; 32],
-    #[serde(default)]
-    classes: Classes,
-}
-
-impl From<OldSpec> for JobSpec {
-    fn from(OldSpec { seed, scheme, spare, sizes, corpus, classes }: OldSpec) -> Self {
-        Self { seed, scheme, spare, sizes, corpus, classes, grid: None }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,12 +105,12 @@ struct OldRoster {
     run: u32,
     term: Term,
     version: u64,
-    members: Membership,
+    members: Vec<String>,
     removed: Vec<String>,
     evicted: Vec<String>,
-    first_members: Option<Membership>,
+    first_members: Option<Vec<String>>,
     #[serde(default)]
-    launch: EffectiveLaunch,
+    launch: Launch,
     #[serde(default)]
     sign_offs: u64,
     #[serde(default)]
@@ -137,8 +121,7 @@ struct OldRoster {
     founders: Option<u64>,
 }
 
-type RosterOfVersion3 =
-    (u32, Term, u64, Membership, Vec<String>, Vec<String>, Option<Membership>, EffectiveLaunch);
+type RosterOfVersion3 = (u32, Term, u64, Vec<String>, Vec<String>, Vec<String>, Option<Vec<String>>, Launch);
 
 impl OldRoster {
     fn of_version_3(fields: RosterOfVersion3) -> Self {
@@ -163,25 +146,20 @@ impl OldRoster {
 
 impl OldState {
     /// `term` is the highest that its holder had heard of.
-    pub fn convert(self, term: Term) -> (JobHolder, Course) {
+    pub fn convert(self, term: Term) -> Option<(JobHolder, Course)> {
         let (number, serial) = (self.number(), self.serial());
         let voters = self.voters().into_iter().map(|name| (name.clone(), Seat::UNRECORDED)).collect();
         let Self { spec, roster, release, jump, is_filling } = self;
         let OldRoster { run, version, members, removed, evicted, launch, .. } = roster;
-        let roster = Roster { version, removed, evicted, launch, ..Roster::first(members) };
-        let decisions = Decisions {
-            name: None,
-            spec: spec.into(),
-            roster,
-            release,
-            is_early: is_filling,
-            frontier: Default::default(),
-            home: Default::default(),
-        };
+        let roster =
+            ListedRoster { version, members, removed, evicted, launch, joinings: Default::default() };
+        let roster = roster.convert()?;
+        let first = Decisions::first(None, by_name(&spec)?, roster.members.clone());
+        let decisions = Decisions { roster, release: by_name(&release)?, is_early: is_filling, ..first };
         let record =
             JobRecord { number, voters: Arc::new(voters), ..JobRecord::origin(RunId(run.into()), decisions) };
         let holder = JobHolder::new(BallotNumber { term, ..number }, record);
-        (holder, Course { serial, term, goal: GoalId(0), jump, is_filling, leg: None })
+        Some((holder, Course { serial, term, jump: by_name(&jump)?, is_filling, ..Course::default() }))
     }
 
     fn serial(&self) -> u64 {
@@ -193,7 +171,7 @@ impl OldState {
         let OldRoster { term, sign_offs, version, launch, generation, .. } = self.roster;
         let counters = [term.0, sign_offs, version].into_iter();
         BallotNumber {
-            launch: launch.id,
+            launch: LaunchId(launch.id),
             generation,
             term: Term(0),
             master: MasterId(self.serial().try_into().unwrap_or(u32::MAX)),
@@ -207,8 +185,8 @@ impl OldState {
         let released = self.release.as_ref().filter(|release| release.serial > roster.launch.after_serial);
         let listed =
             released.map(|it| &it.members).or(roster.first_members.as_ref()).unwrap_or(&roster.members);
-        let kept = roster.members.names().iter().chain(&roster.evicted);
+        let (listed, kept) = (BTreeSet::from_iter(listed), roster.members.iter().chain(&roster.evicted));
         let kept: BTreeSet<_> = kept.filter(|name| listed.contains(name)).collect();
-        if kept.is_empty() { roster.members.names().iter().collect() } else { kept }
+        if kept.is_empty() { roster.members.iter().collect() } else { kept }
     }
 }
