@@ -16,7 +16,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::record::{Decisions, JobRecord};
+use crate::record::{Decisions, JobHolder, JobRecord};
 
 /// Where a worker's record and a ledger both keep the job's [`Decisions`].
 const DECISIONS: &str = "/holder/record/payload";
@@ -35,8 +35,13 @@ pub fn to_bytes(saved: &impl Serialize) -> Vec<u8> {
 }
 
 /// Decodes what a worker has stored, which has a `holder`.
-pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    from_tree(as_json(rmpv::decode::read_value(&mut &*bytes).ok()?)?)
+pub fn from_bytes<T: Serialize + DeserializeOwned>(bytes: &[u8], holder: fn(&T) -> &JobHolder) -> Option<T> {
+    // Nearly always every field is known. That needs no tree, which is slow to build.
+    let has_only_known_fields = |saved: &T| {
+        holder(saved).record().is_none_or(|it| it.payload.unknown.is_none()) && to_bytes(saved) == bytes
+    };
+    let plain = rmp_serde::from_slice(bytes).ok().filter(has_only_known_fields);
+    plain.or_else(|| from_tree(as_json(rmpv::decode::read_value(&mut &*bytes).ok()?)?))
 }
 
 pub fn to_tree(value: &impl Serialize) -> Value {

@@ -65,7 +65,7 @@ fn after_a_round_trip(record: &JobRecord) -> JobRecord {
     write_control(&Patch::between(None, record), &mut message);
     let received = read_control::<Patch>(&message).unwrap().0.apply(None).unwrap();
     let bytes = stored::to_bytes(&Saved { holder: JobHolder::new(record.number, received) });
-    stored::from_bytes::<Saved>(&bytes).unwrap().holder.record().unwrap().clone()
+    stored::from_bytes(&bytes, |it: &Saved| &it.holder).unwrap().holder.record().unwrap().clone()
 }
 
 /// If this fails after a field was added, leave that field out while it has its default. See `stored`.
@@ -93,6 +93,15 @@ fn a_record_with_an_unknown_field_opens_and_keeps_its_seal() {
         assert_eq!(stored::sealed_bytes(&record), as_sealed(later), "{place}");
         assert_ne!(stored::sealed_bytes(&record), stored::sealed_bytes(&known));
     }
+}
+
+#[test]
+fn a_worker_keeps_a_field_that_a_later_release_has_written_on_its_disk() {
+    let mut later = stored_record();
+    later["payload"]["spec"]["added"] = json!(1);
+    let bytes = stored::to_bytes(&json!({ "holder": { "promised": later["number"], "record": later } }));
+    let saved = stored::from_bytes(&bytes, |it: &Saved| &it.holder).unwrap();
+    assert_eq!(stored::sealed_bytes(saved.holder.record().unwrap()), as_sealed(later));
 }
 
 #[test]

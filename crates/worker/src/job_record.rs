@@ -48,7 +48,7 @@ impl WorkerRecord {
         let Some(header) = Header::read(disk)? else { return Ok(None) };
         let Ok((version, fields)) = postcard::take_from_bytes(&header.worker_record) else { return Ok(None) };
         let saved = match version {
-            VERSION => stored::from_bytes::<Self>(fields),
+            VERSION => stored::from_bytes(fields, |saved: &Self| &saved.holder),
             old if legacy::WORKER_VERSIONS.contains(&old) => legacy::worker_record(old, fields),
             found => return Err(OpenError::UnknownVersion { what: "job record", found, known: VERSION }),
         };

@@ -168,7 +168,7 @@ pub mod tests {
         let saved = decode(&json(&later)).and_then(Decoded::into_saved).unwrap();
         let sealed = stored::canonical(later["holder"]["record"].clone());
         assert_eq!(stored::sealed_bytes(saved.holder.record().unwrap()), Some(sealed));
-        assert_eq!(decode(&json(&versioned(&saved))).and_then(Decoded::into_saved), Ok(saved));
+        assert_eq!(decode(&json(&versioned(&saved))).and_then(Decoded::into_saved), Ok(saved.clone()));
     }
 
     #[test]
