@@ -689,3 +689,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A denied change file counts as missing only with a witness](a-denial-needs-a-witness.md)
 - [A missing manifest is never a first start](a-missing-manifest-is-never-a-first-start.md)
 - [Leaving out malformed JSONL lines](bad-rows.md)
+- [A record that can grow](a-record-that-can-grow.md)
