@@ -690,3 +690,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A missing manifest is never a first start](a-missing-manifest-is-never-a-first-start.md)
 - [Leaving out malformed JSONL lines](bad-rows.md)
 - [A record that can grow](a-record-that-can-grow.md)
+- [A peek on one rank](a-peek-on-one-rank.md)
+- [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
