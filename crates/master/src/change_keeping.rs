@@ -5,10 +5,7 @@ use std::{mem, time::Duration};
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::{JobId, JobSpec};
-use reshuffle_wire::{
-    home::Home,
-    record::{Decisions, JobName},
-};
+use reshuffle_wire::record::{Decisions, JobName};
 
 use crate::Master;
 
@@ -90,12 +87,12 @@ impl Master {
             self.keeping.found = Some((record.payload.name.clone(), record.payload.spec.order_id()));
         }
         self.keeping.has_found_no_past |=
-            self.council.latest().is_some() && (decided.home.is_absent() || decided.release.is_none());
-        if decided.spec.grid.is_none() || !decided.home.is_absent() && !self.keeping.moves_the_home {
+            self.council.latest().is_some() && (decided.home.is_none() || decided.release.is_none());
+        if decided.spec.grid.is_none() || decided.home.is_some() && !self.keeping.moves_the_home {
             return decided;
         }
         let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
-        Decisions { home: Home(own.cloned()), ..decided }
+        Decisions { home: own.cloned(), ..decided }
     }
 
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
@@ -187,7 +184,7 @@ impl Master {
     }
 
     fn recorded_home(&self) -> Option<&str> {
-        self.council.latest()?.payload.home.0.as_deref()
+        self.council.latest()?.payload.home.as_deref()
     }
 
     /// Whether this master writes the job's changes beside a `--manifest` of its own.
