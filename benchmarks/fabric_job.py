@@ -124,11 +124,17 @@ class Job:
         for worker in self.fabric.workers:
             self.add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
         self.await_status(lambda status: all(it["presence"] == "live" for it in status["workers"]))
+        init = self.fabric.command_on(
+            SENDER, "reshuffle", "init", SENDER_ENDPOINT, "--credentials", CREDENTIALS
+        )
+        subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
 
     def add(self, name, host, role, *flags):
         command = [
             "reshuffle",
             role,
+            "--job",
+            "fabric",
             "--name",
             name,
             "--credentials",

@@ -441,8 +441,8 @@ def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, p
         corpus = ["--corpus", tmp_path / "corpus", "--manifest"]
         missing = f"{server.url}/job" if is_served else bare / "job"
         nodes.start("sender", "s0", "--master", nodes.address, *corpus, missing)
-        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
         nodes.start("master", "m0", *master_flags(nodes), *corpus, missing)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
         await_no_manifest(nodes)
         nodes.start("master", "m0", *master_flags(nodes), *corpus, pinned[-1])
         wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")

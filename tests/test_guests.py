@@ -24,8 +24,8 @@ def test_a_master_keeps_no_guests_among_its_ended_workers(site, corpus, processe
         with listener.accept()[0] as link:
             version, _ = receive(link)
         processes.kill("status")
-    train(site.launch("ab"), 0, corpus)
-    launch_id = json.loads((tmp_path / "a/run-0/launch.json").read_text())["id"]
+    train(site.launch("ab", "--job", "ours"), 0, corpus)
+    launch_id = json.loads((tmp_path / "a/ours/launch.json").read_text())["id"]
 
     def report_end(name):
         question = {"launch": launch_id, "worker": name, "joining": None, "has_ended": True}
@@ -37,7 +37,7 @@ def test_a_master_keeps_no_guests_among_its_ended_workers(site, corpus, processe
 
     for name in ("guest0", "guest1", "guest2"):
         place = ["--name", name, "--dir", name, "--master", f"127.0.0.1:{site.port}"]
-        processes.start(name, ["reshuffle", "worker", *place])
+        processes.start(name, ["reshuffle", "worker", *place, "--job", "ours"])
         wait_until(lambda it=name: not report_end(it)["is_worker_silent"], "the guest is heard")
         processes.kill(name)
         wait_until(

@@ -6,6 +6,8 @@ import reshuffle
 from cluster import PATIENCE_S, Cluster, Nodes, assert_whole, free_port, wait_until, write_corpus
 
 WORKERS = ["w0", "w1"]
+# With the flag that `up` gives, nodes begin a job with no name, as any did up to 0.4.0.
+UNNAMED = "--allow-unnamed"
 
 
 class Job(Nodes):
@@ -19,6 +21,16 @@ class Job(Nodes):
         self.start("sender", "s0", "--master", self.address, "--corpus", "corpus", *flags)
         for name in WORKERS:
             self.start("worker", name, "--master", self.address, "--dir", name, *flags)
+
+    def begin_unnamed(self, *flags):
+        self.master("--corpus", "corpus", UNNAMED, *flags)
+        self.start("sender", "s0", "--master", self.address, "--corpus", "corpus")
+        for name in WORKERS:
+            self.start("worker", name, "--master", self.address, "--dir", name, UNNAMED)
+
+    def await_refusal(self, name):
+        assert self.processes[name].exit_code() == 2
+        assert "so give --job NAME" in (self.folder / f"{name}.log").read_text().splitlines()[-1]
 
     def await_advice(self, words):
         wait_until(lambda: words in (self.status()["next"]["blocked"] or ""), f"status says {words}")
@@ -61,7 +73,7 @@ def test_init_may_come_before_the_workers_and_outlasts_a_restart(nodes, corpus, 
     nodes.master("--job", "a", "--corpus", "corpus", *ledger)
     assert "begins once" in nodes.command("init").stdout
     nodes.master("--job", "a", "--corpus", "corpus", *ledger)
-    nodes.followers()
+    nodes.followers("--job", "a")
     assert_whole(nodes.epoch(0), corpus)
 
 
@@ -94,9 +106,11 @@ def test_a_replacement_master_needs_only_the_name_and_refuses_flags_that_contrad
 
 
 def test_init_gives_an_unnamed_job_its_name_and_keeps_its_record_and_disks(nodes, corpus, ledger):
+    nodes.begin_unnamed(*ledger)
+    keys = list(nodes.epoch(3)["w0"].keys)
     nodes.master("--corpus", "corpus", *ledger)
     nodes.followers()
-    keys = list(nodes.epoch(3)["w0"].keys)
+    assert list(nodes.epoch(3)["w0"].keys) == keys
     assert "needs no `init`" in nodes.command("init").stderr
     run = nodes.status()["run"]
 
@@ -111,9 +125,55 @@ def test_init_gives_an_unnamed_job_its_name_and_keeps_its_record_and_disks(nodes
     assert (nodes.status()["run"], [it["epoch"] for it in nodes.status()["epochs"]]) == (run, [3])
 
 
-def test_init_adopts_no_unnamed_job_of_another_corpus(nodes):
-    nodes.master("--corpus", "corpus")
+@pytest.mark.parametrize("lost", ["m0", "w1"])
+def test_an_unnamed_job_takes_a_blank_node_once_it_is_named(nodes, corpus, ledger, lost):
+    nodes.begin_unnamed(*ledger)
+    keys, run = list(nodes.epoch(3)["w1"].keys), nodes.status()["run"]
+    nodes.stop(lost, wiped=True)
+    nodes.master("--corpus", "corpus", *ledger)
     nodes.followers()
+    nodes.await_refusal(lost)
+
+    nodes.master("--job", "a", "--corpus", "corpus", *ledger)
+    nodes.followers("--job", "a")
+    wait_until(lambda: nodes.command("init").returncode == 0, "the job is named")
+    parts = nodes.epoch(3)
+    assert_whole(parts, corpus)
+    assert (list(parts["w1"].keys), nodes.status()["run"]) == (keys, run)
+
+
+@pytest.mark.parametrize("was_named", [False, True])
+def test_a_new_job_with_no_name_takes_on_no_earlier_ones_record(nodes, was_named):
+    nodes.found() if was_named else nodes.begin_unnamed()
+    nodes.epoch(2)
+    nodes.stop("m0", "w0", wiped=True)
+    nodes.master("--corpus", "corpus")
+    nodes.await_refusal("m0")
+
+
+def test_a_new_jobs_worker_serves_no_earlier_job_whose_master_still_runs(nodes):
+    nodes.begin_unnamed()
+    nodes.epoch(0)
+    nodes.stop(*WORKERS, wiped=True)
+    for name in WORKERS:
+        nodes.start("worker", name, "--master", nodes.address, "--dir", name)
+        nodes.await_refusal(name)
+        nodes.start("worker", name, "--master", nodes.address, "--dir", name, "--job", "new")
+        nodes.await_log(name, "knows of no job new")
+    with pytest.raises(reshuffle.Timeout):
+        nodes.epoch(0, timeout=0.5)
+
+
+def test_the_nodes_of_an_unnamed_up_restart_from_their_argv_with_no_folder(up, corpus):
+    cluster = up(3)
+    cluster.epoch(0)
+    for epoch, name in enumerate(["w0", "m0"], 1):
+        cluster.wipe(name)
+        assert_whole(cluster.epoch(epoch), corpus)
+
+
+def test_init_adopts_no_unnamed_job_of_another_corpus(nodes):
+    nodes.begin_unnamed()
     nodes.epoch(0)
     nodes.stop("m0", wiped=True)
     write_corpus(nodes.folder / "other", 50)

@@ -70,7 +70,8 @@ def test_an_addition_changes_no_epoch_that_was_released_after_a_move(tmp_path, p
         start_master(nodes, new)
         start_sender(nodes, new)
         released = keys_in(nodes, 5)
-        wait_until(lambda: "6\n" in map(Path.read_text, new.parent.glob("*.reached-*")), "the note")
+        note = "job.reached-" + 16 * "?" + "-away" * is_copied_alone
+        wait_until(lambda: "6\n" in map(Path.read_text, new.parent.glob(note)), "the note")
     with up_in(tmp_path, "new", *OURS, *pinned[:-1], new) as job:
         job.epoch(1)
         job.command("corpus", "add", NEWS)

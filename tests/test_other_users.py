@@ -363,7 +363,9 @@ def test_another_users_worker_is_trusted_where_it_was_given_its_place_or_is_name
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
     (tmp_path / "w0").mkdir()
     (tmp_path / "w0/lease").symlink_to(precious)
-    with running("worker", "--name", "w0", "--master", "127.0.0.1:1", "--dir", tmp_path / "w0") as worker:
+    with running(
+        "worker", "--job", "a", "--name", "w0", "--master", "127.0.0.1:1", "--dir", tmp_path / "w0"
+    ) as worker:
         wait_until(
             lambda: worker.poll() or precious.read_bytes() != PRECIOUS, "the worker has got to its lease"
         )

@@ -807,7 +807,7 @@ def test_with_etcd_a_blank_master_with_no_manifest_takes_over_beside_a_stray_fil
 
 def test_a_master_refuses_an_exclude_that_matches_nothing_once_no_node_of_a_job_has_called(corpus, tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
-    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm"]
+    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm", "--allow-unnamed"]
     done = subprocess.run(
         ["reshuffle", "master", *place, *job], capture_output=True, text=True, timeout=PATIENCE_S
     )
@@ -901,7 +901,7 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
 
 def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
-    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
+    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1", "--allow-unnamed"]
     assert exit_code_within(45, ["reshuffle", "master", *place, *job]) == 2
 
 

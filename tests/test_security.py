@@ -63,7 +63,7 @@ def theirs(tmp_path):
 def commands(corpus, tmp_path):
     """Everything that dials a master, given its address."""
     return lambda master: [
-        ("worker", "--name", "w9", "--dir", tmp_path / "w9", "--master", master),
+        ("worker", "--job", "a", "--name", "w9", "--dir", tmp_path / "w9", "--master", master),
         ("sender", "--corpus", tmp_path / "corpus", "--master", master),
         ("relay", "--master", master),
         ("status", master),
@@ -180,17 +180,18 @@ def test_insecure_dials_beyond_loopback(up):
 
 
 def test_a_master_on_every_address_is_found_through_its_folder(corpus, tmp_path, ours):
-    job = ("--corpus", tmp_path / "corpus", "--workers", 2)
+    job = ("--job", "a", "--corpus", tmp_path / "corpus", "--workers", 2)
     posted = tmp_path / "m0/master.address"
     with running("master", "--dir", tmp_path / "m0", *job, "--listen", "0.0.0.0:0", "--credentials", ours):
         port = wait_until(lambda: posted.exists() and re.search(r":(\d+)", posted.read_text()), "it listens")[
             1
         ]
-        worker = ("worker", "--master", f"127.0.0.1:{port}", "--credentials", ours, "--dir")
+        worker = ("worker", "--job", "a", "--master", f"127.0.0.1:{port}", "--credentials", ours, "--dir")
         with (
             running(*worker, tmp_path / "w0", "--name", "w0"),
             running(*worker, tmp_path / "w1", "--name", "w1"),
         ):
+            assert reshuffle("init", tmp_path / "m0", "--credentials", ours).returncode == 0
             change = ("members", tmp_path / "m0", "add", "w2", "--credentials", ours)
             wait_until(lambda: reshuffle(*change).stdout == "w0,w1,w2\n", "the master answers")
     assert posted.read_text().startswith(f"{socket.gethostname()}:")
@@ -329,7 +330,7 @@ def test_an_error_quotes_no_secret(folder, monkeypatch, location, variables):
 def test_etcds_password_goes_only_over_tls_if_there_are_certificates(corpus, tmp_path, ours, monkeypatch):
     monkeypatch.setenv("ETCDCTL_CACERT", str(ours / "master/ca.pem"))
     monkeypatch.setenv("ETCDCTL_USER", f"root:{SECRET}")
-    job = ("--corpus", tmp_path / "corpus", "--workers", 2)
+    job = ("--job", "a", "--corpus", tmp_path / "corpus", "--workers", 2)
     master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0")
     with socket.create_server(("127.0.0.1", 0)) as etcd:
         address = f"127.0.0.1:{etcd.getsockname()[1]}"

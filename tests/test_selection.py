@@ -72,6 +72,7 @@ def test_a_manifest_made_under_other_settings_is_refused(tmp_path, corpus):
     job = ["--corpus", tmp_path / "corpus", *manifest]
     master = [
         "master",
+        "--allow-unnamed",
         "--dir",
         tmp_path / "master",
         "--listen",

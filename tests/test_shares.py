@@ -310,7 +310,7 @@ def test_a_sender_that_is_killed_while_it_indexes_costs_only_time(site, folder, 
     try:
         for name, at in zip("abc", senders, strict=True):
             start("sender", name, "--master", nodes.address, "--answer-at", at)
-        start("master", "m", "--listen", nodes.address, "--dir", "m", "--workers", 1)
+        start("master", "m", "--listen", nodes.address, "--dir", "m", "--workers", 1, "--job", "a")
         in_parallel(lambda _: begun.acquire(timeout=60), range(SHARDS // 3 * 2 + 1))
         nodes.stop("b")
         may_end.set()

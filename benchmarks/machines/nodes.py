@@ -30,7 +30,7 @@ def nodes_on(args, machine):
     follow = ["--master", master_addresses(args)]
     for number in numbers(args.masters):
         flags = ["--dir", args.dir / f"m{number}", "--listen", f"0.0.0.0:{args.master_port}"]
-        flags += ["--etcd", args.etcd, "--etcd-job", args.job] if args.etcd else []
+        flags += ["--etcd", args.etcd] if args.etcd else []
         yield Node("master", f"m{number}", [*flags, "--workers", args.workers, *corpus, *args.master_flags])
     for number in numbers(args.senders):
         yield Node("sender", f"s{number}", [*follow, *corpus, *args.sender_flags])
@@ -43,4 +43,5 @@ def nodes_on(args, machine):
 
 
 def command(args, node):
-    return ["reshuffle", node.role, "--name", node.name, *security_flags(args), *map(str, node.flags)]
+    names = ["--job", args.job, "--name", node.name]
+    return ["reshuffle", node.role, *names, *security_flags(args), *map(str, node.flags)]

@@ -51,8 +51,11 @@ class Operator:
     def __init__(self, args, record):
         self._args, self._record, self._statuses = args, record, StatusRecorder(record)
         self.status, self._last_serial, self._progress_at = None, 0, time.monotonic()
+        self._has_founded = False
 
     def look(self):
+        if not self._has_founded:
+            self._has_founded = bool(self._command("init"))
         began = time.time()
         status = json.loads(self._command("status", "--json") or "null")
         if not (status and status["next"]):

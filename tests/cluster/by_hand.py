@@ -19,9 +19,14 @@ class Nodes:
     def __init__(self, folder: Path) -> None:
         self.folder, self.address = folder, f"127.0.0.1:{free_port()}"
         self.processes = Processes(cwd=folder)
+        self._job_flags: tuple[object, ...] = ()
 
     def start(self, role: str, name: str, *flags: object, **variables: object) -> None:
-        """Replaces the node of that name, if there is one."""
+        """Replaces any node of that name. A new worker's `--job` defaults to the last master's."""
+        if role == "master" and "--job" in flags:
+            self._job_flags = flags[flags.index("--job") :][:2]
+        if role == "worker" and "--job" not in flags and not (self.folder / name).exists():
+            flags += self._job_flags
         if name in self.processes:
             self.stop(name)
         argv = ["reshuffle", role, "--name", name, *flags]

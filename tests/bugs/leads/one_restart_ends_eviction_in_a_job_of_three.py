@@ -18,17 +18,18 @@ Control: w1 does not restart.
 
 import time
 
-from _nodes import CONTROL, CORPUS, address, main, status, until
+from _nodes import CONTROL, CORPUS, address, command, main, status, until
 
 WORKERS = ["w0", "w1", "w2"]
 
 
 def case(nodes):
     at = address()
-    nodes.master("m0", at, "--corpus", CORPUS, "--workers", 3, "--evict-after", "5s")
+    nodes.master("m0", at, "--job", "a", "--corpus", CORPUS, "--workers", 3, "--evict-after", "5s")
     nodes.sender("s0", at)
     for name in WORKERS:
-        nodes.worker(name, at)
+        nodes.worker(name, at, "--job", "a")
+    assert command("init", at).returncode == 0
     nodes.train(WORKERS, 0)
 
     nodes.kill("w2")

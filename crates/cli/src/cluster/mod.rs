@@ -298,6 +298,7 @@ impl Cluster {
             argv.extend(["--dir".into(), path_text(dir)?]);
         }
         argv.extend(self.name.iter().flat_map(|job| ["--job".into(), job.to_string()]));
+        argv.extend((self.name.is_none() && dir.is_some()).then(|| "--allow-unnamed".into()));
         let value_of = |flag| args.iter().skip_while(|arg| *arg != flag).nth(1).cloned();
         let (address, metrics) = (value_of("--listen"), value_of("--metrics"));
         argv.extend(args.into_iter().chain(logging::to_args()).chain([settings::FLAGS_ONLY.into()]));

@@ -128,6 +128,17 @@ pub fn path_to_remake_at(corpus: &CorpusSpec, path: &Path, is_the_users: bool) -
     if is_the_users && !path.exists() { corpus.default_manifest_path() } else { path.into() }
 }
 
+/// The error for a master or worker that nothing ties to its job: it has no `--job`, and `dir` has no job's record.
+/// Such a node would join any job that it reached, also an earlier one that is still there.
+pub fn refuse_to_guess_the_job(dir: &Path) -> anyhow::Error {
+    anyhow!(
+        "{} has no job's record, so give --job NAME, the same on every node. Then run `reshuffle init` once, to found \
+         a new job or to name one that has no name; that one keeps its record and disks. Under `up` or `run`, give \
+         --job to that command too",
+        dir.display()
+    )
+}
+
 /// Sets up logging and the process's limits.
 pub fn begin(role: Role, name: String, security: &SecurityFlags) -> Result<(Identity, Network)> {
     logging::tag_with_node(&name);

@@ -56,6 +56,9 @@ pub struct Args {
     /// The launch that it is started for. `reshuffle run` gives this
     #[arg(long, value_name = "ID", hide = true)]
     launch: Option<LaunchId>,
+    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    #[arg(long, hide = true)]
+    allow_unnamed: bool,
     /// That launch has started this worker before. `reshuffle run` gives this
     #[arg(long, requires = "launch", hide = true)]
     rejoins: bool,
@@ -159,7 +162,9 @@ pub fn run(args: Args) -> Result<()> {
     let disk = Arc::new(disk);
     // A record that stays unreadable is lost, as with an empty disk.
     let record_from: &dyn Disk = if header_becomes_readable(&disk) { &*disk } else { &MemoryDisk::new() };
-    check_name(&config, record_from)?;
+    if config.job.is_none() && config.launch.is_none() {
+        check_unnamed(&config, record_from, &args.dir, args.allow_unnamed)?;
+    }
     let mut worker =
         Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
     if !args.erase_by.is_empty() {
@@ -189,13 +194,16 @@ pub fn run(args: Args) -> Result<()> {
     node::serve(network, &mut Watched::new(worker, watched))
 }
 
-/// With several addresses and no name, a worker could not tell its job's standby from the master of another job.
-fn check_name(config: &WorkerConfig, disk: &dyn Disk) -> Result<()> {
-    let has_one_master = config.masters.iter().all(|address| *address == config.masters[0]);
-    if has_one_master || config.job.is_some() || config.launch.is_some() {
+/// Fails unless a worker with no `--job` can tell its job's master from another's. With several addresses, that takes a
+/// name in its record.
+fn check_unnamed(config: &WorkerConfig, disk: &dyn Disk, dir: &Path, may_be_blank: bool) -> Result<()> {
+    let stored = WorkerRecord::read(disk)?;
+    if stored.is_none() && !may_be_blank {
+        return Err(node::refuse_to_guess_the_job(dir));
+    }
+    if config.masters.iter().all(|address| *address == config.masters[0]) {
         return Ok(());
     }
-    let stored = WorkerRecord::read(disk)?;
     ensure!(
         stored.is_some_and(|it| it.holder.record().is_some_and(|record| record.payload.name.is_some())),
         "a job with several masters needs a name; give every node the same --job NAME, and then run `reshuffle init \

@@ -182,7 +182,7 @@ fn a_relay_passes_on_only_a_senders_frames() {
 #[test]
 fn nodes_speak_only_to_a_master_at_the_masters_address_and_outlast_any_impostor() {
     let job = Job::start();
-    for command in ["worker --name w9 --dir w9", "sender --corpus corpus", "relay"] {
+    for command in ["worker --job a --name w9 --dir w9", "sender --corpus corpus", "relay"] {
         let (listener, address) = listen();
         let mut node = job.spawn(&format!("{command} --master {address} --credentials ours"));
         for role in all_but(&[Role::Master]) {

@@ -91,6 +91,9 @@ pub struct Args {
     // journal/a-missing-manifest-is-never-a-first-start.md.
     #[arg(long)]
     keep_trying: bool,
+    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    #[arg(long, hide = true)]
+    allow_unnamed: bool,
     // Before `corpus` and `job`, since parsing those takes them out of the matches.
     #[command(flatten)]
     given: GivenFlags,
@@ -117,6 +120,9 @@ pub fn run(args: Args) -> Result<()> {
     let unreadable = || format!("cannot use the job record in {}", args.dir.display());
     let saved = ledger.load().with_context(unreadable)?;
     let record = saved.as_ref().and_then(|saved| saved.holder.record());
+    if record.is_none() && args.job_name.name().is_none() && args.launch.is_none() && !args.allow_unnamed {
+        return Err(node::refuse_to_guess_the_job(&args.dir));
+    }
     let is_supervised = args.corpus.is_supervised();
     let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
     // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
