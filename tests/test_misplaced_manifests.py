@@ -70,8 +70,11 @@ def test_an_addition_changes_no_epoch_that_was_released_after_a_move(tmp_path, p
         start_master(nodes, new)
         start_sender(nodes, new)
         released = keys_in(nodes, 5)
-        note = "job.reached-" + 16 * "?" + "-away" * is_copied_alone
-        wait_until(lambda: "6\n" in map(Path.read_text, new.parent.glob(note)), "the note")
+        # Which note it is depends on whether the first master had begun the job's own. Drafts do not count.
+        notes = ["job.reached-" + 16 * "?" + ending for ending in ["", "-away"]]
+        wait_until(
+            lambda: any(it.read_text() == "6\n" for note in notes for it in new.parent.glob(note)), "the note"
+        )
     with up_in(tmp_path, "new", *OURS, *pinned[:-1], new) as job:
         job.epoch(1)
         job.command("corpus", "add", NEWS)

@@ -24,6 +24,8 @@ use crate::{
 
 /// A tmpfs that only this process and its children see.
 const MEMORY: &str = "/run";
+/// A flag that `up` gives too. Each job here has new folders and addresses, so it can meet no earlier one.
+pub const UNNAMED: &str = "--allow-unnamed";
 const CREDENTIALS: &str = "/run/credentials";
 const MASTER_PORT: u16 = 7400;
 
@@ -117,14 +119,15 @@ impl Bench {
     /// It runs on the near host. Flags are separated by spaces.
     pub fn start_master(&self, folder: &Path, flags: &str) -> Result<Node> {
         let (address, security) = (self.master_address(), self.security_flags());
-        let mut command = self.command(&format!("master {security} --listen {address} {flags}"));
+        let mut command = self.command(&format!("master {UNNAMED} {security} --listen {address} {flags}"));
         Node::start(&self.near, "master", command.arg("--dir").arg(folder.join("m0")))
     }
 
     /// Starts a sender, a relay or a worker.
     pub fn start(&self, host: &Host, role: &'static str, flags: &str) -> Result<Node> {
         let (address, security) = (self.master_address(), self.security_flags());
-        let words = format!("{role} {security} --master {address} {flags}");
+        let unnamed = if role == "worker" { UNNAMED } else { "" };
+        let words = format!("{role} {unnamed} {security} --master {address} {flags}");
         Node::start(host, role, &mut self.command(&words))
     }
 

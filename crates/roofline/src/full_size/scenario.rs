@@ -223,7 +223,9 @@ impl<'a> Run<'a> {
 
     fn start_worker(&mut self) -> Result<()> {
         let mut command = self.node_command("worker");
-        command.args(["--name", self.job.real_worker_name(), "--dir"]).arg(&self.worker_dir);
+        command
+            .args([crate::bench::UNNAMED, "--name", self.job.real_worker_name(), "--dir"])
+            .arg(&self.worker_dir);
         self.worker = Some(Node::start_here("worker", &mut command)?);
         Ok(())
     }
