@@ -2,7 +2,9 @@
 
 mod common;
 
-use common::{Job, change};
+use common::{Job, change, named};
+use reshuffle_plan::{JobSpec, SchemeKind, SizeProfile, grid::GridSpec};
+use reshuffle_wire::control::Course;
 
 /// Epoch 1 is proposed. `w0` has saved it, and the others stand still.
 fn proposing() -> Job {
@@ -141,4 +143,21 @@ fn a_release_with_a_new_member_waits_until_every_member_has_been_told_of_it() {
     job.route(&[2], Some(0));
     assert!(job.releases(1));
     assert_eq!(job.workers[2].release().unwrap().members.count(), 4);
+}
+
+/// The workers' disks are from before the jump, so the new master takes it that steps have led to the release.
+#[test]
+fn a_new_master_that_has_missed_a_jump_to_epoch_0_names_no_step_that_leads_there() {
+    let mut job = Job::new(named(3), 1);
+    job.spec = JobSpec::of_sizes(SchemeKind::Grid, 0.5, SizeProfile::of(120, |_| 10));
+    job.spec.grid = Some(GridSpec { rounds: 4, ..GridSpec::new(3, 0) });
+    job.restart_master(0);
+    let mut job = job.begun();
+    assert!(job.releases(1));
+    let serial = job.workers[0].release().unwrap().serial;
+    assert!(job.releases(0));
+
+    job.workers.iter_mut().for_each(|worker| worker.info.course = Course { serial, ..Course::default() });
+    job.wipe_master(0);
+    assert!(job.releases(1));
 }

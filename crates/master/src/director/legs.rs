@@ -43,9 +43,11 @@ impl BusySenders {
 }
 
 impl Director {
-    /// The leg that the disks are heading for in this portion's epoch, if they got there from the one before.
+    /// The leg that the disks are heading for in this portion's epoch, if they got there from the one before. The first
+    /// leg of epoch 0 has none before it, whatever the course that a new master has resumed may suggest.
     pub(super) fn leg_reached_in(&self, portion: &Portion) -> Option<Leg> {
-        self.state.leg.filter(|_| self.state.coming().is_some_and(|coming| coming.epoch == portion.epoch))
+        let is_coming = self.state.coming().is_some_and(|coming| coming.epoch == portion.epoch);
+        self.state.leg.filter(|leg| is_coming && (portion.epoch > 0 || !leg.is_first()))
     }
 
     /// The leg that this stream leads to, of the coming portion. A plain stream brings a whole round, or leaves [`Leg::REPEATS`].

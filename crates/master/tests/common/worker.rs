@@ -7,7 +7,7 @@ use reshuffle_node::LinkId;
 use reshuffle_plan::Epoch;
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
-    control::{GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
+    control::{Goal, GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
     frame::Incarnation,
     patch::Patch,
     record::{Decisions, HolderSummary, JobHolder, JobName, seat_of, unfinished_founding},
@@ -136,7 +136,7 @@ impl Worker {
                     let record =
                         directive.record.as_ref().and_then(|patch| patch.apply(self.holder.record()));
                     self.told = record.map(|record| record.payload).or(self.told.take());
-                    self.progress = directive.goal.map(|it| GoalProgress {
+                    self.progress = directive.goal.filter(Goal::is_reachable).map(|it| GoalProgress {
                         goal: it.id,
                         ready: Some(0),
                         ..Default::default()

@@ -118,6 +118,12 @@ impl MasterWatch {
         record: &JobRecord,
         records: &Records,
     ) -> Result<bool, String> {
+        ensure!(
+            directive.goal.is_none_or(|goal| goal.is_reachable()),
+            "stuck: {} names a goal that no stream leads to, {:?}",
+            from.host,
+            directive.goal
+        );
         let is_filling = directive.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
         self.check_filling(from.host, term, record, is_filling)?;
         let (talk, worker) = (self.conversations.entry(from).or_default(), from.peer);
