@@ -132,12 +132,12 @@ So no 100,000 new seeds have yet passed. With the fix of 13197001588, 15,000 mor
 
 **13197001588** was the product's, and [is fixed](bug-a-ballot-overtook-a-guests-record.md).
 
-**2947000732 is open.** Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
+**2947000732** [has since been closed](bug-a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race). Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
 m1 takes the other two for foreign, says so, and also offers `keep --force`. The simulated operator gives that, and the real run is lost.
 We let a ledger's report make an unfinished founding give way, as a worker's record does, also if the master made it itself: `gives_way_to` in `admits_run` and `is_ahead`.
 That seed then passed, but 2 of 4,000 others never released an epoch again: 2947000423 and 13449001811. Both pass without the change, so it was undone. They were not traced.
 
-**308197001645 is open, and not traced.** In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
+**308197001645** [has since been traced and fixed](bug-a-step-to-the-start-of-epoch-0.md). In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
 w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, and the master waits for its slice. It fails before these fixes too.
 
 ### Three judges that changed

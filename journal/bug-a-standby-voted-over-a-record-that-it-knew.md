@@ -1,17 +1,45 @@
 # A standby voted over a record that it knew
 
-**Found by** a tester of the masters' elections. It is open.
+**Found by** a tester of the masters' elections.
 
 **How it showed.** Two masters and the three first workers were wiped. A worker that had been added kept its disk, and reached m1, whose `status` showed epoch 1.
-`init` at m0 alone said that the job was founded, and in 5 of 10 runs epoch 0 was released again, with a dropped sample. With both addresses, as the guide gives it, `init` was safe.
+`init` at m0 alone founded the job anew, and epoch 0 was released again, with a dropped sample.
 Likewise, after the ledgers and members were restored, m0 led from epoch 1 though a removed worker had shown epoch 3 to m1.
 
-**Cause,** from reading the code. `report_on_ledger` and `serve_peer` go by a master's ledger. A record that it has adopted from a worker is not there yet, so it reports a blank ledger, and votes.
+**Cause.** A master told the others only what its ledger held. A record that it has adopted from a worker is not there until a ballot, so it reported a blank or old ledger, and voted.
 
-**Tried.** The standby set `follows_another_run` for an asker with no record, and that master then founded nothing. We built it with and without the condition that a connected worker still holds the run.
-`init` said that the job was founded in all 5 runs, and we did not trace why. It was undone.
-It is left to try that a standby reports and serves the later of its ledger and a committed record that it has adopted.
+## The first test misled us
 
-**A smaller one.** A master [waits 2 s in all](bug-a-ballot-overtook-a-guests-record.md) for guests with later records, and counts that time also while no ballot could pass. So a guest that stalls early uses it up for the next. No fix was tried.
+It checked only that `init` did not print "is founded". A first fix seemed to fail in all 5 runs, and was undone. But `init` printed that of any job whose `status` had no epoch, and a blank master shows the epoch of an adopted record only once it has saved its logbook.
+So in 15 of 16 runs the line was false, and the old record had been restored. The test now lets the added worker list only m1, gives `init` before the members start, and compares run ids.
+The master now says in its answer whether it founded the job while that request waited, and `init` prints "is founded" only then.
 
-**Tests.** `test_shown_records.py`.
+## The rule
+
+A master's report names any committed, sealed record that it has been shown and that its ledger lacks. A master that lacks that record passes no ballot but a warm one, which proves by itself that its base is the latest. `--force` does not overrule this, since the record is within reach.
+Such a master claims no quorum, so the workers move to the one that has the later record. A run that no holder has any more holds up no founding, as with a single master. A pending launch is not held up.
+
+| option | outcome |
+|---|---|
+| Report the adopted record as the ledger's | Not built. A wiped ledger would pass for an intact one in a cold quorum. |
+| A flag, "you lack a record", true while the worker is connected | A trial took foundings from 8 of 8 runs to none. But by the code, the flag falls as the worker moves to the master that has `init`, which can then found the job before the worker's hello comes. And a worker that leaves takes a later record of the same run with it. |
+| Fetch the record from the other master | Not built. It needs a second kind of holder that never votes, and the job would still wait for the same workers. |
+| **Report the record's label, and let the asker judge** | Chosen. The answer does not depend on a question that may be out of date. |
+
+A master that learns of the job in this way also forgets its `init`. Otherwise the workers would stay with it, since `init` outranks a record in their choice of master.
+
+The condition is one of the `Grounds` of a quorum, so the exhaustive model runs the real rule. The model got a guest, which shows every committed record to the second master. Without the report, it finds both forks with two workers and two ballots: the second founding, and the ballot on an old base.
+
+## The wait for guests
+
+A master [waits 2 s in all](bug-a-ballot-overtook-a-guests-record.md) for guests with later records. It counted that time also while no ballot could pass, so a guest that stalled early used it up for the next.
+The time now counts only while a ballot is held back, at the one place where that is done. A trial estimated beforehand whether a ballot could pass, and took absent members for overdue. That would leave the bug in a job of four with three present.
+
+## A founding that lost a race
+
+In seed 2947000732 a master kept a founding that was cut short, while another master's run went on. Once the only worker was wiped, it advised `keep --force`, which gave up the real run.
+[Making the founding give way by itself](a-sweep-after-the-new-evictions.md#the-last-sweeps) had stopped other jobs. Now only the advice changes: a master that has nothing but such a founding, beside a master of another run, says to empty its own `--dir`. That loses nothing.
+
+**Tests.** `tests/test_shown_records.py`, `crates/master/tests/shown_records.rs`, and `a_master_whose_founding_lost_a_race_advises_emptying_its_folder_and_never_force`.
+
+**Cost.** If the workers cannot reach the master that has the later record, the job waits, and `status` names that master.

@@ -69,17 +69,37 @@ class Job(Nodes):
     def status_of(self, master):
         return json.loads(run_reshuffle("status", self.masters[master], "--json").stdout or "{}")
 
+    def statuses(self):
+        return [self.status_of(master) for master in self.masters]
+
     def run_all(self, *names):
         for name in names:
             self.run(name)
 
     def restart_with_w3_at(self, master, epoch):
         """Starts the members only once that master has w3's record."""
-        self.run_all("m0", "m1", "s0")
-        wait_until(lambda: all(map(self.status_of, self.masters)), "both answer")
-        self.run("w3", ",".join(sorted(self.masters.values(), key=lambda it: it != self.masters[master])))
-        wait_until(lambda: self.status_of(master).get("epoch") == epoch, "it has the record")
+        via = ",".join(sorted(self.masters.values(), key=lambda it: it != self.masters[master]))
+        self.show_w3s_record(via, master, epoch)
         self.run_all(*MEMBERS)
+
+    def show_w3s_record(self, via, master, epoch):
+        self.run_all("m0", "m1", "s0")
+        wait_until(lambda: all(self.statuses()), "both answer")
+        self.run("w3", via)
+        wait_until(lambda: self.status_of(master).get("epoch") == epoch, "it has the record")
+
+    def lose_all_but_w3(self):
+        """Only w3, which was added later, keeps the record of epoch 1. Returns the run's id."""
+        self.found()
+        self.slices(0, MEMBERS)
+        self.run("w3")
+        time.sleep(1)
+        self.command("members", "add", "w3").check_returncode()
+        self.slices(1, [*MEMBERS, "w3"])
+        run = self.status()["run"]
+        self.stop("s0", "w3")
+        self.stop("m0", "m1", *MEMBERS, wiped=True)
+        return run
 
     def put_back_all_but(self, *guests):
         """The masters and members go back to epoch 1. The guests know of epoch 3, and of a drop."""
@@ -101,10 +121,12 @@ class Job(Nodes):
             self.restore(name)
 
     def epoch_of_the_leader(self):
-        leaders = wait_until(
-            lambda: [it for it in map(self.status_of, self.masters) if it.get("leads")], "one leads"
-        )
+        leaders = wait_until(lambda: [it for it in self.statuses() if it.get("leads")], "one leads")
         return leaders[0]["epoch"]
+
+
+def all_are_live(status, names):
+    return {it["name"] for it in status.get("workers", []) if it["presence"] == "live"} == set(names)
 
 
 class Link:
@@ -139,18 +161,26 @@ class Link:
 
 @pytest.mark.parametrize("master", ["m0", "m1"])
 def test_init_founds_nothing_while_a_master_shows_the_record(tmp_path, master):
+    """The first master gets `init` before the wiped members come, and w3 lists only one master."""
     with closing(Job(tmp_path, 2, 3)) as job:
-        job.found()
-        job.slices(0, MEMBERS)
-        job.run("w3")
-        time.sleep(1)
-        job.command("members", "add", "w3").check_returncode()
-        job.slices(1, [*MEMBERS, "w3"])
-        job.stop("s0", "w3")
-        job.stop("m0", "m1", *MEMBERS, wiped=True)
-        job.restart_with_w3_at(master, epoch=1)
-        time.sleep(1)
-        assert "is founded" not in run_reshuffle("init", job.masters["m0"]).stdout
+        run = job.lose_all_but_w3()
+        job.show_w3s_record(job.masters[master], master, epoch=1)
+        run_reshuffle("init", job.masters["m0"])
+        job.run_all(*MEMBERS)
+
+        def leads_or_asks_for_force(status):
+            return status.get("leads") or "--force" in ((status.get("next") or {}).get("blocked") or "")
+
+        wait_until(lambda: any(map(leads_or_asks_for_force, job.statuses())), "a master has decided")
+        assert {status["run"] for status in job.statuses()} <= {run, None}
+
+
+def test_init_says_that_it_has_founded_a_job_only_if_it_has(tmp_path):
+    with closing(Job(tmp_path, 1, 3)) as job:
+        job.run_all("m0", "s0", *MEMBERS)
+        wait_until(lambda: all_are_live(job.status_of("m0"), MEMBERS), "the workers have come")
+        first, second = (job.command("init").stdout for _ in range(2))
+        assert (first, second) == ("the job a is founded\n", "the job a exists already\n")
 
 
 @pytest.mark.parametrize("master", ["m0", "m1"])

@@ -137,6 +137,9 @@ impl Master {
         if self.council.is_launch_pending() {
             return None;
         }
+        if let Some(advice) = self.advice_on_a_shown_record() {
+            return Some(advice);
+        }
         let is_missed = |name: &str| self.needs(name) && !self.director.hears(now, name);
         match (self.turned_away.advice(now, is_missed), self.obstacle_to_deciding(now)) {
             (Some(turned_away), Some(other)) => Some(format!("{turned_away}; meanwhile {other}")),
@@ -164,10 +167,33 @@ impl Master {
         (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))
     }
 
+    /// What to do while this master holds its ballots for a record that only another master has been shown.
+    pub(crate) fn advice_on_a_shown_record(&self) -> Option<String> {
+        let (address, _) =
+            self.council.record_shown_elsewhere().filter(|_| !self.council.has_warm_quorum())?;
+        Some(format!(
+            "the master at {} has been shown a record of this job that this master lacks; let the workers reach that \
+             master, and follow its `status`",
+            clipped(address.clone())
+        ))
+    }
+
+    /// What to do if this master has only a founding that was cut short, and a listed master has another run. The
+    /// founding has nothing to lose, and forcing it could cost the run that the job really has.
+    pub(crate) fn advice_on_a_lost_founding(&self) -> Option<String> {
+        let address = self.council.foreign_master()?;
+        self.council.latest().filter(|it| !it.is_committed && it.payload.are_the_first())?;
+        Some(format!(
+            "{} is the master of another job, or of another run of this one, and this master's run was never fully \
+             founded; give this master an empty --dir, and any worker that the other master turns away",
+            clipped(address.clone())
+        ))
+    }
+
     /// Why nothing is decided, and the command that would let the job go on.
     pub(crate) fn advice_without_quorum(&self, now: Time) -> String {
-        if let Some(line) = self.council.doubt() {
-            return line.clone();
+        if let Some(line) = self.council.doubt().cloned().or_else(|| self.advice_on_a_shown_record()) {
+            return line;
         }
         if let Some(job) = self.config.job.as_ref().filter(|_| self.awaits_init()) {
             return match self.council.latest() {
@@ -181,6 +207,9 @@ impl Master {
         if self.doubts_the_unnamed_job() {
             return "the workers' folders hold a job with no name, whose corpus is not known to be this master's; give the master \
  that job's --corpus, or the workers empty folders".into();
+        }
+        if let Some(advice) = self.advice_on_a_lost_founding() {
+            return advice;
         }
         // A change that was cut short still needs the workers that it adds, and those that it removes.
         let members = self.latest_roster().members.names();

@@ -277,7 +277,7 @@ impl Master {
             self.director.count_silence(now, elapsed, self.could_evict());
         }
         (self.decided_at, self.has_news) = (now, false);
-        if self.has_named_record() {
+        if self.has_named_record() || self.is_founded_elsewhere() {
             self.director.set_has_init(false);
         } else if self.council.has_a_ledger_with_the_name() {
             self.director.set_has_init(true);

@@ -135,6 +135,7 @@ impl Logbook {
             link: self.link.clone(),
             corpus: self.corpus.clone(),
             home: None,
+            is_just_founded: false,
         }
     }
 }

@@ -28,7 +28,7 @@ impl Master {
         if purpose == Purpose::Release && !self.director.all_still_ask() {
             return self.council.give_up();
         }
-        let led_in = self.council.led_in();
+        let (led_in, is_founding) = (self.council.led_in(), self.council.current().is_none());
         self.council.commit(out);
         let record = self.council.current().expect("it has just been committed");
         if led_in != Some(record.number.term) && record.number.term > Term(1) {
@@ -49,6 +49,10 @@ impl Master {
             Purpose::Upkeep | Purpose::Release => "a ballot that was repeated",
         };
         self.director.take_commit(now, record, by, purpose == Purpose::Release);
+        if is_founding {
+            let inits = self.requests.values_mut().filter(|it| matches!(it.wish, Wish::Init));
+            inits.for_each(|request| request.is_committed = true);
+        }
         if let Purpose::Request(link) = purpose {
             self.requests.entry(link).and_modify(|request| request.is_committed = request.was_proposed);
         }

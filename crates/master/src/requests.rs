@@ -8,6 +8,7 @@ use reshuffle_plan::{JobSpec, Membership, grid::CorpusChange};
 use reshuffle_wire::{
     control::{CONFIRM_WITHIN, JoiningId, Order, Roster},
     record::Decisions,
+    status::Status,
 };
 
 use crate::{Master, advice::FORCE_RISKS, motions::Purpose, roster};
@@ -75,6 +76,7 @@ pub struct Request {
     pub made_at: Time,
     /// If so, it may take effect whatever becomes of this master.
     pub was_proposed: bool,
+    /// For `init`: this master has founded the job since the request came.
     pub is_committed: bool,
 }
 
@@ -151,6 +153,13 @@ impl Master {
         self.council.current().is_some_and(|record| record.payload.name.is_some())
     }
 
+    /// Whether this master has no record, and another has been shown the job's. An `init` is then void, so the workers
+    /// gather at that master.
+    pub(crate) fn is_founded_elsewhere(&self) -> bool {
+        self.council.latest().is_none()
+            && self.council.record_shown_elsewhere().is_some_and(|(_, label)| label.name.is_some())
+    }
+
     pub(crate) fn answer_requests(&mut self, now: Time, out: &mut Outbox) {
         let answers =
             self.requests.iter().filter_map(|(&link, it)| Some((link, self.answer_to(now, link, it)?)));
@@ -162,6 +171,10 @@ impl Master {
 
     fn answer_to(&self, now: Time, link: LinkId, request: &Request) -> Option<Order> {
         let (wish, waited) = (&request.wish, now - request.made_at);
+        let is_init = matches!(wish, Wish::Init);
+        if is_init && let Some(advice) = self.advice_on_a_shown_record() {
+            return Some(Order::Refused(format!("nothing was founded, since {advice}")));
+        }
         let is_done = match wish {
             // The workers may be started only after this has returned.
             Wish::Init => {
@@ -170,7 +183,10 @@ impl Master {
                 } else {
                     AWAIT_THE_HOLDERS_FOR
                 };
-                self.has_named_record() || waited >= patience && self.council.has_saved_all()
+                // A blank master's status gives the epoch of a record that it was shown only once it has saved that.
+                let has_the_epoch = self.council.has_saved_a_record()
+                    || self.saved_epoch == self.director.logbook().found_epoch;
+                self.has_named_record() && has_the_epoch || waited >= patience && self.council.has_saved_all()
             }
             _ => request.is_committed,
         };
@@ -189,7 +205,9 @@ impl Master {
         if is_done {
             let is_awaited =
                 waited < AWAIT_THE_ADDED_FOR && wish.added().iter().any(|it| self.director.lacks_roster(it));
-            return (!is_awaited).then(|| Order::Status(Box::new(self.status(now))));
+            let is_just_founded = is_init && request.is_committed;
+            return (!is_awaited)
+                .then(|| Order::Status(Box::new(Status { is_just_founded, ..self.status(now) })));
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
         if let Some(Err(line)) = self.council.current().map(|record| self.spec_after(wish, &record.payload)) {
@@ -208,10 +226,10 @@ impl Master {
             && matches!(wish, Wish::Change { remove, is_forced: false, .. } if !remove.is_empty())
             && let Some(doubt) = self.need_for_force(&members)
         {
-            return Some(Order::Refused(format!(
+            return Some(Order::Refused(self.advice_on_a_lost_founding().unwrap_or_else(|| format!(
                 "{doubt}, so the job may have gone on elsewhere; bring back what is missing; or, once the other \
                  masters or the workers that you remove are stopped, and {FORCE_RISKS}, repeat this with --force"
-            )));
+            ))));
         }
         (waited >= CONFIRM_WITHIN).then(|| {
             let slow = self.council.slow_savers(now);

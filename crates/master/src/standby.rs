@@ -26,6 +26,7 @@ impl<F: Fn() -> JobHolder> Standby<F> {
                 is_foreign: false,
                 follows_another_run: false,
                 has_warm_quorum: false,
+                shown: None,
             })),
             ToMaster::Ballot(ToHolder::Fetch) => Order::Vote(FromHolder::whole((self.copy)().record()?)),
             _ => return None,

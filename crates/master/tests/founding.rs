@@ -517,3 +517,22 @@ fn a_founding_that_comes_late_does_not_hide_a_forced_record_that_is_being_fetche
     assert_eq!(promises, [BallotNumber::default(); 3]);
     assert_eq!(job.members(1), ["w2"]);
 }
+
+#[test]
+fn a_master_whose_founding_lost_a_race_advises_emptying_its_folder_and_never_force() {
+    let mut job = Job::running(1, 2);
+    let (run, record) = (job.status(0).run, job.workers[0].holder.record().cloned().unwrap());
+    let payload = Decisions { release: None, ..record.payload };
+    let founding = JobRecord { run: RunId(99), is_committed: false, payload, ..record };
+    job.ledgers[1].0.borrow_mut().saved.as_mut().unwrap().holder = JobHolder::new(founding.number, founding);
+    job.restart_master(1);
+    job.wipe(&[0]);
+    job.route(&[0], Some(1));
+    job.run_for(10);
+    let advice = job.advice(1);
+    assert!(advice.contains("give this master an empty --dir") && !advice.contains("--force"), "{advice}");
+
+    job.wipe_master(1);
+    assert!(job.follows_the_advice(1) && job.releases(1));
+    assert_eq!(job.status(1).run, run);
+}

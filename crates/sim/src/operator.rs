@@ -7,7 +7,7 @@ use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::{RunId, Term, ToMaster},
-    record::JobRecord,
+    record::{JobRecord, unfinished_founding},
     status::{Presence, Status},
 };
 use reshuffle_worker::WorkerRecord;
@@ -27,6 +27,7 @@ impl World {
         self.give_init();
         if self.injection.is_over && self.now >= self.injection.repaired_at {
             self.vouch_for_a_record();
+            self.empty_a_lost_founding();
         }
         (0..self.folders.len()).try_for_each(|worker| self.look_after(worker))
     }
@@ -112,6 +113,23 @@ impl World {
                 master,
                 ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true },
             );
+        }
+    }
+
+    /// Empties the folder of a master that asks for that, if it really holds nothing but a founding that was cut short.
+    fn empty_a_lost_founding(&mut self) {
+        let mut advice = self.statuses().filter_map(|(master, status)| Some((master, status.next?.blocked?)));
+        let asking = advice.find(|(_, line)| line.contains("never fully founded")).map(|(master, _)| master);
+        drop(advice);
+        if let Some(master) = asking
+            && self
+                .ledger_store(master)
+                .saved
+                .as_ref()
+                .is_some_and(|it| unfinished_founding(&it.holder).is_some())
+        {
+            self.note(format_args!("{master} is given an empty folder"));
+            self.lose_record(master, false, RESTART_AFTER);
         }
     }
 

@@ -704,13 +704,11 @@ fn a_restored_job_takes_the_later_record_that_a_removed_worker_has_shown() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won() {
     assert_eq!(run(2_947_000_732).err(), None);
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_job_goes_on_after_an_old_record_and_several_changes_of_members() {
     assert_eq!(run(308_197_001_645).err(), None);
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cadence::Cadence,
     patch::Patch,
-    record::{HolderSummary, JobName, JobRecord},
+    record::{HolderSummary, JobName, JobRecord, RecordLabel},
 };
 
 /// From a master to a worker, or to another master's ledger. A holder that refuses hangs up, and says what it has
@@ -53,13 +53,33 @@ impl FromHolder {
 pub struct LedgerReport {
     pub master: MasterId,
     pub holder: HolderSummary,
-    /// Its flags or its record are those of another job or run than the asker's, so it takes no part.
+    /// The master's flags or its record are those of another job or run than the asker's, so it takes no part.
     pub is_foreign: bool,
     /// Workers have brought it another run than the asker's, whatever its ledger holds.
     #[serde(default)]
     pub follows_another_run: bool,
-    /// If so, it promises nothing.
+    /// A master that has a warm quorum promises nothing.
     pub has_warm_quorum: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<ShownRecord>,
+}
+
+/// A committed record that a master has been shown, and that its ledger lacks.
+///
+/// The record is reported apart from the ledger's own, or a wiped ledger would pass for an intact one in a quorum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShownRecord {
+    pub label: RecordLabel,
+    /// A holder at that master still has a record of the run.
+    pub is_held: bool,
+}
+
+impl ShownRecord {
+    /// Whether a master whose latest record is `latest` would undo this one by a ballot. A run that no holder has any
+    /// more may be founded anew.
+    pub fn is_missing_from(&self, latest: Option<&RecordLabel>) -> bool {
+        latest.map_or(self.is_held, |it| it.run == self.label.run && it.number < self.label.number)
+    }
 }
 
 /// How a master stands, so that nodes can choose between several.

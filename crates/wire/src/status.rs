@@ -65,6 +65,9 @@ pub struct Status {
     /// With readers: the `--manifest` that the record has. The master may have been given another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
+    /// Only in the answer to an `init`: the master has founded the job while that request waited.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_just_founded: bool,
 }
 
 impl Status {

@@ -15,6 +15,9 @@ use crate::{
     },
 };
 
+/// The master to which a guest shows its record.
+const GUESTS_MASTER: usize = 1;
+
 /// What a master chooses as it proposes.
 #[derive(Clone, Copy, Debug)]
 pub struct Motion {
@@ -50,6 +53,8 @@ impl Case {
             // An etcd that is behind the master's copy counts as blank.
             state.node_mut(own).holder = Holder::default();
         }
+        // A master builds on what it has been shown itself, as it does on its copy of etcd.
+        let latest_copy = latest_copy.max(self.shown_to(&state, master));
         numbering.hear(latest_copy.unwrap_or_default());
         each((heard | 1 << own) & state.places(|_, _| true))
             .for_each(|place| numbering.hear(state.node(place).holder.promised()));
@@ -63,9 +68,16 @@ impl Case {
             let (mut state, mut numbering) = (state.clone(), numbering.clone());
             numbering.hear_term(Term(gap[0].midpoint(gap[1])));
             let ballot = Ballot::new(numbering.take_next(begins_generation)?, state.node(own).seat.process);
-            let (answers, latest, saw_blank_ledger, has_heard_standby) = Default::default();
-            let attempt =
-                Attempt { ballot, answers, latest, saw_blank_ledger, has_heard_standby, latest_copy };
+            let (answers, latest, saw_blank_ledger, has_heard_standby, shown_elsewhere) = Default::default();
+            let attempt = Attempt {
+                ballot,
+                answers,
+                latest,
+                saw_blank_ledger,
+                has_heard_standby,
+                latest_copy,
+                shown_elsewhere,
+            };
             state.attempts[master] = Some(attempt.into());
             let mut state = self.ask(state, master, own)?;
             // A blank etcd leaves the copy as it was.
@@ -101,12 +113,21 @@ impl Case {
         if is_ledger && self.is_weak(Weakness::BlankLedgerVouches) {
             held.get_or_insert(BallotNumber::default());
         }
+        let is_reported = is_ledger
+            && place != self.own_ledger(master)
+            && !self.is_weak(Weakness::ShownRecordsAreNotReported);
+        let shown = self.shown_to(&state, 1 - master).filter(|_| is_reported);
         let attempt = state.attempt_mut(master);
+        attempt.shown_elsewhere = attempt.shown_elsewhere.max(shown);
         attempt.ballot.promised(seat.process, held);
         attempt.answers[place] = Some((seat, Phase::Promised));
         attempt.latest = attempt.latest.max(held);
         attempt.saw_blank_ledger |= is_ledger && held.is_none();
         Some(state)
+    }
+
+    fn shown_to(&self, state: &State, master: usize) -> Option<BallotNumber> {
+        (self.has_a_guest && master == GUESTS_MASTER).then(|| state.latest_commit())?
     }
 
     /// A standby promises nothing. It only shows its copy.
@@ -174,6 +195,7 @@ impl Case {
             has_etcd: self.masters == Masters::Etcd || self.is_weak(Weakness::FoldersVouchAsEtcdDoes),
             // Whoever has not answered may be overdue, or be removed by an operator.
             is_late: true,
+            lacks_a_shown_record: attempt.shown_elsewhere > Some(base.number),
             word: word.as_ref(),
         };
         let members = Vec::from_iter(each(motion.members).map(|name| NAMES[name].into()));
@@ -183,6 +205,7 @@ impl Case {
         }
         (attempt.latest, attempt.saw_blank_ledger, attempt.has_heard_standby, attempt.latest_copy) =
             Default::default();
+        attempt.shown_elsewhere = None;
         attempt.answers[self.own_ledger(master)].as_mut()?.1 = Phase::Offered;
         Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
         self.save(&next, master, self.own_ledger(master))
@@ -195,9 +218,12 @@ impl Case {
         let Some(mut state) = begun.and_then(|it| self.ask_all(it, master, asked)) else { return false };
         let members = Vec::from_iter(NAMES[..self.workers].iter().map(|&name| name.to_owned()));
         let word = Word::Begin { names: members.iter().cloned().collect() };
-        let circumstances = Circumstances { word: Some(&word), ..Circumstances::default() };
-        let ballot = &mut state.attempt_mut(master).ballot;
+        let Attempt { ballot, latest_copy, shown_elsewhere, .. } = state.attempt_mut(master);
+        let lacks_a_shown_record = shown_elsewhere.is_some();
+        let circumstances =
+            Circumstances { word: Some(&word), lacks_a_shown_record, ..Circumstances::default() };
         (has_heard_the_other || self.is_weak(Weakness::AnOldInitFounds))
+            && latest_copy.is_none()
             && ballot.propose(&Record::origin(RUN, 0), &members, 0, circumstances).is_some()
     }
 

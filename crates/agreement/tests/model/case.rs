@@ -40,6 +40,8 @@ pub enum Weakness {
     OwnLedgerCommits,
     LatecomersAreAsked,
     StandbysAreNotAsked,
+    /// A master reports only its ledger, and not a later record that a guest has shown it.
+    ShownRecordsAreNotReported,
     FoldersVouchAsEtcdDoes,
     FailedSavesCount,
     /// Under etcd, a majority of names goes on without the rest.
@@ -73,7 +75,10 @@ pub struct Case {
     /// Under etcd, each master has a copy of what it last saved there, and only a warm quorum goes without the other's.
     /// Without this, it is as if both had lost their copies and always answered.
     pub has_copies: bool,
-    /// No record lists fewer.
+    /// A guest, which no fault strikes and no ballot asks, has every committed record. It shows the latest to the
+    /// second master, whose ledger does not get it.
+    pub has_a_guest: bool,
+    /// No record lists fewer voters.
     pub least_voters: usize,
     /// An operator adds `--force`. Without it, one may still remove whoever has not answered a ballot.
     pub is_forced: bool,
@@ -94,6 +99,7 @@ impl Case {
             is_converted: false,
             has_foreigners: false,
             has_copies: false,
+            has_a_guest: false,
             least_voters: 1,
             is_forced: false,
             has_old_inits: false,

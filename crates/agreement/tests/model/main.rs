@@ -29,11 +29,15 @@ use crate::{
 const WORKER_FAULTS: [(Fault, u8); 4] = [(Restart, ANY), (Wipe, ANY), (OldDisk, ANY), (Replacement, ANY)];
 const LEDGER_FAULTS: [(Fault, u8); 3] = [(Restart, ANY), (LedgerWipe, ANY), (OldLedger, ANY)];
 const WIPES: [(Fault, u8); 3] = [(Restart, ANY), (Wipe, ANY), (LedgerWipe, ANY)];
-/// Beyond the stated limits, but not while both masters keep their copies of etcd.
+/// Beyond the stated limits, but not while both masters keep their copies of etcd, or a guest shows the record to one.
 const ALL_PUT_BACK: [(Fault, u8); 4] = [(OldDisk, ANY), (Wipe, ANY), (OldLedger, ANY), (LedgerWipe, ANY)];
 
 fn with_copies(faults: &[(Fault, u8)]) -> Case {
     Case { has_copies: true, ..Case::new(Etcd, faults) }
+}
+
+fn with_a_guest(faults: &[(Fault, u8)]) -> Case {
+    Case { has_a_guest: true, has_old_inits: true, ..Case::new(Two, faults) }
 }
 
 /// One worker's disk has this fault, and anything happens to the ledgers.
@@ -72,6 +76,8 @@ fn survivable() -> Vec<(Case, bool)> {
         (with_copies(&LEDGER_FAULTS), true),
         (with_copies(&WIPES), false),
         (with_copies(&ALL_PUT_BACK), false),
+        (Case { has_old_inits: false, ..with_a_guest(&LEDGER_FAULTS) }, true),
+        (with_a_guest(&ALL_PUT_BACK), false),
         (one_machine(One, Wipe), false),
         (one_machine(One, OldDisk), false),
         (one_machine(One, Replacement), false),
@@ -175,6 +181,19 @@ fn each_rule_is_needed() {
         Case { weakness: Some(Weakness::FailedSavesCount), least_voters: 2, ..Case::new(One, &WIPES) },
         Case { interleaves: true, ..without(Weakness::LatecomersAreAsked, &[(OldDisk, 2)]) },
     ]);
+}
+
+#[test]
+fn a_record_that_only_the_other_master_has_been_shown_is_undone_unless_it_reports_that() {
+    let founded_anew = with_a_guest(&[(Wipe, 2), (LedgerWipe, 2)]);
+    let put_back = Case { has_old_inits: false, ..with_a_guest(&[(OldDisk, 2), (OldLedger, 2)]) };
+    [founded_anew, put_back].into_par_iter().for_each(|case| {
+        let [with_the_rule, without] = [None, Some(Weakness::ShownRecordsAreNotReported)].map(|weakness| {
+            search(&Case { weakness, workers: 2, least_voters: 2, ballots: 2, ..case.clone() })
+        });
+        println!("{with_the_rule:?} with the rule, and without it {without:?}");
+        assert!(with_the_rule.fork.is_none() && without.fork.is_some(), "{case:?}");
+    });
 }
 
 /// Four is the smallest job in which workers that were wiped help to go on without another.

@@ -79,6 +79,8 @@ pub struct Attempt {
     pub has_heard_standby: bool,
     /// The latest record in a master's copy that it has seen.
     pub latest_copy: Option<BallotNumber>,
+    /// The record that the other master had been shown when it reported on its ledger.
+    pub shown_elsewhere: Option<BallotNumber>,
 }
 
 #[derive(Clone)]
@@ -169,6 +171,10 @@ impl State {
 
     pub fn committed(&self) -> u16 {
         self.records.iter().filter(|it| it.record.is_committed).map(|it| 1 << it.record.payload).sum()
+    }
+
+    pub fn latest_commit(&self) -> Option<BallotNumber> {
+        each(self.committed()).map(|record| self.records[record].record.number).max()
     }
 
     /// Whether no committed record descends from all the others.

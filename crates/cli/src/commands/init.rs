@@ -20,8 +20,9 @@ pub struct Args {
 pub fn run(Args { run }: Args) -> Result<()> {
     let status = run.ask_within(&ToMaster::Init, AWAIT_THE_MASTER_FOR)?;
     let line = match (status.job.filter(|_| status.run.is_some()), status.epoch) {
+        (Some(job), _) if status.is_just_founded => format!("the job {job} is founded"),
         (Some(job), Some(epoch)) => format!("the job {job} is in epoch {epoch}"),
-        (Some(job), None) => format!("the job {job} is founded"),
+        (Some(job), None) => format!("the job {job} exists already"),
         (None, _) => {
             "the job begins once the master has indexed the corpus and all its workers have come".into()
         }

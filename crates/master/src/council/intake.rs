@@ -26,7 +26,8 @@ const MAX_COUNT: u64 = u64::MAX / 2;
 /// How far a worker's bare word can raise the term or the generation at one go.
 const MAX_STEP: u64 = 1 << 16;
 const FETCH_FROM_ANOTHER_AFTER: Duration = ms(500);
-/// In all, for each record that is adopted. So no guest can keep a master from leading.
+/// The time for which guests may hold ballots back, in all, for each record that is adopted. So no guest can keep a
+/// master from leading.
 const AWAIT_GUESTS_FOR: Duration = ms(2000);
 
 #[derive(Default)]
@@ -45,20 +46,18 @@ pub struct Intake {
     doubt: Option<Doubt>,
     /// A worker has sent its copy of the last record that was taken.
     was_compared: bool,
-    /// The time of the last review, if a guest then had a later record that is yet to be fetched.
-    guest_was_ahead_at: Option<Time>,
+    /// A guest has a later record that is yet to be fetched.
+    is_a_guest_ahead: bool,
+    /// The time of the last decision, if a ballot was then held back for a guest.
+    held_for_a_guest_at: Option<Time>,
     waited_for_guests: Duration,
 }
 
 impl Intake {
-    /// If the ledgers and the members were all put back, only a guest may still have the job's last record.
-    pub fn awaits_a_guest(&self) -> bool {
-        self.guest_was_ahead_at.is_some() && self.waited_for_guests < AWAIT_GUESTS_FOR
-    }
-
-    fn note_guests(&mut self, now: Time, is_one_ahead: bool) {
-        self.waited_for_guests += now.saturating_sub(self.guest_was_ahead_at.unwrap_or(now));
-        self.guest_was_ahead_at = is_one_ahead.then_some(now);
+    /// Counts the time for which guests hold a ballot back. Time in which none could have begun costs the job nothing.
+    pub fn count_wait_for_guests(&mut self, now: Time, is_a_ballot_held: bool) {
+        self.waited_for_guests += now.saturating_sub(self.held_for_a_guest_at.unwrap_or(now));
+        self.held_for_a_guest_at = is_a_ballot_held.then_some(now);
     }
 
     /// The masters that a doubted worker lists. If one has the same record in its ledger, that settles the doubt.
@@ -93,6 +92,15 @@ struct Doubt {
 }
 
 impl Council {
+    /// Whether ballots wait for a guest's record. If the ledgers and the members were all put back, only a guest may
+    /// still have the job's last one.
+    pub(super) fn awaits_a_guest(&self) -> bool {
+        self.intake.is_a_guest_ahead
+            && self.intake.waited_for_guests < AWAIT_GUESTS_FOR
+            && !self.is_leading()
+            && !self.has_warm_quorum()
+    }
+
     /// Why a node that names this job, and holds this record, can take no part here.
     pub fn objection_to_name(&self, job: Option<&JobName>, label: Option<&RecordLabel>) -> Option<String> {
         match (job?, label.and_then(|label| label.name.as_ref())) {
@@ -202,7 +210,7 @@ impl Council {
     }
 
     pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport) {
-        let LedgerReport { master, holder, is_foreign, follows_another_run, has_warm_quorum } = report;
+        let LedgerReport { master, holder, is_foreign, follows_another_run, has_warm_quorum, shown } = report;
         let is_ours =
             |label: &RecordLabel| self.config.contradiction(label).is_none() && self.admits_run(label);
         let kind = if master == self.config.id || self.peers.is_alias(link, master) {
@@ -216,8 +224,10 @@ impl Council {
         } else {
             PeerKind::Ledger
         };
-        self.peers.note_answer(now, link, master, kind, follows_another_run);
-        if matches!(kind, PeerKind::Alias | PeerKind::Foreign) {
+        let takes_no_part = matches!(kind, PeerKind::Alias | PeerKind::Foreign);
+        let shown = shown.filter(|it| !takes_no_part && is_ours(&it.label));
+        self.peers.note_answer(now, link, master, kind, follows_another_run, shown);
+        if takes_no_part {
             return self.remove_remote(link);
         }
         self.numbering.hear(holder.promised);
@@ -284,8 +294,8 @@ impl Council {
             self.send(link, ToHolder::Fetch, out);
         }
         let guests = self.remotes.values().filter(|it| !it.is_examined && !it.takes_part());
-        let is_one_ahead = guests.filter_map(|it| it.summary.record.as_ref()).any(|it| self.is_ahead(it));
-        self.intake.note_guests(now, is_one_ahead);
+        self.intake.is_a_guest_ahead =
+            guests.filter_map(|it| it.summary.record.as_ref()).any(|it| self.is_ahead(it));
     }
 
     /// The last step in examining a holder.

@@ -32,6 +32,14 @@ impl Council {
         self.other_ledgers()?.rival()
     }
 
+    /// A committed record that this master lacks, and the address of the master that has been shown it. A pending launch
+    /// waits for none, since it hears all of its workers itself and turns the others away.
+    pub fn record_shown_elsewhere(&self) -> Option<(&String, &RecordLabel)> {
+        let mut shown = self.peers.shown_records().filter(|_| !self.is_launch_pending());
+        let (address, shown) = shown.find(|(_, it)| it.is_missing_from(self.records.latest_label()))?;
+        Some((address, &shown.label))
+    }
+
     /// For each ledger that answers, whether it has a record of this run.
     fn ledgers_with_record(&self) -> impl Iterator<Item = bool> {
         let run = self.run();
@@ -63,6 +71,7 @@ impl Council {
             has_blank_ledger: self.has_blank_ledger(),
             has_etcd: self.has_etcd(),
             is_late,
+            lacks_a_shown_record: self.record_shown_elsewhere().is_some(),
             word,
         }
     }
@@ -76,13 +85,19 @@ impl Council {
         self.attendance.quorum(self.grounds(is_late, None)).is_some()
             && !self.is_launch_pending()
             && !self.is_in_doubt()
+            && !self.awaits_a_guest()
             && !self.may_be_left_over()
     }
 
-    /// How a ballot that leaves these members would pass, if it would.
+    /// How a ballot that leaves these members would pass, if it would. It may first have to wait for a guest.
     pub fn quorum_for(&self, members: &Membership, is_late: bool, word: Option<&Word>) -> Option<Quorum> {
         let quorum = match word {
             _ if self.is_in_doubt() => return None,
+            Some(Word::Begin { .. })
+                if self.latest().is_none() && self.record_shown_elsewhere().is_some() =>
+            {
+                return None;
+            }
             Some(Word::Begin { names }) => {
                 return (!names.is_empty() && names.iter().all(|name| self.in_reach.has(name)))
                     .then_some(Quorum::ByWord);
@@ -103,7 +118,6 @@ impl Council {
         let matters = |remote: &Remote| remote.takes_part() || self.latest().is_none();
         self.config.launch.is_some_and(|own| own < self.numbering.highest().launch)
             || self.doubt().is_some()
-            || !self.is_leading() && self.intake.awaits_a_guest() && !self.has_warm_quorum()
             || !self.is_leading()
                 && self.remotes.values().any(|remote| !remote.is_examined && matters(remote))
     }
@@ -149,6 +163,8 @@ impl Council {
             self.attendance.has_most_folders()
                 && self.missing_master().is_none()
                 && !self.is_in_doubt()
+                && !self.awaits_a_guest()
+                && (self.record_shown_elsewhere().is_none() || self.has_warm_quorum())
                 && !self.may_be_left_over()
         };
         is_ours && !self.records.is_current_outdated() && (self.is_leading() || is_vouched_for())

@@ -6,7 +6,10 @@ use std::{
 };
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_wire::control::{MasterId, ToMaster};
+use reshuffle_wire::{
+    ballot::ShownRecord,
+    control::{MasterId, ToMaster},
+};
 
 const ASK_EVERY: Duration = ms(250);
 const GIVE_UP_AFTER: Duration = ms(4000);
@@ -31,6 +34,7 @@ pub enum PeerKind {
 struct Answer {
     kind: PeerKind,
     follows_another_run: bool,
+    shown: Option<ShownRecord>,
     master: MasterId,
     asked_at: Time,
     heard_at: Time,
@@ -71,6 +75,13 @@ impl Peers {
     pub fn rival(&self) -> Option<&String> {
         let is_rival = |answer: &Answer| answer.kind == PeerKind::Foreign || answer.follows_another_run;
         self.by_address.iter().find_map(|(address, peer)| is_rival(peer.answer.as_ref()?).then_some(address))
+    }
+
+    /// The records that masters of this job have been shown beyond their ledgers, each with that master's address.
+    pub fn shown_records(&self) -> impl Iterator<Item = (&String, &ShownRecord)> {
+        self.by_address
+            .iter()
+            .filter_map(|(address, peer)| Some((address, peer.answer.as_ref()?.shown.as_ref()?)))
     }
 
     /// How many ledgers a cold ballot needs beside this master's own.
@@ -137,13 +148,14 @@ impl Peers {
         master: MasterId,
         kind: PeerKind,
         follows_another_run: bool,
+        shown: Option<ShownRecord>,
     ) {
         if let Some(peer) = self.on(link)
             && let Some(asked_at) = peer.asked_at.take()
             && !(peer.is_question_outdated && kind == PeerKind::Foreign)
         {
             (peer.answer, peer.expected_until) =
-                (Some(Answer { kind, follows_another_run, master, asked_at, heard_at: now }), now);
+                (Some(Answer { kind, follows_another_run, shown, master, asked_at, heard_at: now }), now);
         }
     }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Word};
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::{
-    ballot::{FromHolder, LedgerReport, ToHolder},
+    ballot::{FromHolder, LedgerReport, ShownRecord, ToHolder},
     control::{CONFIRM_WITHIN, Order},
     patch::Patch,
     record::{Decisions, HolderSummary, JobName, RecordLabel},
@@ -131,6 +131,9 @@ impl Council {
 
     /// Gathers promises, and proposes the motion once it has them. Returns whether it has proposed it.
     pub fn put(&mut self, now: Time, motion: Option<Motion>, out: &mut Outbox) -> bool {
+        let is_held = motion.is_some() && self.awaits_a_guest();
+        self.intake.count_wait_for_guests(now, is_held);
+        let motion = motion.filter(|_| !is_held);
         let begins_generation =
             matches!(&motion, Some(Motion { quorum: Quorum::ByWord, word: Some(Word::Keep { .. }), .. }));
         self.round.take_if(|round| begins_generation && !round.begins_generation);
@@ -213,6 +216,7 @@ impl Council {
             has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
             has_etcd: self.has_etcd(),
             is_late: quorum == Quorum::Late,
+            lacks_a_shown_record: self.record_shown_elsewhere().is_some(),
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
         };
         let Some(round) = &mut self.round else { return false };
@@ -345,8 +349,22 @@ impl Council {
                 .is_some_and(|(theirs, ours)| theirs.run != ours.run)
                 && self.is_held(),
             has_warm_quorum: self.has_warm_quorum(),
+            shown: self.shown_record(),
         };
         self.answer_peer(link, Order::Ledger(Box::new(report)), out);
+    }
+
+    /// The current record, if it is committed and the ledger has an earlier one or none. A worker could make up a record
+    /// that has no seal, so such a one holds no other master back.
+    fn shown_record(&self) -> Option<ShownRecord> {
+        let record = self.current().filter(|it| it.is_committed)?;
+        let is_saved = self
+            .ledger
+            .durable()
+            .record()
+            .is_some_and(|own| own.run == record.run && own.number >= record.number);
+        (!is_saved && self.config.sealer.accepts(record))
+            .then(|| ShownRecord { label: RecordLabel::of(record), is_held: self.is_held() })
     }
 
     /// Lets this master's ledger take part in another's ballot.
