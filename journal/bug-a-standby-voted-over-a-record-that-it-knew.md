@@ -16,19 +16,21 @@ The master now says in its answer whether it founded the job while that request 
 
 ## The rule
 
-A master's report names any committed, sealed record that it has been shown and that its ledger lacks. A master that lacks that record passes no ballot but a warm one, which proves by itself that its base is the latest. `--force` does not overrule this, since the record is within reach.
-Such a master claims no quorum, so the workers move to the one that has the later record. A run that no holder has any more holds up no founding, as with a single master. A pending launch is not held up.
+A master that reports on its ledger also sends any committed, sealed record that it has been shown, if both its ledger and the asker lack it. The asker takes it as if the worker had come there.
+Every ballot but a warm one needs a report from each listed master, so none passes over that record, and no new wait is needed. The report also says whether a worker there still has the run. A run that no holder has any more may be founded anew, as with a single master.
 
 | option | outcome |
 |---|---|
 | Report the adopted record as the ledger's | Not built. A wiped ledger would pass for an intact one in a cold quorum. |
-| A flag, "you lack a record", true while the worker is connected | A trial took foundings from 8 of 8 runs to none. But by the code, the flag falls as the worker moves to the master that has `init`, which can then found the job before the worker's hello comes. And a worker that leaves takes a later record of the same run with it. |
-| Fetch the record from the other master | Not built. It needs a second kind of holder that never votes, and the job would still wait for the same workers. |
-| **Report the record's label, and let the asker judge** | Chosen. The answer does not depend on a question that may be out of date. |
+| A flag, "you lack a record", on which the asker holds its ballots | A trial took foundings from 8 of 8 runs to none, and passed 6,000 seeds. By the code, the flag falls as the worker moves to the master that has `init`, which can then found the job before the worker's hello comes. |
+| The same wait, by the record's label, with the `init` forgotten | Built in b6e7e67f, and it passed the tests. But 3 of 30,000 new seeds, such as 14210000766, never released an epoch again. |
+| **Send the record itself** | Chosen. It is less code than the wait, and changes no quorum. |
 
-A master that learns of the job in this way also forgets its `init`. Otherwise the workers would stay with it, since `init` outranks a record in their choice of master.
+The wait ends only if the workers move to the master that has the record. In those three seeds the waiting master had been given `init`, to name an upgraded job, and that outranks a record in the workers' choice of master.
+To mend the ranking would have left the other master waiting for a second `init`, and a job whose workers cannot reach it waiting for good. So the design was changed.
 
-The condition is one of the `Grounds` of a quorum, so the exhaustive model runs the real rule. The model got a guest, which shows every committed record to the second master. Without the report, it finds both forks with two workers and two ballots: the second founding, and the ballot on an old base.
+The exhaustive model got a guest, which shows every committed record to the second master. A ballot that asks that master's ledger must build on that record, as it must on a standby's copy of etcd.
+Without the report the model finds both forks with two workers and two ballots: the second founding, and the ballot on an old base.
 
 ## The wait for guests
 
@@ -39,7 +41,8 @@ The time now counts only while a ballot is held back, at the one place where tha
 
 In seed 2947000732 a master kept a founding that was cut short, while another master's run went on. Once the only worker was wiped, it advised `keep --force`, which gave up the real run.
 [Making the founding give way by itself](a-sweep-after-the-new-evictions.md#the-last-sweeps) had stopped other jobs. Now only the advice changes: a master that has nothing but such a founding, beside a master of another run, says to empty its own `--dir`. That loses nothing.
+The simulated operator follows that advice, if the master's ledger really holds no more than that.
 
 **Tests.** `tests/test_shown_records.py`, `crates/master/tests/shown_records.rs`, and `a_master_whose_founding_lost_a_race_advises_emptying_its_folder_and_never_force`.
 
-**Cost.** If the workers cannot reach the master that has the later record, the job waits, and `status` names that master.
+**Cost.** One whole record between two masters, when one of them is behind.

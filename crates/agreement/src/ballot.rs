@@ -25,8 +25,6 @@ pub struct Circumstances<'a> {
     pub has_etcd: bool,
     /// As [`Grounds::is_late`].
     pub is_late: bool,
-    /// As [`Grounds::lacks_a_shown_record`].
-    pub lacks_a_shown_record: bool,
     pub word: Option<&'a Word>,
 }
 
@@ -139,10 +137,8 @@ impl<H: Copy + Ord> Ballot<H> {
     fn count_answers<'a, P>(
         &self,
         base: &Record<P>,
-        circumstances: Circumstances<'a>,
+        Circumstances { ledgers, has_foreign_ledger, has_etcd, is_late, word }: Circumstances<'a>,
     ) -> Option<(Attendance, Grounds<'a>)> {
-        let Circumstances { ledgers, has_foreign_ledger, has_etcd, is_late, lacks_a_shown_record, word } =
-            circumstances;
         let (mut attendance, mut ledgers_heard, mut has_blank_ledger) =
             (Attendance::default(), 0, has_foreign_ledger);
         for (party, stage) in self.holders.values() {
@@ -159,10 +155,9 @@ impl<H: Copy + Ord> Ballot<H> {
             }
         }
         attendance.set_base(Some(base));
-        let has_every_ledger = ledgers_heard >= ledgers;
         Some((
             attendance,
-            Grounds { has_every_ledger, has_blank_ledger, has_etcd, is_late, lacks_a_shown_record, word },
+            Grounds { has_every_ledger: ledgers_heard >= ledgers, has_blank_ledger, has_etcd, is_late, word },
         ))
     }
 

@@ -28,9 +28,6 @@ pub struct Grounds<'a> {
     pub has_etcd: bool,
     /// Nobody waits for the absent voters any more: they are overdue for eviction, or an operator removes them.
     pub is_late: bool,
-    /// Another master has been shown a committed record that is later than the base, and that no ledger may have.
-    /// Only a warm quorum then passes, since it proves by itself that the base is the latest of its history.
-    pub lacks_a_shown_record: bool,
     pub word: Option<&'a Word>,
 }
 
@@ -161,7 +158,6 @@ impl Attendance {
 
     fn quorum_of(&self, list: &Voters, count: Count, grounds: Grounds) -> Option<Quorum> {
         match grounds.word {
-            _ if grounds.lacks_a_shown_record => count.quorum(grounds).filter(|it| *it == Quorum::Warm),
             None => count.quorum(grounds),
             Some(Word::Begin { names }) => names.iter().all(|name| self.has(name)).then_some(Quorum::ByWord),
             Some(Word::Keep { names }) => count.quorum(grounds).or_else(|| {

@@ -137,9 +137,6 @@ impl Master {
         if self.council.is_launch_pending() {
             return None;
         }
-        if let Some(advice) = self.advice_on_a_shown_record() {
-            return Some(advice);
-        }
         let is_missed = |name: &str| self.needs(name) && !self.director.hears(now, name);
         match (self.turned_away.advice(now, is_missed), self.obstacle_to_deciding(now)) {
             (Some(turned_away), Some(other)) => Some(format!("{turned_away}; meanwhile {other}")),
@@ -167,17 +164,6 @@ impl Master {
         (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))
     }
 
-    /// What to do while this master holds its ballots for a record that only another master has been shown.
-    pub(crate) fn advice_on_a_shown_record(&self) -> Option<String> {
-        let (address, _) =
-            self.council.record_shown_elsewhere().filter(|_| !self.council.has_warm_quorum())?;
-        Some(format!(
-            "the master at {} has been shown a record of this job that this master lacks; let the workers reach that \
-             master, and follow its `status`",
-            clipped(address.clone())
-        ))
-    }
-
     /// What to do if this master has only a founding that was cut short, and a listed master has another run. The
     /// founding has nothing to lose, and forcing it could cost the run that the job really has.
     pub(crate) fn advice_on_a_lost_founding(&self) -> Option<String> {
@@ -192,8 +178,8 @@ impl Master {
 
     /// Why nothing is decided, and the command that would let the job go on.
     pub(crate) fn advice_without_quorum(&self, now: Time) -> String {
-        if let Some(line) = self.council.doubt().cloned().or_else(|| self.advice_on_a_shown_record()) {
-            return line;
+        if let Some(line) = self.council.doubt() {
+            return line.clone();
         }
         if let Some(job) = self.config.job.as_ref().filter(|_| self.awaits_init()) {
             return match self.council.latest() {

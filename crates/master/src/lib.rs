@@ -277,7 +277,7 @@ impl Master {
             self.director.count_silence(now, elapsed, self.could_evict());
         }
         (self.decided_at, self.has_news) = (now, false);
-        if self.has_named_record() || self.is_founded_elsewhere() {
+        if self.has_named_record() {
             self.director.set_has_init(false);
         } else if self.council.has_a_ledger_with_the_name() {
             self.director.set_has_init(true);
@@ -309,7 +309,7 @@ impl Master {
 
     fn on_peer_message(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
         match message::decode(body).map(|FromMaster { order, .. }| order) {
-            Ok(Order::Ledger(report)) => self.council.take_ledger_report(now, link, *report),
+            Ok(Order::Ledger(report)) => self.council.take_ledger_report(now, link, *report, out),
             Ok(Order::Vote(vote)) => self.council.take_vote(now, link, vote, out),
             _ => {
                 out.close(link);

@@ -153,13 +153,6 @@ impl Master {
         self.council.current().is_some_and(|record| record.payload.name.is_some())
     }
 
-    /// Whether this master has no record, and another has been shown the job's. An `init` is then void, so the workers
-    /// gather at that master.
-    pub(crate) fn is_founded_elsewhere(&self) -> bool {
-        self.council.latest().is_none()
-            && self.council.record_shown_elsewhere().is_some_and(|(_, label)| label.name.is_some())
-    }
-
     pub(crate) fn answer_requests(&mut self, now: Time, out: &mut Outbox) {
         let answers =
             self.requests.iter().filter_map(|(&link, it)| Some((link, self.answer_to(now, link, it)?)));
@@ -171,10 +164,6 @@ impl Master {
 
     fn answer_to(&self, now: Time, link: LinkId, request: &Request) -> Option<Order> {
         let (wish, waited) = (&request.wish, now - request.made_at);
-        let is_init = matches!(wish, Wish::Init);
-        if is_init && let Some(advice) = self.advice_on_a_shown_record() {
-            return Some(Order::Refused(format!("nothing was founded, since {advice}")));
-        }
         let is_done = match wish {
             // The workers may be started only after this has returned.
             Wish::Init => {
@@ -205,7 +194,7 @@ impl Master {
         if is_done {
             let is_awaited =
                 waited < AWAIT_THE_ADDED_FOR && wish.added().iter().any(|it| self.director.lacks_roster(it));
-            let is_just_founded = is_init && request.is_committed;
+            let is_just_founded = matches!(wish, Wish::Init) && request.is_committed;
             return (!is_awaited)
                 .then(|| Order::Status(Box::new(Status { is_just_founded, ..self.status(now) })));
         }

@@ -27,6 +27,7 @@ impl<F: Fn() -> JobHolder> Standby<F> {
                 follows_another_run: false,
                 has_warm_quorum: false,
                 shown: None,
+                run_of_its_workers: None,
             })),
             ToMaster::Ballot(ToHolder::Fetch) => Order::Vote(FromHolder::whole((self.copy)().record()?)),
             _ => return None,

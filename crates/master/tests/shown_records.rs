@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Job, change};
+use common::{EVICT_AFTER_S, Job, change};
 use reshuffle_wire::control::{Order, ToMaster};
 
 const MEMBERS: [usize; 4] = [0, 1, 2, 3];
@@ -54,34 +54,40 @@ fn a_master_does_not_lead_from_an_earlier_record_than_another_has_been_shown() {
             job.route(&[guest], None);
         }
         job.route(&MEMBERS, Some(0));
-        assert!(!job.leads(0) && job.workers.iter().all(|worker| worker.epoch() != Some(0)));
-        assert!(job.advice(0).starts_with("the master at 1 has been shown a record"), "{}", job.advice(0));
-        assert!(!job.confirms(0, change(&[], &[], true)));
-
-        assert!(job.standing(1).rank() > job.standing(0).rank());
-        job.route(&MEMBERS, Some(1));
-        assert_eq!((job.leads(1), job.status(1).epoch), (true, Some(1)));
+        assert_eq!((job.leads(0), job.status(0).epoch), (true, Some(1)));
     }
 }
 
 #[test]
-fn init_is_void_once_another_master_turns_out_to_have_been_shown_the_record() {
+fn init_founds_nothing_while_a_worker_at_another_master_has_the_record() {
     let (mut job, added) = wiped_but_for_an_added_worker(2);
+    let run = job.workers[added].holder.record().map(|record| record.run);
     job.route(&[added], Some(1));
     assert!(job.confirms(0, ToMaster::Init));
     job.route(&MEMBERS, Some(0));
-    assert_eq!((job.leads(0), job.status(0).run), (false, None));
-    assert!(job.standing(1).rank() > job.standing(0).rank());
-
-    assert!(!job.confirms(0, ToMaster::Init));
-    assert!(matches!(&job.answer, Some(Order::Refused(line)) if line.contains("the master at 1")));
-
-    // The record is on its way from one master to the other.
-    job.route(&[added], None);
-    assert_eq!((job.leads(0), job.status(0).run), (false, None));
+    for _ in 0..2 {
+        assert_eq!((job.leads(0), job.status(0).run, job.status(0).epoch), (false, run, Some(1)));
+        assert!(job.confirms(0, ToMaster::Init));
+    }
+    assert!(job.run_until(2 * EVICT_AFTER_S, |job| job.advice(0).contains("bring back w4")));
 
     job.wipe(&[added]);
+    job.route(&[added], Some(0));
+    job.run_for(1);
     assert!(job.confirms(0, ToMaster::Init) && job.leads(0));
+    assert_ne!(job.status(0).run, run);
+}
+
+/// With both ledgers, wiped workers would be a cold quorum.
+#[test]
+fn a_wiped_ledger_does_not_pass_for_an_intact_one_by_a_record_that_its_master_was_shown() {
+    let (mut job, [guest]) = put_back_but_for_guests(2);
+    job.wipe_master(1);
+    job.wipe(&MEMBERS);
+    job.route(&[guest], Some(1));
+    job.run_for(1);
+    job.route(&MEMBERS, Some(0));
+    assert_eq!((job.leads(0), job.status(0).epoch), (false, Some(1)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::{RunId, Term, ToMaster},
-    record::{JobRecord, unfinished_founding},
+    record::{JobRecord, RecordLabel},
     status::{Presence, Status},
 };
 use reshuffle_worker::WorkerRecord;
@@ -116,18 +116,14 @@ impl World {
         }
     }
 
-    /// Empties the folder of a master that asks for that, if it really holds nothing but a founding that was cut short.
+    /// Empties the folder of a master that asks for that, if its ledger holds no more than a founding that was cut short.
     fn empty_a_lost_founding(&mut self) {
-        let mut advice = self.statuses().filter_map(|(master, status)| Some((master, status.next?.blocked?)));
-        let asking = advice.find(|(_, line)| line.contains("never fully founded")).map(|(master, _)| master);
-        drop(advice);
-        if let Some(master) = asking
-            && self
-                .ledger_store(master)
-                .saved
-                .as_ref()
-                .is_some_and(|it| unfinished_founding(&it.holder).is_some())
-        {
+        let asks = |status: &Status| {
+            let advice = status.next.as_ref().and_then(|next| next.blocked.as_ref());
+            advice.is_some_and(|line| line.contains("never fully founded"))
+        };
+        let Some((master, _)) = self.statuses().find(|(_, status)| asks(status)) else { return };
+        if self.ledger_store(master).record().is_none_or(|it| RecordLabel::of(it).is_unfinished_founding()) {
             self.note(format_args!("{master} is given an empty folder"));
             self.lose_record(master, false, RESTART_AFTER);
         }

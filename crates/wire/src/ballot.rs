@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     cadence::Cadence,
     patch::Patch,
-    record::{HolderSummary, JobName, JobRecord, RecordLabel},
+    record::{HolderSummary, JobName, JobRecord},
 };
 
 /// From a master to a worker, or to another master's ledger. A holder that refuses hangs up, and says what it has
@@ -60,26 +60,13 @@ pub struct LedgerReport {
     pub follows_another_run: bool,
     /// A master that has a warm quorum promises nothing.
     pub has_warm_quorum: bool,
+    /// The whole of a committed record that the master has been shown, and that both its ledger and the asker lack.
+    /// The record is apart from `holder`, or a wiped ledger would pass for an intact one in a quorum.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub shown: Option<ShownRecord>,
-}
-
-/// A committed record that a master has been shown, and that its ledger lacks.
-///
-/// The record is reported apart from the ledger's own, or a wiped ledger would pass for an intact one in a quorum.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ShownRecord {
-    pub label: RecordLabel,
-    /// A holder at that master still has a record of the run.
-    pub is_held: bool,
-}
-
-impl ShownRecord {
-    /// Whether a master whose latest record is `latest` would undo this one by a ballot. A run that no holder has any
-    /// more may be founded anew.
-    pub fn is_missing_from(&self, latest: Option<&RecordLabel>) -> bool {
-        latest.map_or(self.is_held, |it| it.run == self.label.run && it.number < self.label.number)
-    }
+    pub shown: Option<Arc<Patch>>,
+    /// The run of the master's latest record, if a worker that is connected there has a record of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run_of_its_workers: Option<RunId>,
 }
 
 /// How a master stands, so that nodes can choose between several.

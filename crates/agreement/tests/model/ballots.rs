@@ -68,16 +68,9 @@ impl Case {
             let (mut state, mut numbering) = (state.clone(), numbering.clone());
             numbering.hear_term(Term(gap[0].midpoint(gap[1])));
             let ballot = Ballot::new(numbering.take_next(begins_generation)?, state.node(own).seat.process);
-            let (answers, latest, saw_blank_ledger, has_heard_standby, shown_elsewhere) = Default::default();
-            let attempt = Attempt {
-                ballot,
-                answers,
-                latest,
-                saw_blank_ledger,
-                has_heard_standby,
-                latest_copy,
-                shown_elsewhere,
-            };
+            let (answers, latest, saw_blank_ledger, has_heard_standby) = Default::default();
+            let attempt =
+                Attempt { ballot, answers, latest, saw_blank_ledger, has_heard_standby, latest_copy };
             state.attempts[master] = Some(attempt.into());
             let mut state = self.ask(state, master, own)?;
             // A blank etcd leaves the copy as it was.
@@ -118,7 +111,7 @@ impl Case {
             && !self.is_weak(Weakness::ShownRecordsAreNotReported);
         let shown = self.shown_to(&state, 1 - master).filter(|_| is_reported);
         let attempt = state.attempt_mut(master);
-        attempt.shown_elsewhere = attempt.shown_elsewhere.max(shown);
+        attempt.latest_copy = attempt.latest_copy.max(shown);
         attempt.ballot.promised(seat.process, held);
         attempt.answers[place] = Some((seat, Phase::Promised));
         attempt.latest = attempt.latest.max(held);
@@ -195,7 +188,6 @@ impl Case {
             has_etcd: self.masters == Masters::Etcd || self.is_weak(Weakness::FoldersVouchAsEtcdDoes),
             // Whoever has not answered may be overdue, or be removed by an operator.
             is_late: true,
-            lacks_a_shown_record: attempt.shown_elsewhere > Some(base.number),
             word: word.as_ref(),
         };
         let members = Vec::from_iter(each(motion.members).map(|name| NAMES[name].into()));
@@ -205,7 +197,6 @@ impl Case {
         }
         (attempt.latest, attempt.saw_blank_ledger, attempt.has_heard_standby, attempt.latest_copy) =
             Default::default();
-        attempt.shown_elsewhere = None;
         attempt.answers[self.own_ledger(master)].as_mut()?.1 = Phase::Offered;
         Rc::make_mut(&mut next.records).push(Proposed::new(record, line | 1 << index));
         self.save(&next, master, self.own_ledger(master))
@@ -218,10 +209,8 @@ impl Case {
         let Some(mut state) = begun.and_then(|it| self.ask_all(it, master, asked)) else { return false };
         let members = Vec::from_iter(NAMES[..self.workers].iter().map(|&name| name.to_owned()));
         let word = Word::Begin { names: members.iter().cloned().collect() };
-        let Attempt { ballot, latest_copy, shown_elsewhere, .. } = state.attempt_mut(master);
-        let lacks_a_shown_record = shown_elsewhere.is_some();
-        let circumstances =
-            Circumstances { word: Some(&word), lacks_a_shown_record, ..Circumstances::default() };
+        let circumstances = Circumstances { word: Some(&word), ..Circumstances::default() };
+        let Attempt { ballot, latest_copy, .. } = state.attempt_mut(master);
         (has_heard_the_other || self.is_weak(Weakness::AnOldInitFounds))
             && latest_copy.is_none()
             && ballot.propose(&Record::origin(RUN, 0), &members, 0, circumstances).is_some()

@@ -69,10 +69,7 @@ pub fn fingerprint(state: &State) -> u64 {
     }
     for attempt in &state.attempts {
         hash.add(attempt.as_ref().map_or(0, |it| {
-            it.shown_elsewhere.map_or(0, rank) << 40
-                | u64::from(it.saw_blank_ledger) << 32
-                | it.latest.map_or(0, rank) << 16
-                | rank(it.ballot.number())
+            u64::from(it.saw_blank_ledger) << 32 | it.latest.map_or(0, rank) << 16 | rank(it.ballot.number())
         }));
     }
     for (copy, attempt) in state.copies.iter().zip(&state.attempts) {

@@ -77,10 +77,8 @@ pub struct Attempt {
     pub latest: Option<BallotNumber>,
     pub saw_blank_ledger: bool,
     pub has_heard_standby: bool,
-    /// The latest record in a master's copy that it has seen.
+    /// The latest record that it has seen in a master's copy, or that a guest has shown to either master.
     pub latest_copy: Option<BallotNumber>,
-    /// The record that the other master had been shown when it reported on its ledger.
-    pub shown_elsewhere: Option<BallotNumber>,
 }
 
 #[derive(Clone)]

@@ -209,8 +209,16 @@ impl Council {
         term <= self.term()
     }
 
-    pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport) {
-        let LedgerReport { master, holder, is_foreign, follows_another_run, has_warm_quorum, shown } = report;
+    pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport, out: &mut Outbox) {
+        let LedgerReport {
+            master,
+            holder,
+            is_foreign,
+            follows_another_run,
+            has_warm_quorum,
+            shown,
+            run_of_its_workers,
+        } = report;
         let is_ours =
             |label: &RecordLabel| self.config.contradiction(label).is_none() && self.admits_run(label);
         let kind = if master == self.config.id || self.peers.is_alias(link, master) {
@@ -224,10 +232,8 @@ impl Council {
         } else {
             PeerKind::Ledger
         };
-        let takes_no_part = matches!(kind, PeerKind::Alias | PeerKind::Foreign);
-        let shown = shown.filter(|it| !takes_no_part && is_ours(&it.label));
-        self.peers.note_answer(now, link, master, kind, follows_another_run, shown);
-        if takes_no_part {
+        self.peers.note_answer(now, link, master, kind, follows_another_run, run_of_its_workers);
+        if matches!(kind, PeerKind::Alias | PeerKind::Foreign) {
             return self.remove_remote(link);
         }
         self.numbering.hear(holder.promised);
@@ -240,6 +246,42 @@ impl Council {
             remote.summary = holder;
         }
         remote.is_examined &= !is_ahead;
+        if let Some(record) = shown.and_then(|patch| patch.apply(None)) {
+            self.take_shown_record(link, record, out);
+        }
+    }
+
+    /// Takes a record that a worker has shown to another master, as if that worker had come here. Every ballot but a warm
+    /// one needs that master's report, so none passes over the record.
+    fn take_shown_record(&mut self, link: LinkId, record: JobRecord, out: &mut Outbox) {
+        let label = RecordLabel::of(&record);
+        let is_sound = self.config.sealer.accepts(&record) && is_plausible(&record, MAX_COUNT);
+        let is_ours = self.config.contradiction(&label).is_none() && !self.is_outranked_by_name(&label);
+        if !(is_sound && is_ours && is_news_to(self.records.latest_label(), &record)) {
+            return;
+        }
+        if let Some(line) = self.objection_to_changes("a worker at another master", &label, &record) {
+            tracing::warn!("{line}");
+            return self.dismiss(link, None, out);
+        }
+        self.take_changes_of(&record);
+        self.adopt(record, true);
+    }
+
+    /// The current record, if this master's ledger lacks it and so does a master whose latest is `theirs`. A run that
+    /// neither that master nor any worker here has may be founded anew.
+    pub(super) fn shown_record_for(&self, theirs: Option<&RecordLabel>) -> Option<&JobRecord> {
+        let record = self.current().filter(|it| it.is_committed && is_news_to(theirs, it))?;
+        let saved = self.ledger.durable().record();
+        let is_saved = saved.is_some_and(|own| own.run == record.run && own.number >= record.number);
+        let is_held = theirs.is_some() || self.run_of_the_workers().is_some();
+        (!is_saved && is_held && self.config.sealer.accepts(record)).then_some(record)
+    }
+
+    /// The run of the latest record, if a worker that is connected has a record of it.
+    pub(super) fn run_of_the_workers(&self) -> Option<RunId> {
+        let run = self.latest()?.run;
+        self.remotes.values().any(|it| !it.is_ledger() && it.has_record_of(run)).then_some(run)
     }
 
     fn is_ahead(&self, theirs: &RecordLabel) -> bool {
@@ -452,11 +494,13 @@ impl Council {
         self.adopt(record, false);
     }
 
-    /// Whether its own ledger, or a holder that is connected, has the run of the latest record.
+    /// Whether this master's ledger, or a holder that is connected here or to another master, has the run of the latest
+    /// record.
     pub fn is_held(&self) -> bool {
         self.latest().is_some_and(|&JobRecord { run, .. }| {
             self.ledger.record().is_some_and(|own| own.run == run)
                 || self.remotes.values().any(|it| it.has_record_of(run))
+                || self.peers.have_a_worker_with(run)
         })
     }
 
@@ -516,6 +560,11 @@ fn summary(record: &JobRecord) -> String {
         Some(release) => format!("at epoch {} with {members}", release.epoch),
         None => format!("before its first epoch with {members}"),
     }
+}
+
+/// Whether a master that has no record, or this latest one, lacks the record of its own run.
+fn is_news_to(latest: Option<&RecordLabel>, record: &JobRecord) -> bool {
+    latest.is_none_or(|it| it.run == record.run && it.number < record.number)
 }
 
 /// Whether two copies of one record would give other slices.

@@ -32,14 +32,6 @@ impl Council {
         self.other_ledgers()?.rival()
     }
 
-    /// A committed record that this master lacks, and the address of the master that has been shown it. A pending launch
-    /// waits for none, since it hears all of its workers itself and turns the others away.
-    pub fn record_shown_elsewhere(&self) -> Option<(&String, &RecordLabel)> {
-        let mut shown = self.peers.shown_records().filter(|_| !self.is_launch_pending());
-        let (address, shown) = shown.find(|(_, it)| it.is_missing_from(self.records.latest_label()))?;
-        Some((address, &shown.label))
-    }
-
     /// For each ledger that answers, whether it has a record of this run.
     fn ledgers_with_record(&self) -> impl Iterator<Item = bool> {
         let run = self.run();
@@ -71,7 +63,6 @@ impl Council {
             has_blank_ledger: self.has_blank_ledger(),
             has_etcd: self.has_etcd(),
             is_late,
-            lacks_a_shown_record: self.record_shown_elsewhere().is_some(),
             word,
         }
     }
@@ -93,11 +84,6 @@ impl Council {
     pub fn quorum_for(&self, members: &Membership, is_late: bool, word: Option<&Word>) -> Option<Quorum> {
         let quorum = match word {
             _ if self.is_in_doubt() => return None,
-            Some(Word::Begin { .. })
-                if self.latest().is_none() && self.record_shown_elsewhere().is_some() =>
-            {
-                return None;
-            }
             Some(Word::Begin { names }) => {
                 return (!names.is_empty() && names.iter().all(|name| self.in_reach.has(name)))
                     .then_some(Quorum::ByWord);
@@ -164,7 +150,6 @@ impl Council {
                 && self.missing_master().is_none()
                 && !self.is_in_doubt()
                 && !self.awaits_a_guest()
-                && (self.record_shown_elsewhere().is_none() || self.has_warm_quorum())
                 && !self.may_be_left_over()
         };
         is_ours && !self.records.is_current_outdated() && (self.is_leading() || is_vouched_for())

@@ -6,10 +6,7 @@ use std::{
 };
 
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
-use reshuffle_wire::{
-    ballot::ShownRecord,
-    control::{MasterId, ToMaster},
-};
+use reshuffle_wire::control::{MasterId, RunId, ToMaster};
 
 const ASK_EVERY: Duration = ms(250);
 const GIVE_UP_AFTER: Duration = ms(4000);
@@ -34,7 +31,7 @@ pub enum PeerKind {
 struct Answer {
     kind: PeerKind,
     follows_another_run: bool,
-    shown: Option<ShownRecord>,
+    run_of_its_workers: Option<RunId>,
     master: MasterId,
     asked_at: Time,
     heard_at: Time,
@@ -77,11 +74,10 @@ impl Peers {
         self.by_address.iter().find_map(|(address, peer)| is_rival(peer.answer.as_ref()?).then_some(address))
     }
 
-    /// The records that masters of this job have been shown beyond their ledgers, each with that master's address.
-    pub fn shown_records(&self) -> impl Iterator<Item = (&String, &ShownRecord)> {
-        self.by_address
-            .iter()
-            .filter_map(|(address, peer)| Some((address, peer.answer.as_ref()?.shown.as_ref()?)))
+    /// Whether a worker at one of these masters has a record of the run.
+    pub fn have_a_worker_with(&self, run: RunId) -> bool {
+        let mut answers = self.by_address.values().filter_map(|peer| peer.answer.as_ref());
+        answers.any(|it| it.kind != PeerKind::Alias && it.run_of_its_workers == Some(run))
     }
 
     /// How many ledgers a cold ballot needs beside this master's own.
@@ -148,14 +144,23 @@ impl Peers {
         master: MasterId,
         kind: PeerKind,
         follows_another_run: bool,
-        shown: Option<ShownRecord>,
+        run_of_its_workers: Option<RunId>,
     ) {
         if let Some(peer) = self.on(link)
             && let Some(asked_at) = peer.asked_at.take()
             && !(peer.is_question_outdated && kind == PeerKind::Foreign)
         {
-            (peer.answer, peer.expected_until) =
-                (Some(Answer { kind, follows_another_run, shown, master, asked_at, heard_at: now }), now);
+            (peer.answer, peer.expected_until) = (
+                Some(Answer {
+                    kind,
+                    follows_another_run,
+                    run_of_its_workers,
+                    master,
+                    asked_at,
+                    heard_at: now,
+                }),
+                now,
+            );
         }
     }
 

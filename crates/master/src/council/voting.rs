@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Word};
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::{
-    ballot::{FromHolder, LedgerReport, ShownRecord, ToHolder},
+    ballot::{FromHolder, LedgerReport, ToHolder},
     control::{CONFIRM_WITHIN, Order},
     patch::Patch,
     record::{Decisions, HolderSummary, JobName, RecordLabel},
@@ -216,7 +216,6 @@ impl Council {
             has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
             has_etcd: self.has_etcd(),
             is_late: quorum == Quorum::Late,
-            lacks_a_shown_record: self.record_shown_elsewhere().is_some(),
             word: word.as_ref().filter(|_| quorum == Quorum::ByWord),
         };
         let Some(round) = &mut self.round else { return false };
@@ -349,22 +348,10 @@ impl Council {
                 .is_some_and(|(theirs, ours)| theirs.run != ours.run)
                 && self.is_held(),
             has_warm_quorum: self.has_warm_quorum(),
-            shown: self.shown_record(),
+            shown: self.shown_record_for(label).map(|record| Patch::between(None, record).into()),
+            run_of_its_workers: self.run_of_the_workers(),
         };
         self.answer_peer(link, Order::Ledger(Box::new(report)), out);
-    }
-
-    /// The current record, if it is committed and the ledger has an earlier one or none. A worker could make up a record
-    /// that has no seal, so such a one holds no other master back.
-    fn shown_record(&self) -> Option<ShownRecord> {
-        let record = self.current().filter(|it| it.is_committed)?;
-        let is_saved = self
-            .ledger
-            .durable()
-            .record()
-            .is_some_and(|own| own.run == record.run && own.number >= record.number);
-        (!is_saved && self.config.sealer.accepts(record))
-            .then(|| ShownRecord { label: RecordLabel::of(record), is_held: self.is_held() })
     }
 
     /// Lets this master's ledger take part in another's ballot.

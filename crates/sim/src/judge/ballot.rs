@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    ballot::{FromHolder, ToHolder},
+    ballot::{FromHolder, LedgerReport, ToHolder},
     control::{BallotNumber, LaunchId, MasterId, Order, RoleInfo, RunId, Term, ToMaster},
     record::{HolderSummary, JobHolder, JobRecord, seat_of},
 };
@@ -150,6 +150,11 @@ impl BallotWatch {
         if let FromHolder::Record(patch) = vote {
             self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
         }
+    }
+
+    pub fn heard_report(&mut self, at: End, report: &LedgerReport) {
+        self.votes.ledger_reported(at.peer, report);
+        self.known.extend(report.shown.as_ref().map(|patch| patch.number()));
     }
 
     pub fn acted(&mut self) {

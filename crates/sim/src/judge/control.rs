@@ -173,7 +173,7 @@ impl Judge {
     pub(super) fn master_hears_another(&mut self, at: End, order: &Order) {
         match order {
             Order::Vote(vote) => self.watch(at.host).heard_vote(at, vote),
-            Order::Ledger(report) => self.watch(at.host).votes.ledger_reported(at.peer, report),
+            Order::Ledger(report) => self.watch(at.host).heard_report(at, report),
             _ => {}
         }
     }
