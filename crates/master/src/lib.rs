@@ -309,7 +309,7 @@ impl Master {
 
     fn on_peer_message(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) {
         match message::decode(body).map(|FromMaster { order, .. }| order) {
-            Ok(Order::Ledger(report)) => self.council.take_ledger_report(now, link, *report),
+            Ok(Order::Ledger(report)) => self.council.take_ledger_report(now, link, *report, out),
             Ok(Order::Vote(vote)) => self.council.take_vote(now, link, vote, out),
             _ => {
                 out.close(link);

@@ -7,7 +7,7 @@ use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::{RunId, Term, ToMaster},
-    record::JobRecord,
+    record::{JobRecord, RecordLabel},
     status::{Presence, Status},
 };
 use reshuffle_worker::WorkerRecord;
@@ -27,6 +27,7 @@ impl World {
         self.give_init();
         if self.injection.is_over && self.now >= self.injection.repaired_at {
             self.vouch_for_a_record();
+            self.empty_a_lost_founding();
         }
         (0..self.folders.len()).try_for_each(|worker| self.look_after(worker))
     }
@@ -112,6 +113,19 @@ impl World {
                 master,
                 ToMaster::ChangeMembers { add: Vec::new(), remove: Vec::new(), force: true },
             );
+        }
+    }
+
+    /// Empties the folder of a master that asks for that, if its ledger holds no more than a founding that was cut short.
+    fn empty_a_lost_founding(&mut self) {
+        let asks = |status: &Status| {
+            let advice = status.next.as_ref().and_then(|next| next.blocked.as_ref());
+            advice.is_some_and(|line| line.contains("never fully founded"))
+        };
+        let Some((master, _)) = self.statuses().find(|(_, status)| asks(status)) else { return };
+        if self.ledger_store(master).record().is_none_or(|it| RecordLabel::of(it).is_unfinished_founding()) {
+            self.note(format_args!("{master} is given an empty folder"));
+            self.lose_record(master, false, RESTART_AFTER);
         }
     }
 

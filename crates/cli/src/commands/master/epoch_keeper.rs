@@ -9,7 +9,7 @@ use std::{
 use reshuffle_master::Master;
 use reshuffle_plan::Epoch;
 use reshuffle_program::{kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached};
-use reshuffle_wire::{home::Home, record::Decisions, status::CorpusPaths};
+use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
@@ -22,7 +22,7 @@ pub struct EpochKeeper {
     /// The serial of the last release that it has seen, whether the job had a name, and its order seed and epoch offset.
     seen: (u64, bool, Option<(u64, Epoch)>),
     /// The record's place when it last looked.
-    home: Home,
+    home: Option<String>,
     /// The job has had no name under this master, so what was noted of it then counts.
     pub was_unnamed: bool,
 }
@@ -65,7 +65,7 @@ impl EpochKeeper {
             notes: start_a_writer(),
             notes_away: start_a_writer(),
             seen: (0, false, None),
-            home: Home::default(),
+            home: None,
             was_unnamed: false,
         }
     }
@@ -81,12 +81,12 @@ impl EpochKeeper {
         // The note is begun before the first release, so that a master which dies just after that has left one.
         if job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
-            && let Some(place) = job.home.0.as_deref().and_then(ManifestPlace::recorded_as)
+            && let Some(place) = job.home.as_deref().and_then(ManifestPlace::recorded_as)
         {
             let former_at = |place: &ManifestPlace| {
                 (self.was_unnamed && name.is_some()).then(|| Reached::of(place, None, &job.spec))
             };
-            if job.home.0.as_ref() != Some(&self.paths.pinned)
+            if job.home.as_ref() != Some(&self.paths.pinned)
                 && let Some(given) = ManifestPlace::pinned_in(&self.paths)
             {
                 let (own, former) =
