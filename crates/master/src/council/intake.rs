@@ -26,7 +26,8 @@ const MAX_COUNT: u64 = u64::MAX / 2;
 /// How far a worker's bare word can raise the term or the generation at one go.
 const MAX_STEP: u64 = 1 << 16;
 const FETCH_FROM_ANOTHER_AFTER: Duration = ms(500);
-/// In all, for each record that is adopted. So no guest can keep a master from leading.
+/// The time for which guests may hold ballots back, in all, for each record that is adopted. So no guest can keep a
+/// master from leading.
 const AWAIT_GUESTS_FOR: Duration = ms(2000);
 
 #[derive(Default)]
@@ -45,20 +46,18 @@ pub struct Intake {
     doubt: Option<Doubt>,
     /// A worker has sent its copy of the last record that was taken.
     was_compared: bool,
-    /// The time of the last review, if a guest then had a later record that is yet to be fetched.
-    guest_was_ahead_at: Option<Time>,
+    /// A guest has a later record that is yet to be fetched.
+    is_a_guest_ahead: bool,
+    /// The time of the last decision, if a ballot was then held back for a guest.
+    held_for_a_guest_at: Option<Time>,
     waited_for_guests: Duration,
 }
 
 impl Intake {
-    /// If the ledgers and the members were all put back, only a guest may still have the job's last record.
-    pub fn awaits_a_guest(&self) -> bool {
-        self.guest_was_ahead_at.is_some() && self.waited_for_guests < AWAIT_GUESTS_FOR
-    }
-
-    fn note_guests(&mut self, now: Time, is_one_ahead: bool) {
-        self.waited_for_guests += now.saturating_sub(self.guest_was_ahead_at.unwrap_or(now));
-        self.guest_was_ahead_at = is_one_ahead.then_some(now);
+    /// Counts the time for which guests hold a ballot back. Time in which none could have begun costs the job nothing.
+    pub fn count_wait_for_guests(&mut self, now: Time, is_a_ballot_held: bool) {
+        self.waited_for_guests += now.saturating_sub(self.held_for_a_guest_at.unwrap_or(now));
+        self.held_for_a_guest_at = is_a_ballot_held.then_some(now);
     }
 
     /// The masters that a doubted worker lists. If one has the same record in its ledger, that settles the doubt.
@@ -93,6 +92,15 @@ struct Doubt {
 }
 
 impl Council {
+    /// Whether ballots wait for a guest's record. If the ledgers and the members were all put back, only a guest may
+    /// still have the job's last one.
+    pub(super) fn awaits_a_guest(&self) -> bool {
+        self.intake.is_a_guest_ahead
+            && self.intake.waited_for_guests < AWAIT_GUESTS_FOR
+            && !self.is_leading()
+            && !self.has_warm_quorum()
+    }
+
     /// Why a node that names this job, and holds this record, can take no part here.
     pub fn objection_to_name(&self, job: Option<&JobName>, label: Option<&RecordLabel>) -> Option<String> {
         match (job?, label.and_then(|label| label.name.as_ref())) {
@@ -201,8 +209,16 @@ impl Council {
         term <= self.term()
     }
 
-    pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport) {
-        let LedgerReport { master, holder, is_foreign, follows_another_run, has_warm_quorum } = report;
+    pub fn take_ledger_report(&mut self, now: Time, link: LinkId, report: LedgerReport, out: &mut Outbox) {
+        let LedgerReport {
+            master,
+            holder,
+            is_foreign,
+            follows_another_run,
+            has_warm_quorum,
+            shown,
+            run_of_its_workers,
+        } = report;
         let is_ours =
             |label: &RecordLabel| self.config.contradiction(label).is_none() && self.admits_run(label);
         let kind = if master == self.config.id || self.peers.is_alias(link, master) {
@@ -216,7 +232,7 @@ impl Council {
         } else {
             PeerKind::Ledger
         };
-        self.peers.note_answer(now, link, master, kind, follows_another_run);
+        self.peers.note_answer(now, link, master, kind, follows_another_run, run_of_its_workers);
         if matches!(kind, PeerKind::Alias | PeerKind::Foreign) {
             return self.remove_remote(link);
         }
@@ -230,6 +246,42 @@ impl Council {
             remote.summary = holder;
         }
         remote.is_examined &= !is_ahead;
+        if let Some(record) = shown.and_then(|patch| patch.apply(None)) {
+            self.take_shown_record(link, record, out);
+        }
+    }
+
+    /// Takes a record that a worker has shown to another master, as if that worker had come here. Every ballot but a warm
+    /// one needs that master's report, so none passes over the record.
+    fn take_shown_record(&mut self, link: LinkId, record: JobRecord, out: &mut Outbox) {
+        let label = RecordLabel::of(&record);
+        let is_sound = self.config.sealer.accepts(&record) && is_plausible(&record, MAX_COUNT);
+        let is_ours = self.config.contradiction(&label).is_none() && !self.is_outranked_by_name(&label);
+        if !(is_sound && is_ours && is_news_to(self.records.latest_label(), &record)) {
+            return;
+        }
+        if let Some(line) = self.objection_to_changes("a worker at another master", &label, &record) {
+            tracing::warn!("{line}");
+            return self.dismiss(link, None, out);
+        }
+        self.take_changes_of(&record);
+        self.adopt(record, true);
+    }
+
+    /// The current record, if this master's ledger lacks it and so does a master whose latest is `theirs`. A run that
+    /// neither that master nor any worker here has may be founded anew.
+    pub(super) fn shown_record_for(&self, theirs: Option<&RecordLabel>) -> Option<&JobRecord> {
+        let record = self.current().filter(|it| it.is_committed && is_news_to(theirs, it))?;
+        let saved = self.ledger.durable().record();
+        let is_saved = saved.is_some_and(|own| own.run == record.run && own.number >= record.number);
+        let is_held = theirs.is_some() || self.run_of_the_workers().is_some();
+        (!is_saved && is_held && self.config.sealer.accepts(record)).then_some(record)
+    }
+
+    /// The run of the latest record, if a worker that is connected has a record of it.
+    pub(super) fn run_of_the_workers(&self) -> Option<RunId> {
+        let run = self.latest()?.run;
+        self.remotes.values().any(|it| !it.is_ledger() && it.has_record_of(run)).then_some(run)
     }
 
     fn is_ahead(&self, theirs: &RecordLabel) -> bool {
@@ -284,8 +336,8 @@ impl Council {
             self.send(link, ToHolder::Fetch, out);
         }
         let guests = self.remotes.values().filter(|it| !it.is_examined && !it.takes_part());
-        let is_one_ahead = guests.filter_map(|it| it.summary.record.as_ref()).any(|it| self.is_ahead(it));
-        self.intake.note_guests(now, is_one_ahead);
+        self.intake.is_a_guest_ahead =
+            guests.filter_map(|it| it.summary.record.as_ref()).any(|it| self.is_ahead(it));
     }
 
     /// The last step in examining a holder.
@@ -442,11 +494,13 @@ impl Council {
         self.adopt(record, false);
     }
 
-    /// Whether its own ledger, or a holder that is connected, has the run of the latest record.
+    /// Whether this master's ledger, or a holder that is connected here or to another master, has the run of the latest
+    /// record.
     pub fn is_held(&self) -> bool {
         self.latest().is_some_and(|&JobRecord { run, .. }| {
             self.ledger.record().is_some_and(|own| own.run == run)
                 || self.remotes.values().any(|it| it.has_record_of(run))
+                || self.peers.have_a_worker_with(run)
         })
     }
 
@@ -506,6 +560,11 @@ fn summary(record: &JobRecord) -> String {
         Some(release) => format!("at epoch {} with {members}", release.epoch),
         None => format!("before its first epoch with {members}"),
     }
+}
+
+/// Whether a master that has no record, or this latest one, lacks the record of its own run.
+fn is_news_to(latest: Option<&RecordLabel>, record: &JobRecord) -> bool {
+    latest.is_none_or(|it| it.run == record.run && it.number < record.number)
 }
 
 /// Whether two copies of one record would give other slices.
