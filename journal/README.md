@@ -694,3 +694,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
 - [A new master named a step that does not exist](bug-a-step-to-the-start-of-epoch-0.md)
 - [Nodes that are started by hand have a name](nodes-that-are-started-by-hand-have-a-name.md)
+- [Bad samples](bad-samples.md)
