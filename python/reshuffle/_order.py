@@ -4,16 +4,38 @@ A mark says that everything read before it is done with. See journal/stages-that
 """
 
 import sys
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from enum import Enum
+from functools import lru_cache
+from itertools import chain
 from numbers import Number
+from operator import length_hint
+from types import NoneType
 from typing import Any
 
 from reshuffle.errors import Error
 
+_PAIR_TYPES = tuple, list
+# An item, its mark's progress, and its samples' keys.
+_Entry = tuple[Any, Any, Iterable[str]]
+
+
+@dataclass(frozen=True)
+class _Joined:
+    """The keys of a merged item. A loader's are looked up only if the program asks."""
+
+    parts: list[Iterable[str]]
+
+    def __iter__(self) -> Iterator[str]:
+        return chain.from_iterable(self.parts)
+
 
 class OrderCheck:
     """Watches the pairs that go into one stage, and those that come out, which may be on another thread.
+
+    Since it sees which items a stage merges, it also gives each mark the keys of all of them.
 
     Args:
         kind: The type of the marks. Each has a `_progress()` that rises along an iterator.
@@ -23,9 +45,11 @@ class OrderCheck:
     def __init__(self, stage: Callable[[Any], Iterable[Any]], kind: type[Any], advice: str) -> None:
         self._name = getattr(stage, "__name__", None) or repr(stage)
         self._kind, self._advice = kind, advice
-        # By `id`, the items that have gone in and not come out as they were, with their marks' progress.
+        # By `id`, the items that have gone in and not come out as they were.
         # Holding an item keeps any other object from taking its `id`.
-        self._inside: dict[int, tuple[Any, Any]] = {}
+        self._inside: dict[int, _Entry] = {}
+        # The progress, keys, `id` and length of each item that has gone in since the last mark that came out.
+        self._uncovered: deque[tuple[Any, Iterable[str], int, int]] = deque()
         self._sweep_at = 0
         # The iterator and the progress of the last mark that came out.
         self._issuer: int | None = None
@@ -41,10 +65,12 @@ class OrderCheck:
         if self._is_pair(pair):
             item, mark = pair
             self._is_given_batches = mark._lists_what_is_held
-            if len(self._inside) >= self._sweep_at:
+            if len(self._inside) > self._sweep_at:
                 self._forget_released_items()
+            progress, keys = mark._progress(), mark._lazy_keys
+            self._uncovered.append((progress, keys, id(item), length_hint(item)))
             if not _may_be_shared(item):
-                self._inside[id(item)] = item, mark._progress()
+                self._inside[id(item)] = item, progress, keys
         return pair
 
     def coming_out(self, pair: Any) -> Any:
@@ -54,31 +80,45 @@ class OrderCheck:
         progress, covered = mark._progress(), self._covered if mark._issuer == self._issuer else None
         if covered is not None and progress <= covered:
             raise self._refusal("has repeated a mark, or yielded marks out of order")
-        self._issuer, self._covered = mark._issuer, progress
-        sources = [self._inside.pop(id(item), None)]
-        if own := sources[0]:
+        self._issuer, self._covered, read = mark._issuer, progress, []
+        while self._uncovered and self._uncovered[0][0] <= progress:
+            read.append(self._uncovered.popleft())
+        # A stage may call `pack` or `bucket` itself, whose marks name what is still to come, and their keys.
+        if mark._lists_what_is_held and not self._is_given_batches:
+            return pair
+        own, members = self._take_out(item)
+        earliest = own[1] if own else min((it[1] for it in members), default=None)
+        if covered is not None and earliest is not None and earliest <= covered:
+            raise self._refusal("has yielded an item after a mark that had passed it")
+        if members:
+            return item, mark._with_keys(_Joined([it[2] for it in members]))
+        # A filter also reads several items for one, but it passes on the last as it is.
+        is_as_read = len(read) < 2 or (
+            read[-1][2:] == (id(item), length_hint(item)) and (own or _may_be_shared(item))
+        )
+        return pair if is_as_read else (item, mark._with_keys(_Joined([it[1] for it in read])))
+
+    def _take_out(self, item: Any) -> tuple[_Entry | None, list[_Entry]]:
+        """The item's entry if it has gone in itself; or its members', if it is a list of only such items."""
+        if own := self._inside.pop(id(item), None):
             if self._last_alone is not None and own[1] < self._last_alone:
                 raise self._refusal("has yielded an item after one that it had read later")
             self._last_alone = own[1]
         elif isinstance(item, list) and item and id(item[0]) in self._inside:
-            sources = [self._inside.pop(id(it), None) for it in item]
-        # A stage may call `bucket` itself, whose marks name the items that are still to come.
-        if covered is None or (mark._lists_what_is_held and not self._is_given_batches):
-            return pair
-        if all(sources) and any(it and it[1] <= covered for it in sources):
-            raise self._refusal("has yielded an item after a mark that had passed it")
-        return pair
+            members = [entry for it in item if (entry := self._inside.pop(id(it), None))]
+            return None, members if len(members) == len(item) else []
+        return own, []
 
     def _is_pair(self, pair: Any) -> bool:
         """The next stage, or the last check of the pairs, judges anything else."""
-        return isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], self._kind)
+        return isinstance(pair, _PAIR_TYPES) and len(pair) == 2 and isinstance(pair[1], self._kind)
 
     def _forget_released_items(self) -> None:
         """The stage cannot yield an item that only this check still holds."""
         for name, entry in self._inside.copy().items():
             if sys.getrefcount(entry[0]) <= 2:  # the entry, and the argument
                 self._inside.pop(name, None)
-        self._sweep_at = 2 * len(self._inside) - 2
+        self._sweep_at = max(2 * len(self._inside) - 3, 0)
 
     def _refusal(self, problem: str) -> Error:
         return Error(
@@ -90,6 +130,12 @@ class OrderCheck:
 
 def _may_be_shared(item: Any) -> bool:
     """Python may use one object for equal values of these, so its identity does not name a sample."""
-    if isinstance(item, str | bytes | tuple):
-        return len(item) < 2
-    return item is None or isinstance(item, Number | Enum)
+    kind: type = type(item)
+    is_shared = _is_shared_type(kind)
+    return len(item) < 2 if is_shared is None else is_shared
+
+
+@lru_cache
+def _is_shared_type(kind: type) -> bool | None:
+    """None if only its shortest values are."""
+    return None if issubclass(kind, str | bytes | tuple) else issubclass(kind, NoneType | Number | Enum)

@@ -53,7 +53,7 @@ impl Master {
             run: record.map(|record| record.run),
             spec: self.spec().cloned(),
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
-            home: record.and_then(|record| record.payload.home.0.clone()),
+            home: record.and_then(|record| record.payload.home.clone()),
             has_etcd: self.council.has_etcd(),
             master_incarnation: Some(self.config.incarnation),
             leads: self.council.is_leading()
@@ -164,6 +164,18 @@ impl Master {
         (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))
     }
 
+    /// What to do if this master has only a founding that was cut short, and a listed master has another run. The
+    /// founding has nothing to lose, and forcing it could cost the run that the job really has.
+    pub(crate) fn advice_on_a_lost_founding(&self) -> Option<String> {
+        let address = self.council.foreign_master()?;
+        self.council.latest().filter(|it| !it.is_committed && it.payload.are_the_first())?;
+        Some(format!(
+            "{} is the master of another job, or of another run of this one, and this master's run was never fully \
+             founded; give this master an empty --dir, and any worker that the other master turns away",
+            clipped(address.clone())
+        ))
+    }
+
     /// Why nothing is decided, and the command that would let the job go on.
     pub(crate) fn advice_without_quorum(&self, now: Time) -> String {
         if let Some(line) = self.council.doubt() {
@@ -181,6 +193,9 @@ impl Master {
         if self.doubts_the_unnamed_job() {
             return "the workers' folders hold a job with no name, whose corpus is not known to be this master's; give the master \
  that job's --corpus, or the workers empty folders".into();
+        }
+        if let Some(advice) = self.advice_on_a_lost_founding() {
+            return advice;
         }
         // A change that was cut short still needs the workers that it adds, and those that it removes.
         let members = self.latest_roster().members.names();

@@ -53,13 +53,20 @@ impl FromHolder {
 pub struct LedgerReport {
     pub master: MasterId,
     pub holder: HolderSummary,
-    /// Its flags or its record are those of another job or run than the asker's, so it takes no part.
+    /// The master's flags or its record are those of another job or run than the asker's, so it takes no part.
     pub is_foreign: bool,
     /// Workers have brought it another run than the asker's, whatever its ledger holds.
     #[serde(default)]
     pub follows_another_run: bool,
-    /// If so, it promises nothing.
+    /// A master that has a warm quorum promises nothing.
     pub has_warm_quorum: bool,
+    /// The whole of a committed record that the master has been shown, and that both its ledger and the asker lack.
+    /// The record is apart from `holder`, or a wiped ledger would pass for an intact one in a quorum.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<Arc<Patch>>,
+    /// The run of the master's latest record, if a worker that is connected there has a record of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run_of_its_workers: Option<RunId>,
 }
 
 /// How a master stands, so that nodes can choose between several.
