@@ -688,3 +688,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The cache's two halves](the-caches-two-halves.md)
 - [A denied change file counts as missing only with a witness](a-denial-needs-a-witness.md)
 - [A missing manifest is never a first start](a-missing-manifest-is-never-a-first-start.md)
+- [Leaving out malformed JSONL lines](bad-rows.md)
+- [A record that can grow](a-record-that-can-grow.md)
+- [A peek on one rank](a-peek-on-one-rank.md)
+- [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
+- [A new master named a step that does not exist](bug-a-step-to-the-start-of-epoch-0.md)
+- [Nodes that are started by hand have a name](nodes-that-are-started-by-hand-have-a-name.md)
+- [Bad samples](bad-samples.md)

@@ -6,6 +6,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import starmap
 from typing import TypeVar, cast
 
@@ -14,6 +15,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
+from reshuffle.torch._bad_samples import BadSamples, attempt
 from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
@@ -43,8 +45,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         transform: Callable[[str, bytes], T] | None,
         timeout: float | None,
         local: tuple[int, int] | None,
+        bad: BadSamples,
     ) -> None:
-        self.transform = transform
+        self.transform, self._bad = transform, bad
         self._timeout = timeout
         self._socket = _reach(socket_path(socket))
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
@@ -134,9 +137,14 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
         if self.transform is None and type(self)._item is WorkerDataset._item:
             return cast("list[T]", list(pairs))
-        return list(starmap(self._checked_item, pairs))
+        make_item = partial(attempt, self._item) if self._bad.are_allowed else self._checked_item
+        return list(starmap(make_item, pairs))
 
     def _checked_item(self, key: str, sample: bytes) -> T:
+        """The item. If bad samples are allowed, it may be `Failed`, which the caller must take out."""
+        if self._bad.are_allowed:
+            item: T = attempt(self._item, key, sample)
+            return item
         try:
             return self._item(key, sample)
         except (StopIteration, IndexError) as error:

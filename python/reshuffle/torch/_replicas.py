@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain, count, repeat
+from itertools import chain, count
 from typing import Any, cast
 
 import torch.distributed as dist
@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
+from reshuffle.torch._generators import read_apart
 from reshuffle.torch._group import collect, from_all_ranks, group_store, has_process_group, post
 from reshuffle.torch._ranks import Ranks
 
@@ -89,12 +90,17 @@ class Replica:
         return self
 
     def broadcast(
-        self, loader: DataLoader[Any], turns: range, first_round: Callable[[Any], list[Any]] | None = None
+        self,
+        loader: DataLoader[Any],
+        turns: range,
+        first_round: Callable[[Any], list[Any]] | None = None,
+        label: Callable[[Any], Any] = lambda it: it,
     ) -> Generator[Any, None, None]:
         """Yields the `attempts` of these turns on every rank. Only the readers iterate over `loader`.
 
         Args:
             first_round: Takes this rank's own first batch, and gives what is left of the first round.
+            label: Takes each of this rank's own attempts in turn, and gives what to send for it.
         """
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self._live_group())
@@ -102,17 +108,16 @@ class Replica:
         if rank not in self.readers or (loader.persistent_workers and loader._iterator is not None):
             # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
             iter(DataLoader(cast(Any, ()), generator=loader.generator))
-        # A subclass's iterator may have no `__iter__`.
-        batches = attempts(map(next, repeat(iter(loader))) if rank in self.readers else ())
+        batches = attempts(read_apart(loader) if rank in self.readers else ())
         if first_round:
-            rest = first_round(next(batches, None))
+            rest = first_round(label(next(batches, None)))
             yield from rest[: len(turns)]
             turns = turns[len(rest) :]
         elif rank in self.readers[: turns.start]:
-            next(batches)  # trained on before a resume
+            label(next(batches))  # trained on before a resume
         for turn in turns:
             reader = self.readers[turn % len(self.readers)]
-            message = [next(batches) if reader == rank else None]
+            message = [label(next(batches)) if reader == rank else None]
             dist.broadcast_object_list(message, reader, self._live_group())
             yield message[0]
 

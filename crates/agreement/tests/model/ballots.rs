@@ -15,6 +15,9 @@ use crate::{
     },
 };
 
+/// The master to which a guest shows its record.
+const GUESTS_MASTER: usize = 1;
+
 /// What a master chooses as it proposes.
 #[derive(Clone, Copy, Debug)]
 pub struct Motion {
@@ -50,6 +53,8 @@ impl Case {
             // An etcd that is behind the master's copy counts as blank.
             state.node_mut(own).holder = Holder::default();
         }
+        // A master builds on what it has been shown itself, as it does on its copy of etcd.
+        let latest_copy = latest_copy.max(self.shown_to(&state, master));
         numbering.hear(latest_copy.unwrap_or_default());
         each((heard | 1 << own) & state.places(|_, _| true))
             .for_each(|place| numbering.hear(state.node(place).holder.promised()));
@@ -101,12 +106,21 @@ impl Case {
         if is_ledger && self.is_weak(Weakness::BlankLedgerVouches) {
             held.get_or_insert(BallotNumber::default());
         }
+        let is_reported = is_ledger
+            && place != self.own_ledger(master)
+            && !self.is_weak(Weakness::ShownRecordsAreNotReported);
+        let shown = self.shown_to(&state, 1 - master).filter(|_| is_reported);
         let attempt = state.attempt_mut(master);
+        attempt.latest_copy = attempt.latest_copy.max(shown);
         attempt.ballot.promised(seat.process, held);
         attempt.answers[place] = Some((seat, Phase::Promised));
         attempt.latest = attempt.latest.max(held);
         attempt.saw_blank_ledger |= is_ledger && held.is_none();
         Some(state)
+    }
+
+    fn shown_to(&self, state: &State, master: usize) -> Option<BallotNumber> {
+        (self.has_a_guest && master == GUESTS_MASTER).then(|| state.latest_commit())?
     }
 
     /// A standby promises nothing. It only shows its copy.
@@ -196,8 +210,9 @@ impl Case {
         let members = Vec::from_iter(NAMES[..self.workers].iter().map(|&name| name.to_owned()));
         let word = Word::Begin { names: members.iter().cloned().collect() };
         let circumstances = Circumstances { word: Some(&word), ..Circumstances::default() };
-        let ballot = &mut state.attempt_mut(master).ballot;
+        let Attempt { ballot, latest_copy, .. } = state.attempt_mut(master);
         (has_heard_the_other || self.is_weak(Weakness::AnOldInitFounds))
+            && latest_copy.is_none()
             && ballot.propose(&Record::origin(RUN, 0), &members, 0, circumstances).is_some()
     }
 

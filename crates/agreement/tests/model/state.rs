@@ -77,7 +77,7 @@ pub struct Attempt {
     pub latest: Option<BallotNumber>,
     pub saw_blank_ledger: bool,
     pub has_heard_standby: bool,
-    /// The latest record in a master's copy that it has seen.
+    /// The latest record that it has seen in a master's copy, or that a guest has shown to either master.
     pub latest_copy: Option<BallotNumber>,
 }
 
@@ -169,6 +169,10 @@ impl State {
 
     pub fn committed(&self) -> u16 {
         self.records.iter().filter(|it| it.record.is_committed).map(|it| 1 << it.record.payload).sum()
+    }
+
+    pub fn latest_commit(&self) -> Option<BallotNumber> {
+        each(self.committed()).map(|record| self.records[record].record.number).max()
     }
 
     /// Whether no committed record descends from all the others.

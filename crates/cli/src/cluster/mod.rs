@@ -220,6 +220,7 @@ impl Cluster {
                 dir: cluster.folder.node_dir("master", &name),
                 name,
                 job_name: cluster.job_name.clone(),
+                allow_unnamed: cluster.job_name.name.is_none(),
                 listen: cluster.masters[number].clone(),
                 corpus: corpus.clone(),
                 job: job.clone(),
@@ -278,10 +279,18 @@ impl Cluster {
     /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.
     fn start_workers(&mut self, nodes: &NodeFlags, among: &Membership) -> Result<()> {
         let (started, node) = (self.nodes().count(), self.follower(Role::Worker, nodes)?);
+        let allow_unnamed = self.job_name.name.is_none();
         for name in (0..nodes.workers.count()).map(|number| format!("w{number}")) {
             if among.contains(&name) && self.nodes().all(|it| it.name != name) {
                 let (dir, flags) = (self.folder.node_dir("worker", &name), nodes.worker.clone());
-                let worker = WorkerSettings { name, dir, flags, node: node.clone(), ..Default::default() };
+                let worker = WorkerSettings {
+                    name,
+                    dir,
+                    flags,
+                    allow_unnamed,
+                    node: node.clone(),
+                    ..Default::default()
+                };
                 self.launch(NodeSettings::Worker(Box::new(worker)))?;
             }
         }

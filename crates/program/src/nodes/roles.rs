@@ -97,6 +97,9 @@ pub struct MasterSettings {
     // journal/a-missing-manifest-is-never-a-first-start.md.
     #[arg(long)]
     pub keep_trying: bool,
+    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    #[arg(long, hide = true)]
+    pub allow_unnamed: bool,
     #[command(flatten)]
     pub corpus: NodeCorpus,
     #[command(flatten)]
@@ -179,6 +182,9 @@ pub struct WorkerSettings {
     #[arg(long, value_name = "ID", hide = true)]
     #[serde(serialize_with = "text")]
     pub launch: Option<LaunchId>,
+    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    #[arg(long, hide = true)]
+    pub allow_unnamed: bool,
     /// That launch has started this worker before. `reshuffle run` gives this
     #[arg(long, requires = "launch", hide = true)]
     pub rejoins: bool,

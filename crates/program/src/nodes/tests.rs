@@ -5,7 +5,7 @@ use super::*;
 use crate::settings::words;
 
 const CORPUS: &str = "--corpus /data --format=tokens --exclude=*.md --exclude=-x --validation=val --train-on=test \
-    --allow-missing-shards --trust-corpus --columns a,b --window 16 --token-bytes 2 --staging /staged --senders-at a:1,b:1 \
+    --allow-missing-shards --trust-corpus --max-bad-rows 3 --columns a,b --window 16 --token-bytes 2 --staging /staged --senders-at a:1,b:1 \
     --manifest /copy --copy-of=s3://bucket/job.manifest";
 const FOLLOWER: &str = "--master a:1,[::1]:2 --job j --keep-trying --metrics a:3 --credentials /keys";
 const JOB: &str = "--seed 18446744073709551615 --scheme grid --spare 1.5 --transport multicast --rate 800000000 \
@@ -27,7 +27,7 @@ fn a_masters_flags_come_back_as_they_were_typed() {
     assert_round_trips::<MasterSettings>(&[
         &format!(
             "--name m1 --job j --dir /m --listen a:1 --members a,b --launch 7 --etcd http://a:1,http://b:1 \
-             --etcd-job e --former-etcd-job f --keep-trying {CORPUS} --metrics a:2 {JOB} --credentials /keys"
+             --etcd-job e --former-etcd-job f --keep-trying --allow-unnamed {CORPUS} --metrics a:2 {JOB} --credentials /keys"
         ),
         "--name m0 --dir /m --listen a:1 --workers 3 --corpus /data --copy-of --seed 0 --spare 10 --loss 0 \
          --loss-burst 1 --repair parity --evict-after 600 --insecure",
@@ -47,7 +47,7 @@ fn the_other_nodes_flags_come_back_as_they_were_typed() {
     assert_round_trips::<WorkerSettings>(&[
         &format!(
             "--name w1 --dir /w --disk 9 --trust-hashes-for 0.25 --allow-group {ports} --new-seed 3 --launch 7 \
-             --rejoins --erase-by=/b --erase-by=/a --erase-under /staged {FOLLOWER}"
+             --allow-unnamed --rejoins --erase-by=/b --erase-by=/a --erase-under /staged {FOLLOWER}"
         ),
         "--name w0 --dir=-w --own-spare 0.5 --master a:1",
     ]);

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    ballot::{FromHolder, ToHolder},
+    ballot::{FromHolder, LedgerReport, ToHolder},
     control::{BallotNumber, LaunchId, MasterId, Order, RoleInfo, RunId, Term, ToMaster},
     record::{HolderSummary, JobHolder, JobRecord, seat_of},
 };
@@ -150,6 +150,11 @@ impl BallotWatch {
         if let FromHolder::Record(patch) = vote {
             self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
         }
+    }
+
+    pub fn heard_report(&mut self, at: End, report: &LedgerReport) {
+        self.votes.ledger_reported(at.peer, report);
+        self.known.extend(report.shown.as_ref().map(|patch| patch.number()));
     }
 
     pub fn acted(&mut self) {
@@ -341,7 +346,7 @@ impl BallotWatch {
             ensure!(keeps_its_vote, "ballot: {master} takes the vote of {name}, which is a member");
         }
         let was_asked_for = |name: &String| {
-            !roster.evicted.contains(name) && changes.iter().any(|change| change.remove.contains(name))
+            !roster.is_evicted(name) && changes.iter().any(|change| change.remove.contains(name))
         };
         let left = before.names().iter().filter(|name| !roster.members.contains(name));
         let evicted = Vec::from_iter(left.filter(|name| !was_asked_for(name)));
