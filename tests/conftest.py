@@ -53,13 +53,13 @@ def pytest_addoption(parser):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
-    """Expects the tests that tests/bugs/open.txt names to fail, but only by an assertion."""
+    """Expects the tests that tests/bugs/open.txt names to fail, but only within `bug_shows`."""
     if hasattr(config, "workerinput"):
         items[:] = longest_first.ordered(items)
     listed = {bug.name: bug for bug in open_bugs.listed()}
     for item in items:
         if bug := listed.get(item.nodeid) or listed.get(item.nodeid.partition("[")[0]):
-            item.add_marker(bug.expected_failure(raises=AssertionError))
+            item.add_marker(bug.expected_failure())
 
 
 def pytest_runtest_setup(item):

@@ -6,16 +6,39 @@ python tests/open_bugs.py              # strikes from the README whatever the li
 
 import re
 import sys
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+
+from cluster import RigError
 
 ROOT = Path(__file__).absolute().parents[1]
 LIST = ROOT / "tests/bugs/open.txt"
 PAGE = ROOT / "README.md"
 
 ISSUE = re.compile(r"^(- .*) <sub>(.*)</sub>\n", re.MULTILINE)
+
+
+class BugShows(AssertionError):
+    """The only failure that a listed test may end in. Any other means that it could not judge."""
+
+
+@contextmanager
+def bug_shows(*symptoms, saying=""):
+    """Marks the lines in which an open bug shows: by a failed assertion, or by one of `symptoms` if given.
+
+    Keep the set-up outside. A failure of the rig counts only if it is named here, as `GaveUp` is for a hang.
+    The failure's message must contain `saying`.
+    """
+    expected = symptoms or (AssertionError,)
+    try:
+        yield
+    except expected as failure:
+        if (isinstance(failure, RigError) and not symptoms) or saying not in str(failure):
+            raise
+        raise BugShows(str(failure)) from failure
 
 
 @dataclass(frozen=True)
@@ -50,8 +73,8 @@ class Bug:
     def function(self):
         return self.name.rpartition("::")[2].partition("[")[0]
 
-    def expected_failure(self, raises):
-        return pytest.mark.xfail(reason="a known issue", raises=raises, strict=not self.is_chance)
+    def expected_failure(self):
+        return pytest.mark.xfail(reason="a known issue", raises=BugShows, strict=not self.is_chance)
 
 
 def listed():

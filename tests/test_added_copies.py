@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import Cluster, write_corpus
+from open_bugs import bug_shows
 from recipes import command, read, refusal
 from test_additions import drop, ids, samples
 from test_bad_files import tar_of
@@ -332,4 +333,5 @@ def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder):
     job = up(1, "--readers", 1, "--source", f"a={folder}")
     write(folder, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 9])})
     command("corpus", job.run, "add", f"a={folder}")
-    assert ids(job, 0)[:4] == [0, 1, 2, 3]
+    with bug_shows():
+        assert ids(job, 0)[:4] == [0, 1, 2, 3]

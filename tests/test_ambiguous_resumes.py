@@ -7,6 +7,7 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
+from open_bugs import bug_shows
 from test_stamps import assert_each_once, drop, lose_a_batchs_worth, read, start
 from test_unstepped_batches import resume_an_old_checkpoint
 
@@ -15,7 +16,8 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 def test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped(up, tmp_path):
     dataset = lose_a_batchs_worth(up, tmp_path)
-    assert dataset.state_dict(sum(map(len, islice(DataLoader(dataset, 4), 55))))["trained"] == 55 * 4
+    with bug_shows():
+        assert dataset.state_dict(sum(map(len, islice(DataLoader(dataset, 4), 55))))["trained"] == 55 * 4
 
 
 def test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop(up, tmp_path):

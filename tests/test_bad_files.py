@@ -21,6 +21,7 @@ from pyarrow import feather
 
 import streaming_library
 from cluster import PATIENCE_S
+from open_bugs import bug_shows
 from test_bad_input import assert_refused
 from test_formats import text_rows, write_mds, write_stream, write_text_parquet
 from test_selection import indexed, plan_of, write_files
@@ -241,7 +242,8 @@ def test_a_shard_with_an_unusual_blocking_factor_is_read(folder, form):
 
 def test_a_shard_whose_long_record_starts_like_damage_is_read(folder):
     shard_with_a_long_record(folder, b"x" * (4096 - 512), "-b", "1000")
-    assert indexed(folder)[0] == 1
+    with bug_shows():
+        assert indexed(folder)[0] == 1
 
 
 def test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count(folder):

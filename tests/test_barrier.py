@@ -16,6 +16,7 @@ import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, Cluster, Process, assert_whole, in_parallel, is_running, wait_until
+from open_bugs import bug_shows
 
 
 def assert_waits(cluster, worker, epoch, **options):
@@ -88,7 +89,8 @@ def test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_
         old.send_signal(signal.SIGSTOP)
         with pytest.raises(reshuffle.Error) as raised:
             cluster.connect("w0").epoch(0, 10, on_wait=release_the_next)
-    assert raised.type is reshuffle.Timeout, "it waits for the other machine's trainer to go back too"
+    with bug_shows():
+        assert raised.type is reshuffle.Timeout, "it waits for the other machine's trainer to go back too"
 
 
 def go_back_during_a_release(cluster, disks, workers, restarted=()):
@@ -232,7 +234,8 @@ def test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container(up,
         new, part = reshuffle.connect(socket, timeout=PATIENCE_S, local_rank=0, local_ranks=2), None
         with contextlib.suppress(reshuffle.Timeout):
             part = new.epoch(1, 30)
-        assert part is None
+        with bug_shows():
+            assert part is None
 
 
 @pytest.mark.parametrize("comes_back", [True, False])
@@ -489,4 +492,5 @@ def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_
     reader = processes.start("reader", argv, log=tmp_path / "reader.log")
     with contextlib.suppress(subprocess.TimeoutExpired):
         reader.wait(20)
-    assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
+    with bug_shows():
+        assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"

@@ -14,6 +14,7 @@ import reshuffle
 from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
+from open_bugs import bug_shows
 from recipes import refusal
 from web_store import serving
 
@@ -754,7 +755,8 @@ def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
         with up_in(tmp_path, "new", *pinned) as job:
             job.epoch(1)
             run_reshuffle("corpus", job.run, "add", NEWS)
-            assert keys_in(job, 5) == released
+            with bug_shows():
+                assert keys_in(job, 5) == released
 
 
 def test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes(

@@ -12,6 +12,7 @@ import pytest
 
 from cluster import flag, wait_until
 from memory_bucket import bucket
+from open_bugs import bug_shows
 from stored_manifests import STORED
 from test_bad_files import tar_of
 from test_bad_input import assert_refused, run_reshuffle
@@ -295,7 +296,6 @@ def test_index_mends_a_large_manifest_though_no_file_has_changed(folder, tmp_pat
     assert damage not in manifest.read_bytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right corpus may have the very same files")
 @pytest.mark.parametrize(
     "paths",
     ["shard-0000.jsonl shard-0001.jsonl", "0001.csv 0002.csv", "train/0.jsonl B/0.jsonl"],
@@ -303,7 +303,8 @@ def test_index_mends_a_large_manifest_though_no_file_has_changed(folder, tmp_pat
 )
 def test_a_fault_that_no_file_shows_is_refused(folder, paths):
     write(folder, dict.fromkeys(paths.split(), b"1,2\n" * 40 if "csv" in paths else LINE))
-    assert_refused(["index", folder])
+    with bug_shows():
+        assert_refused(["index", folder])
 
 
 def test_a_list_above_a_link_to_the_corpus_holds_its_files_out(folder):

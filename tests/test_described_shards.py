@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import run_reshuffle
+from open_bugs import bug_shows
 from recipes import command, refusal
 from test_additions import drop, ids, rows, samples
 from test_bad_files import write_numbers_as_mds
@@ -289,4 +290,5 @@ def test_mds_shards_in_an_unread_codec_are_refused_by_its_name(folder, codec):
 def test_mds_shards_in_bz2_need_no_conversion(folder):
     write_numbers_as_mds(folder, range(8), compression="bz2")
     done = run_reshuffle("index", folder)
-    assert done.stdout.startswith("8 "), done.stderr
+    with bug_shows():
+        assert done.stdout.startswith("8 "), done.stderr

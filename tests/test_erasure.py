@@ -13,6 +13,7 @@ import pytest
 from cluster import Cluster, wait_until
 from faults.device import Device
 from launches import finish, train
+from open_bugs import bug_shows
 from recipes import command, read
 from test_bad_files import tar_of
 from test_corpus_changes import change, holders
@@ -156,7 +157,8 @@ def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags, is_
         read(job, 0)
         change(job, "drop", "--keys", tmp_path / "keys")
         assert len(read(job, 1)) == len(read(job, 2)) == 19
-        assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == [texts[3]]
+        with bug_shows():
+            assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == [texts[3]]
 
 
 @pytest.mark.parametrize("is_old", [False, True])
@@ -183,7 +185,8 @@ def test_another_corpus_whose_shards_have_the_same_names_and_sizes_is_left_alone
         change(job, "drop", "--keys", tmp_path / "keys")
         assert len(read(job, 1)) == len(read(job, 2)) == 8
         staged = b"".join(it.read_bytes() for it in tmp_path.rglob("*.samples"))
-        assert [it in staged for it in (b'"a2."', b'"a3."', b'"b3."')] == [True, False, True]
+        with bug_shows():
+            assert [it in staged for it in (b'"a2."', b'"a3."', b'"b3."')] == [True, False, True]
 
 
 def test_such_a_corpus_is_left_alone_though_it_has_other_columns(tmp_path, folder):

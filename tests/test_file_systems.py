@@ -13,6 +13,7 @@ import reshuffle
 from cluster import assert_whole, output_of, set_flag, wait_until, write_corpus
 from faults.device import Device, mounted
 from launches import finish, train
+from open_bugs import bug_shows
 
 pytestmark = pytest.mark.root
 
@@ -122,7 +123,8 @@ def test_a_worker_keeps_its_room_after_a_snapshot(cleanup, up, tmp_path):
     room = shutil.disk_usage(disk).free
     for epoch in 1, 2:
         cluster.epoch(epoch)
-    assert room - shutil.disk_usage(disk).free < 3_000_000
+    with bug_shows():
+        assert room - shutil.disk_usage(disk).free < 3_000_000
 
 
 @pytest.mark.parametrize("spare", [0, 2])
@@ -192,7 +194,8 @@ def test_a_launch_begins_again_on_a_full_btrfs(cleanup, site, tmp_path):
     head, _ = machines = site.launch([disk.name, "b"])
     for machine in machines:
         machine.tell(1)
-    assert select.select([head.process.stdout], [], [], 25)[0], head.log.read_text()
+    with bug_shows():
+        assert select.select([head.process.stdout], [], [], 25)[0], head.log.read_text()
     assert sorted(key for it in machines for key, _ in it.answer()["samples"]) == sorted(corpus)
 
 
@@ -202,11 +205,9 @@ def assert_is_released(cluster, epochs):
         for worker in workers:
             with contextlib.suppress(reshuffle.Timeout):
                 worker.epoch(epoch, 0)
-        try:
+        with bug_shows(reshuffle.Timeout):
             for worker in workers:
                 worker.epoch(epoch, 15)
-        except reshuffle.Timeout as timeout:
-            raise AssertionError(timeout) from None
 
 
 @pytest.mark.parametrize("name", ["w0", "m0"])
@@ -264,7 +265,8 @@ def assert_a_cut_frees_room(cleanup, up, tmp_path, in_one_extent):
         return shutil.disk_usage(disk).free >= 1 << 20
 
     wait_until(lambda: has_room() or data.stat().st_size < slices, "the worker has given room back")
-    assert has_room()
+    with bug_shows():
+        assert has_room()
     assert data.stat().st_size >= slices
 
 
@@ -336,4 +338,6 @@ def test_disks_of_one_size_each_count_their_own_room(cleanup, up, tmp_path):
 def test_room_that_was_just_taken_on_btrfs_does_not_count_as_free(cleanup, up, tmp_path):
     disk = new_disk(cleanup, tmp_path, 64, "mkfs.btrfs", "--mixed", "-q")
     folders = [folder_on(disk, name, "subvolume", cleanup) for name in "ab"]
-    assert not is_evicted_to(folders, up, tmp_path, syncs=False)
+    is_evicted = is_evicted_to(folders, up, tmp_path, syncs=False)
+    with bug_shows():
+        assert not is_evicted

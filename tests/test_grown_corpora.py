@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 
-from cluster import set_flag
+from cluster import RigError, set_flag
+from open_bugs import bug_shows
 from recipes import command, refusal
 from stored_manifests import STORED
 from test_additions import samples
@@ -89,7 +90,8 @@ def test_a_shard_that_fills_part_of_the_jobs_own_gap_is_added(up, folder):
     job.epoch(0)
     write(folder, shards(2))
     added = command("corpus", job.run, "add", f"web={folder}")
-    assert added.returncode == 0, added.stderr
+    with bug_shows():
+        assert added.returncode == 0, added.stderr
 
 
 def test_a_sender_with_no_manifest_serves_a_corpus_that_has_grown_by_an_addition(up, folder, tmp_path):
@@ -149,7 +151,8 @@ def test_a_listed_shard_that_the_job_began_without_stops_no_addition(up, folder)
     job.epoch(0)
     write(folder, shards(3) | splits(train=range(4)))
     added = command("corpus", job.run, "add", f"web={folder}")
-    assert added.returncode == 0, added.stderr
+    with bug_shows():
+        assert added.returncode == 0, added.stderr
 
 
 def test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks(up, folder, tmp_path):
@@ -158,4 +161,6 @@ def test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks(up, folde
     (cached,) = tmp_path.glob("cache/**/*.manifest")
     shutil.copy(STORED / "0.3.0-copies.manifest", cached)
     write(folder, WITH_COPIES)
-    assert len(samples(up(1, "--job", "j", "--validation", "val", corpus=folder), 1)) == 8
+    with bug_shows(RigError, saying="another set of shards"):
+        job = up(1, "--job", "j", "--validation", "val", corpus=folder)
+    assert len(samples(job, 1)) == 8

@@ -19,6 +19,7 @@ from framework_runs import (
     numbers_in,
     wrapped,
 )
+from open_bugs import bug_shows
 from reshuffle import one_for_one
 from reshuffle.torch import EpochLoader
 
@@ -316,7 +317,8 @@ def test_lightning_overfits_the_data_modules_batches(lightning_parts, order):
     make_trainer, make_module, make_data = lightning_parts
     with suppress(ValueError):
         make_trainer(overfit_batches=2).fit(module := make_module(), make_data())
-    assert module.model.trained_on == order[:16] * EPOCHS
+    with bug_shows():
+        assert module.model.trained_on == order[:16] * EPOCHS
 
 
 def test_a_fit_refuses_a_training_loader_that_was_taken_outside_it(lightning_parts):

@@ -14,6 +14,7 @@ import pytest
 
 import reshuffle
 from cluster import describe_copy, output_of, run_group, run_reshuffle, wait_until, write_corpus
+from open_bugs import bug_shows
 from test_bad_files import captioned, stopped_at, tar_of
 from test_drops_in_an_epoch import Cuttable
 from test_launch import evicting_launch, train
@@ -58,7 +59,8 @@ def test_no_epoch_is_released_again_after_everything_was_put_back_together(up, t
         backup.rename(folder)
     for name in cluster.nodes:
         cluster.restart(name)
-    assert all(part.members == first for part in slices_within(cluster, 1, cluster.workers, 60) if part)
+    with bug_shows():
+        assert all(part.members == first for part in slices_within(cluster, 1, cluster.workers, 60) if part)
 
 
 def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines(network, corpus):
@@ -68,7 +70,8 @@ def test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines(n
     for machine in left.values():
         machine.tell(1)
     wait_until(lambda: left["a"].process.poll() or left["a"].status()["epoch"], "it ends or goes on")
-    assert left["a"].status()["epoch"] == 0
+    with bug_shows():
+        assert left["a"].status()["epoch"] == 0
 
 
 def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
@@ -77,14 +80,16 @@ def test_a_download_that_stopped_within_its_last_record_is_refused(folder):
     subprocess.run(["tar", "-cf", "0.tar", "--remove-files", "a.jpg", "b.jpg"], cwd=folder, check=True)
     whole = (folder / "0.tar").read_bytes()
     (folder / "0.tar").write_bytes(whole[:1024].ljust(len(whole), b"\0"))
-    assert run_reshuffle("index", folder).returncode == 2
+    with bug_shows():
+        assert run_reshuffle("index", folder).returncode == 2
 
 
 def test_a_download_that_stopped_before_its_last_caption_is_refused(folder):
     shard = tar_of(captioned(20))
     (folder / "0.tar").write_bytes(shard)
     (folder / "1.tar").write_bytes(stopped_at(shard, shard.rindex(b"19.txt")))
-    assert run_reshuffle("index", folder).returncode == 2
+    with bug_shows():
+        assert run_reshuffle("index", folder).returncode == 2
 
 
 def test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down(up, tmp_path):
@@ -94,14 +99,16 @@ def test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down
     describe_copy(cluster, "w2", "other", name="w2", dir=tmp_path / "other")
     cluster.nodes["other"]["socket"] = tmp_path / "other/worker.sock"
     cluster.restart("other")
-    assert not any(slices_within(cluster, 1, ["w0", "w1", "other"], 90))
+    with bug_shows():
+        assert not any(slices_within(cluster, 1, ["w0", "w1", "other"], 90))
 
 
 def test_a_manifest_does_not_keep_the_key_of_a_dropped_sample(changing, tmp_path):
     drop(changing, "class0/0.bin")
     for epoch in (1, 2, 3):
         changing.epoch(epoch)
-    assert b"class0/0.bin" not in (tmp_path / "manifest").read_bytes()
+    with bug_shows():
+        assert b"class0/0.bin" not in (tmp_path / "manifest").read_bytes()
 
 
 def test_a_dropped_file_can_be_corrected_and_added_under_its_own_name(changing, tmp_path):
@@ -110,13 +117,15 @@ def test_a_dropped_file_can_be_corrected_and_added_under_its_own_name(changing, 
     drop(changing, "news/class0/0.bin")
     (tmp_path / "news/class0/0.bin").write_bytes(b"corrected")
     added = json.loads(changing.command("corpus", "add", f"news={tmp_path / 'news'}", "--json"))
-    assert any(b"corrected" in list(part) for part in changing.epoch(added["from_epoch"]).values())
+    with bug_shows():
+        assert any(b"corrected" in list(part) for part in changing.epoch(added["from_epoch"]).values())
 
 
 def test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers(changing):
     changing.kill("m0")
     trainer = "import reshuffle, sys; reshuffle.connect(sys.argv[1]).epoch(0, timeout=10)"
-    assert subprocess.run([sys.executable, "-c", trainer, changing.socket("w0")]).returncode == 0
+    with bug_shows():
+        assert subprocess.run([sys.executable, "-c", trainer, changing.socket("w0")]).returncode == 0
 
 
 def test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not(up, etcd):
@@ -128,13 +137,15 @@ def test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not(up, etcd):
         cluster.kill(name)
     for name in set(cluster.nodes) - {"m1"}:
         cluster.restart(name)
-    assert all(slices_within(cluster, 1, cluster.workers, 20))
+    with bug_shows():
+        assert all(slices_within(cluster, 1, cluster.workers, 20))
 
 
 def test_a_job_with_no_spare_takes_short_rows_under_a_long_path_in_capitals(up, folder):
     (folder / f"{'K' * 100}.jsonl").write_text("".join(f'{{"x": "{n:0200}"}}\n' for n in range(80_000)))
     cluster = up(2, "--spare", 0, corpus=folder)
-    assert all(slices_within(cluster, 0, cluster.workers, 20)), cluster.log.read_text()
+    with bug_shows():
+        assert all(slices_within(cluster, 0, cluster.workers, 20)), cluster.log.read_text()
 
 
 def count_samples(rank, socket):
@@ -151,20 +162,23 @@ def test_padding_serves_machines_with_unequal_numbers_of_ranks(up, corpus, tmp_p
     cluster = up(2)
     run_group(tmp_path, count_samples, [cluster.socket(name) for name in ("w0", "w1", "w1")])
     samples = sum(int(count.read_text()) for count in cluster.run.rglob("rank?"))
-    assert len(corpus) <= samples <= len(corpus) + 3
+    with bug_shows():
+        assert len(corpus) <= samples <= len(corpus) + 3
 
 
 def test_new_machines_keep_a_jobs_default_scheme_under_another_transport(up):
     jobs = [up(3, "--job", "a", "--transport", it) for it in ["relay", "peers"]]
     first, second = (list(job.epoch(2)["w0"].keys) for job in jobs)
-    assert first == second
+    with bug_shows():
+        assert first == second
 
 
 def test_a_removal_outlives_every_copy_of_the_record(up):
     first = up(3, "--job", "a")
     first.epoch(0)
     first.command("members", "remove", "w2")
-    assert "w2" not in up(3, "--job", "a").epoch(1)["w0"].members
+    with bug_shows():
+        assert "w2" not in up(3, "--job", "a").epoch(1)["w0"].members
 
 
 def test_a_process_that_asks_again_gets_no_dropped_sample_though_no_master_answers(up):
@@ -179,7 +193,8 @@ def test_a_process_that_asks_again_gets_no_dropped_sample_though_no_master_answe
         line.is_cut = True
         wait_until(lambda: job.worker_status("w0")["presence"] != "live", "it is cut off")
         drop(job, key)
-        assert key not in job.epoch(0, ["w0"])["w0"].keys
+        with bug_shows():
+            assert key not in job.epoch(0, ["w0"])["w0"].keys
 
 
 @pytest.mark.slow
@@ -195,4 +210,5 @@ def test_indexing_takes_no_more_memory_for_more_loose_files(folder):
             peak = int(found[1]) * 1024 if found else peak
             time.sleep(0.01)
         peaks.append(peak)
-    assert (peaks[1] - peaks[0]) / 100_000 * 20_000_000 < 4e9
+    with bug_shows():
+        assert (peaks[1] - peaks[0]) / 100_000 * 20_000_000 < 4e9

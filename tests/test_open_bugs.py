@@ -8,18 +8,15 @@ import sys
 import pytest
 
 import open_bugs
-from cluster import wait_and_kill_group
+from cluster import GaveUp, RigError, wait_and_kill_group
+from open_bugs import BugShows, bug_shows
 
 BUGS = open_bugs.listed()
 LIMIT_S = 420
 
 
-class BugShows(Exception):
-    """The only failure that is expected. Any other means that the test could not judge."""
-
-
 def each(bugs):
-    params = [pytest.param(bug, marks=bug.expected_failure(raises=BugShows), id=bug.name) for bug in bugs]
+    params = [pytest.param(bug, marks=bug.expected_failure(), id=bug.name) for bug in bugs]
     return pytest.mark.parametrize("bug", params)
 
 
@@ -69,6 +66,23 @@ def test_ignored_rust_test(bug, tmp_path):
 
 if not any(bug.is_rust for bug in BUGS):
     del test_ignored_rust_test  # Pytest would report it as skipped.
+
+
+@pytest.mark.parametrize(
+    ("failure", "symptoms", "is_the_bug"),
+    [
+        (AssertionError, (), True),
+        (RigError, (), False),
+        (ImportError, (), False),
+        (GaveUp, (GaveUp,), True),
+        (RigError, (GaveUp,), False),
+        (AssertionError, (GaveUp,), False),
+    ],
+)
+def test_only_a_bugs_own_failure_is_expected(failure, symptoms, is_the_bug):
+    with pytest.raises(BugShows if is_the_bug else failure) as raised, bug_shows(*symptoms):
+        raise failure
+    assert isinstance(raised.value, BugShows) == is_the_bug
 
 
 def test_the_list_names_each_test_once_and_none_that_is_gone():

@@ -19,6 +19,7 @@ from cluster import (
     wait_until,
     write_corpus,
 )
+from open_bugs import bug_shows
 from reshuffle.torch._stream import laggards, share
 from streams import open_stream, write_documents
 from test_job_names import nodes  # noqa: F401
@@ -40,7 +41,8 @@ def test_no_job_runs_under_a_folder_that_anybody_may_rename(site, corpus, tmp_pa
     (tmp_path / "open/ours").mkdir(parents=True)
     (tmp_path / "open").chmod(0o777)
     place = ("--dir", tmp_path / "open/ours/job", "--port", site.port)
-    assert run_reshuffle("run", "--corpus", tmp_path / "corpus", *place, "--", "true").returncode == 2
+    with bug_shows():
+        assert run_reshuffle("run", "--corpus", tmp_path / "corpus", *place, "--", "true").returncode == 2
 
 
 @pytest.mark.root
@@ -50,7 +52,8 @@ def test_metrics_on_loopback_are_closed_to_other_users(up):
     with socket_of_another_user() as link:
         link.connect(("127.0.0.1", int(cluster.nodes["m0"]["metrics"].rpartition(":")[2])))
         link.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
-        assert not link.recv(1000).startswith(b"HTTP/1.1 200")
+        with bug_shows():
+            assert not link.recv(1000).startswith(b"HTTP/1.1 200")
 
 
 def test_one_init_is_enough_though_a_listed_master_is_silent(nodes):  # noqa: F811
@@ -62,7 +65,8 @@ def test_one_init_is_enough_though_a_listed_master_is_silent(nodes):  # noqa: F8
         nodes.start("worker", name, *masters, "--dir", name)
     with contextlib.suppress(reshuffle.Timeout):
         nodes.epoch(0, timeout=20)
-    assert nodes.status()["epoch"] == 0, nodes.status()["next"]["blocked"]
+    with bug_shows():
+        assert nodes.status()["epoch"] == 0, nodes.status()["next"]["blocked"]
 
 
 def test_a_member_whose_folder_is_of_a_lost_run_is_taken_in(up):
@@ -74,7 +78,8 @@ def test_a_member_whose_folder_is_of_a_lost_run_is_taken_in(up):
     shutil.rmtree(job.nodes["w2"]["dir"])
     shutil.move(lost.nodes["w2"]["dir"], job.nodes["w2"]["dir"])
     job.restart("w2")
-    assert all(slices_within(job, 1, job.workers, 20)), job.status()["next"]["blocked"]
+    with bug_shows():
+        assert all(slices_within(job, 1, job.workers, 20)), job.status()["next"]["blocked"]
 
 
 def outrun_a_rank_with_no_memory(rank, worker):
@@ -93,7 +98,8 @@ def outrun_a_rank_with_no_memory(rank, worker):
 def test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory(up, folder):
     write_documents(folder / "documents")
     cluster = up(2, corpus=folder / "documents")
-    assert on_ranks(cluster, ["w0", "w1"], outrun_a_rank_with_no_memory) == [None, None]
+    with bug_shows():
+        assert on_ranks(cluster, ["w0", "w1"], outrun_a_rank_with_no_memory) == [None, None]
 
 
 def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, folder):
@@ -102,7 +108,8 @@ def test_a_disk_that_fails_writes_has_no_file_longer_than_a_lowered_budget(up, f
     node = lower_the_budget_of_a_failing_disk(cluster, budget)
     cluster.connect("w0").epoch(1, PATIENCE_S)
     time.sleep(10)
-    assert Path(node["dir"], "reshuffle.data").stat().st_size <= budget
+    with bug_shows():
+        assert Path(node["dir"], "reshuffle.data").stat().st_size <= budget
 
 
 def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch):  # noqa: F811
@@ -117,4 +124,5 @@ def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch): 
 
     cloud.quota = throttle
     output_of("index", f"gs://{OBJECTS}")
-    assert len(refused) == 1
+    with bug_shows():
+        assert len(refused) == 1

@@ -23,6 +23,7 @@ from framework_runs import Linear, numbers_in
 from launches import train
 from loop_judge import Places
 from memory_bucket import bucket
+from open_bugs import bug_shows
 from reshuffle.torch import EpochLoader
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
@@ -47,7 +48,8 @@ def assert_none_trains(machines, epoch):
         machine.tell(epoch)
     head, deadline = machines[0], time.monotonic() + 60
     while head.process.poll() is None and time.monotonic() < deadline:
-        assert head.status()["epoch"] < epoch, "both sides of the cut have released the epoch"
+        with bug_shows():
+            assert head.status()["epoch"] < epoch, "both sides of the cut have released the epoch"
         time.sleep(0.2)
 
 
@@ -89,7 +91,8 @@ def test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its
     job.wipe("m0")
     for name in old:
         job.signal(name, signal.SIGCONT)
-    assert [it.members for it in slices_within(job, 2, old, 90) if it and it.members != first] == []
+    with bug_shows():
+        assert [it.members for it in slices_within(job, 2, old, 90) if it and it.members != first] == []
 
 
 @pytest.mark.usefixtures("corpus")
@@ -128,7 +131,8 @@ def test_a_resume_misses_no_sample_that_a_commit_passed_over(open_dataset, order
         loader.commit(mark)
         resumed.load_state_dict(loader.state_dict())
         rest = [it for _ in range(resumed.next_epoch, 2) for it in numbers_in(resumed)]
-        assert len(numbers_in([batch]) + rest) == len(order)
+        with bug_shows():
+            assert len(numbers_in([batch]) + rest) == len(order)
 
 
 def test_a_resume_holds_though_the_loops_count_of_epochs_is_one_behind(open_dataset, order):
@@ -167,13 +171,15 @@ def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dat
     resumer, resumed = prepared(open_dataset())
     with suppress(reshuffle.PositionUnknown):
         resumer.load_state(tmp_path / "saved")
-        assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
+        with bug_shows():
+            assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
 
 
 def test_configurations_that_share_a_few_rows_are_refused(folder):
     files = {"default.jsonl": long_rows(range(2000)), "more.jsonl": long_rows(range(1990, 4000))}
     write(folder, files | card_of("default", "more"))
-    assert run_reshuffle("index", folder).returncode == 2
+    with bug_shows():
+        assert run_reshuffle("index", folder).returncode == 2
 
 
 def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_read(monkeypatch):
@@ -185,7 +191,8 @@ def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_
     objects[f"t/_delta_log/{0:020}.json"] = b'{"remove": {"path": "day=1/deleted.parquet"}}'
     with bucket(monkeypatch, objects, interfere=deny):
         done = run_reshuffle("index", "s3://bucket/t/day=1")
-    assert (done.returncode, "table" in done.stderr) == (2, True)
+    with bug_shows():
+        assert (done.returncode, "table" in done.stderr) == (2, True)
 
 
 def test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed(tmp_path):
@@ -194,7 +201,7 @@ def test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed(tmp_path):
     record["state"]["release"]["epoch"] ^= 1
     ledger.write_text(json.dumps(record))
     shutil.rmtree(tmp_path / "up/workers")
-    with Cluster(tmp_path / "corpus", tmp_path / "up", WORKERS, "--seed", 7) as job:
+    with Cluster(tmp_path / "corpus", tmp_path / "up", WORKERS, "--seed", 7) as job, bug_shows():
         assert job.status()["epoch"] in (None, EPOCH)
 
 
@@ -205,7 +212,8 @@ def test_a_shuffled_division_in_a_jobs_only_epoch_shows_before_the_exit(up, fold
     write_corpus(folder, 2000, 16)
     (job := up(2, corpus=folder)).epoch(0)
     argv = [sys.executable, "-c", ONE_EPOCH + "train()", job.socket("w0"), "2"]
-    assert AT_EXIT not in subprocess.run(argv, capture_output=True, text=True).stderr
+    with bug_shows():
+        assert AT_EXIT not in subprocess.run(argv, capture_output=True, text=True).stderr
 
 
 def test_batches_that_a_state_of_0_2_0_owes_after_the_last_epoch_show_before_the_exit(up):
@@ -219,4 +227,5 @@ def test_batches_that_a_state_of_0_2_0_owes_after_the_last_epoch_show_before_the
 def test_a_last_step_that_waits_for_a_progress_bars_total_shows_before_the_exit(up):
     socket = up(1).socket("w0")
     _, log = end_of_resumed(socket, resumed_after(socket, 8, every=4).state_dict(), BY_A_BARS_TOTAL)
-    assert AT_EXIT not in log
+    with bug_shows():
+        assert AT_EXIT not in log

@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 import pytest
 
 from cluster import Process, family, longest_wait_for_a_core_s, run_reshuffle
+from open_bugs import bug_shows
 
 JOB = "--workers 6 --samples 1200 --sample-size 16KB"
 SCHEMES = ["ring", "lookahead", "structured", "uncoded"]
@@ -25,7 +26,8 @@ def ask(words):
 
 def assert_at_most_half(job, skips=1):
     for epoch in ask(f"bench {job}")["epochs"][skips:]:
-        assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
+        with bug_shows():
+            assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
 
 
 def assert_forecast_at_most_half(job):
@@ -345,7 +347,9 @@ def test_plan_holds_for_slices_of_a_few_hundred_bytes():
     job = "--workers 16 --samples 64 --sample-size 100 --sigma 1"
     _, *later = ask(f"bench {job} --epochs 13")["epochs"]
     real = sum(epoch["link_bytes"] for epoch in later) / 12
-    assert ask(f"plan {job} --epochs 12")["link_bytes"] == pytest.approx(real, rel=0.02)
+    forecast = ask(f"plan {job} --epochs 12")["link_bytes"]
+    with bug_shows():
+        assert forecast == pytest.approx(real, rel=0.02)
 
 
 @pytest.mark.parametrize(
@@ -399,7 +403,9 @@ def assert_plan_holds_on_disks_of(slices, flags=""):
 def assert_plan_holds_for(job):
     _, *later = ask(f"bench {job} --epochs 5")["epochs"]
     sent = sum(epoch["link_bytes"] for epoch in later) / 4
-    assert ask(f"plan {job} --epochs 4")["link_bytes"] == pytest.approx(sent, rel=0.02)
+    forecast = ask(f"plan {job} --epochs 4")["link_bytes"]
+    with bug_shows():
+        assert forecast == pytest.approx(sent, rel=0.02)
 
 
 @pytest.mark.parametrize("slices", [1.25, 2])

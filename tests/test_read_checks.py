@@ -31,6 +31,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, in_parallel, run_group, wait_until, write_corpus
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, load_loader_state
 
 BATCH = 4
@@ -756,7 +757,8 @@ def test_one_endless_iterator_does_not_deepen_the_stack_with_each_epoch(dataset)
 def assert_two_ranks_go_on(cluster, folder, loop):
     socket = cluster.socket("w0")
     run_group(folder, loop, [socket] * 2)
-    assert Path(socket).with_name("went_on").exists()
+    with bug_shows():
+        assert Path(socket).with_name("went_on").exists()
 
 
 def stop_a_sampler_half_way(rank, socket):

@@ -20,6 +20,7 @@ from cluster import (
     wait_until,
     write_corpus,
 )
+from open_bugs import bug_shows
 from test_two_masters import NAMED, describe_second_master, list_masters, restart, slices_within, status_of
 from web_store import serving
 
@@ -908,4 +909,5 @@ def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
 @pytest.mark.slow
 def test_a_sender_refuses_a_corpus_at_a_mistyped_port():
     job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--master", "127.0.0.1:1"]
-    assert exit_code_within(30, ["reshuffle", "sender", "--metrics", "127.0.0.1:0", *job]) == 2
+    with bug_shows():
+        assert exit_code_within(30, ["reshuffle", "sender", "--metrics", "127.0.0.1:0", *job]) == 2

@@ -17,6 +17,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
 from reshuffle.torch._group import from_all_ranks, wait_until
 
@@ -133,7 +134,8 @@ def test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first(up, tm
     keys = sorted(write_corpus(tmp_path / "even", 48, 200))
     job = up(6, corpus=tmp_path / "even")
     launch("012345", 0)
-    assert launch("012435", 8) == [0] * 6
+    with bug_shows():
+        assert launch("012435", 8) == [0] * 6
     assert sorted(key for it in tmp_path.glob("keys-*") for key in json.loads(it.read_text())) == keys
 
 
@@ -200,7 +202,8 @@ def test_replicas_that_stood_apart_resume_exactly_or_raise(up, tmp_path):
 
 def test_replicas_that_stood_apart_resume_in_another_order(up, tmp_path):
     keys, _, other = resumed_apart(up, tmp_path)
-    assert other == keys
+    with bug_shows():
+        assert other == keys
 
 
 def save_in_the_first_round(folder, epoch, _rank, socket):
@@ -367,7 +370,8 @@ def fetch_stage_by_stage(folder, rank, socket):
 
 def test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica(up, tmp_path):
     run_group(tmp_path, partial(fetch_stage_by_stage, tmp_path), sockets_of(up(2)))
-    assert (tmp_path / "alone").exists()
+    with bug_shows():
+        assert (tmp_path / "alone").exists()
 
 
 def peek_past_an_owed_batch(folder, rank, socket):

@@ -8,6 +8,7 @@ import pytest
 
 from cluster import Cluster
 from faults.device import mounted
+from open_bugs import bug_shows
 from recipes import command
 from test_additions import samples
 from test_bad_files import tar_of
@@ -41,7 +42,8 @@ def check_a_drop(folder, tmp_path, is_old):
             (tmp_path / "keys").write_text("web/a.tar.gz/3")
             first = change(job, "drop", "--keys", tmp_path / "keys")
             assert [len(samples(job, first + it)) for it in range(3)] == [15] * 3
-            assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
+            with bug_shows():
+                assert (is_on_the_device("3.bin"), is_on_the_device("4.bin")) == (False, True)
 
 
 def test_a_dropped_sample_is_overwritten_in_place_in_a_staged_copy(folder, tmp_path):

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from memory_bucket import bucket
+from open_bugs import bug_shows
 from test_bad_input import assert_refused, run_reshuffle
 from test_corpus_lists import LINE, write
 from test_selection import indexed
@@ -189,10 +190,10 @@ def test_google_is_asked_for_the_bytes_as_they_are_stored(store, folder):
     assert indexed("gs://bucket/c.jsonl.gz")[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first reading defines the corpus")
 def test_wrong_bytes_under_the_right_headers_are_not_indexed(store):
     store.tamper = lambda status, body, headers: (status, body.replace(b"1", b"2"), headers)
-    assert_refused(["index", f"{store.url}/bucket/a.jsonl"])
+    with bug_shows():
+        assert_refused(["index", f"{store.url}/bucket/a.jsonl"])
 
 
 @pytest.mark.parametrize("pages", [1, 4])

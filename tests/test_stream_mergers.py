@@ -10,6 +10,7 @@ from itertools import chain, cycle, islice
 import pytest
 
 import reshuffle
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, Stream
 from test_stamps import drop, number_of, read, start
 
@@ -144,7 +145,9 @@ def check_a_filter_that_changes(job, change, **options):
     order, pack = read(job, "dataset", stop=1)[0], reshuffle.pack(5, 1)
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
-    assert tokens_unless_refused(state, job, stage, pack, **options)[:8] == change(tokens_of(order[2]))[:8]
+    resumed = tokens_unless_refused(state, job, stage, pack, **options)
+    with bug_shows():
+        assert resumed[:8] == change(tokens_of(order[2]))[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_resumes_after_a_drop(up, tmp_path):
@@ -177,7 +180,8 @@ def test_a_stage_that_filters_by_memory_and_shortens_resumes_after_a_drop(up, tm
     state = state_after_a_batch(job, stage, pack)
     drop(job, [order[1]])
     seen.clear()
-    assert tokens_unless_refused(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
+    with bug_shows():
+        assert tokens_unless_refused(state, job, stage, pack)[:8] == tokens_of(order[2])[:8]
 
 
 def test_a_stage_that_filters_and_adds_a_separator_may_come_before_a_merger(up, tmp_path):

@@ -17,6 +17,7 @@ import reshuffle
 from cluster import PATIENCE_S, assert_whole, await_end, free_port, set_flag, wait_until
 from etcd_server import Etcd
 from launches import train
+from open_bugs import bug_shows
 
 # A message of version 99, whose rest no present release can decode.
 FROM_THE_FUTURE = struct.pack("<I", 5) + bytes([0, 99, 0xC1, 0xC1, 0xC1])
@@ -141,7 +142,8 @@ def test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port(
     """The other job's answer names no job, so it is the same as the earlier launch's would be."""
     with listen_in_place_of_a_launch(site, corpus) as other_job:
         head, _ = site.launch("cd", "--replace", command=["echo", "has begun"])
-        answer_until_logged(other_job, head, "has begun")
+        with bug_shows():
+            answer_until_logged(other_job, head, "has begun")
 
 
 def test_replace_tells_of_a_launch_of_another_version_whose_master_wakes(site, corpus):

@@ -7,15 +7,17 @@ It has a class for each way in which a user starts a job: `Cluster` for `reshuff
 from .agents import Agents
 from .by_hand import Nodes
 from .corpora import assert_whole, write_corpus
+from .errors import GaveUp, RigError
 from .flags import describe_copy, drop_flags, flag, set_flag
 from .machines import Machine, Site
 from .network import Network
+from .patience import PATIENCE_S
 from .pids import Pid, await_end, family, is_running, longest_wait_for_a_core_s, peak_memory_bytes
 from .ports import free_port, launch_port
 from .processes import Process, Processes, output_of, run_reshuffle, status_at, wait_and_kill_group
 from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, run_group, start_ranks, torchrun
 from .up import Cluster
-from .waiting import PATIENCE_S, in_parallel, wait_until
+from .waiting import in_parallel, wait_until
 
 __all__ = [
     "PATIENCE_S",
@@ -23,12 +25,14 @@ __all__ = [
     "TORCH_VARIABLES",
     "Agents",
     "Cluster",
+    "GaveUp",
     "Machine",
     "Network",
     "Nodes",
     "Pid",
     "Process",
     "Processes",
+    "RigError",
     "Site",
     "assert_whole",
     "await_end",

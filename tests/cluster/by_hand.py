@@ -8,9 +8,10 @@ from typing import Any
 
 import reshuffle
 
+from .patience import PATIENCE_S
 from .ports import free_port
 from .processes import Processes, run_reshuffle
-from .waiting import PATIENCE_S, in_parallel, wait_until
+from .waiting import in_parallel, wait_until
 
 
 class Nodes:

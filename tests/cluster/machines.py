@@ -9,11 +9,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from .errors import GaveUp, RigError
+from .patience import PATIENCE_S
 from .pids import Pid
 from .ports import launch_port
 from .processes import Process, status_at
 from .ranks import TORCH_VARIABLES
-from .waiting import PATIENCE_S
 
 TRAINER = [sys.executable, str(Path(__file__).with_name("trainer.py"))]
 
@@ -29,9 +30,11 @@ class Machine:
         print(line, file=self.process.stdin, flush=True)
 
     def answer(self, patience_s: float = PATIENCE_S) -> dict[str, Any]:
-        assert select.select([self.process.stdout], [], [], patience_s)[0], "the trainer does not answer"
+        if not select.select([self.process.stdout], [], [], patience_s)[0]:
+            raise GaveUp("the trainer does not answer")
         line = self.process.stdout.readline()
-        assert line, self.log.read_text()
+        if not line:
+            raise RigError(self.log.read_text())
         return json.loads(line)
 
     def await_line(self, text: str) -> None:

@@ -3,6 +3,7 @@
 import subprocess
 from typing import Any
 
+from .errors import require
 from .machines import Machine, Site
 from .processes import Process, output_of
 
@@ -21,7 +22,7 @@ class Network:
 
     def _hold(self, argv: list[str]) -> Process:
         holder = Process([*argv, "sh", "-c", "echo; read _"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert holder.stdout.readline()
+        require(holder.stdout.readline(), "no network namespace was made")
         return holder
 
     def prefix(self, host: str | None) -> list[str]:

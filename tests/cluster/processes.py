@@ -11,8 +11,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+from .errors import require
+from .patience import PATIENCE_S
 from .pids import Pid, await_end, family
-from .waiting import PATIENCE_S, wait_until
+from .waiting import wait_until
 
 
 def run_reshuffle(*arguments: object, program: object = "reshuffle") -> subprocess.CompletedProcess[str]:
@@ -24,7 +26,7 @@ def run_reshuffle(*arguments: object, program: object = "reshuffle") -> subproce
 def output_of(*arguments: object, program: object = "reshuffle") -> str:
     """What a command of `reshuffle` prints. It must succeed."""
     done = run_reshuffle(*arguments, program=program)
-    assert done.returncode == 0, done.stderr
+    require(done.returncode == 0, done.stderr)
     return done.stdout
 
 
@@ -55,7 +57,7 @@ class Process(subprocess.Popen):
 
     def await_line(self, text: str) -> None:
         wait_until(lambda: text in self.log.read_text() or self.poll() is not None, text)
-        assert text in self.log.read_text()
+        require(text in (log := self.log.read_text()), f"it ended without saying {text!r}:\n{log}")
 
     def exit_code(self) -> int:
         return self.wait(PATIENCE_S)

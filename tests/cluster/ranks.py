@@ -8,9 +8,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+from .errors import require
+from .patience import PATIENCE_S
 from .ports import free_port
 from .processes import Process
-from .waiting import PATIENCE_S, wait_until
+from .waiting import wait_until
 
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run"]
 # By default a rank has an OpenMP thread for each core. They spin, so on a busy machine a step takes seconds.
@@ -27,7 +29,7 @@ def start_ranks(ranks: int, script: str, *arguments: object, **options: Any) -> 
 def torchrun(ranks: int, script: str, *arguments: object, timeout: float | None = 3 * PATIENCE_S) -> None:
     """Runs a script of tests/ on so many ranks, all of which must succeed."""
     with start_ranks(ranks, script, *arguments) as agent:
-        assert agent.wait(timeout) == 0
+        require(agent.wait(timeout) == 0, f"a rank of {script} has failed")
 
 
 def run_group(folder: Path, check: Callable[[int, Any], None], sockets: Sequence[Any]) -> None:

@@ -7,7 +7,7 @@ or `hello`, to which it answers at once, or `exit CODE`.
 import json
 import sys
 
-from waiting import PATIENCE_S
+from patience import PATIENCE_S
 
 import reshuffle
 

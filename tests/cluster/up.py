@@ -11,10 +11,12 @@ from typing import Any
 
 import reshuffle
 
+from .errors import require
+from .patience import PATIENCE_S
 from .pids import Pid, is_running
 from .ports import udp_overflows
 from .processes import Process, Processes, output_of
-from .waiting import PATIENCE_S, in_parallel, wait_until
+from .waiting import in_parallel, wait_until
 
 
 class Cluster:
@@ -47,7 +49,7 @@ class Cluster:
         self.pid = Pid(self._up.pid)
         try:
             wait_until(lambda: listing.exists() or self._up.poll() is not None, "the cluster is up")
-            assert self._up.poll() is None, self.log.read_text()
+            require(self._up.poll() is None, self.log.read_text(errors="replace"))
             self.nodes = {node["name"]: node for node in json.loads(listing.read_text())["nodes"]}
         except BaseException:
             self.stop()

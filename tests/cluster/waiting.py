@@ -5,15 +5,16 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-# The longest that any wait may take. It only bounds a hang: no test passes or fails by its speed.
-PATIENCE_S = 120
+from .errors import GaveUp
+from .patience import PATIENCE_S
 
 
 def wait_until(condition: Callable[[], Any], what: str) -> Any:
     """Returns the condition's first true value."""
     deadline = time.monotonic() + PATIENCE_S
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        if time.monotonic() >= deadline:
+            raise GaveUp(f"gave up waiting until {what}")
         time.sleep(0.02)
     return value
 
