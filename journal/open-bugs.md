@@ -42,7 +42,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_one_of_three_is_evicted_though_another_was_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. |
 | `test_a_job_with_no_spare_takes_short_rows_under_a_long_path_in_capitals` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. Packing does not shorten such keys. |
 | `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
-| `test_the_first_epoch_costs_at_most_half` | Disks start empty, so every byte must cross the link once. No fix is possible. |
 | `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
 | `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
 | `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |

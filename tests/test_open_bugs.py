@@ -104,6 +104,18 @@ def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
     assert ignored == {(bug.file, bug.function) for bug in BUGS if bug.is_rust}
 
 
+def test_each_proven_limit_has_a_listed_test_that_shows_it_and_a_passing_one_of_what_holds():
+    table = (open_bugs.ROOT / "journal/the-limits-and-their-proofs.md").read_text()
+    rows = [row.split(" | ")[-2:] for row in re.findall(r"^\| .*` \|$", table, re.MULTILINE)]
+    files = [*open_bugs.ROOT.glob("tests/test_*.py"), *open_bugs.ROOT.glob("crates/*/tests/**/*.rs")]
+    defined = {name for file in files for name in re.findall(r"\b(?:def|fn) (\w+)\(", file.read_text())}
+    listed = {bug.file.stem if bug.is_script else bug.function for bug in BUGS}
+    assert len(rows) > 20
+    for shows, holds in rows:
+        assert set(re.findall(r"`(\w+)`", shows)) <= listed
+        assert set(re.findall(r"`(\w+)`", holds)) <= defined - listed
+
+
 def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
     page = open_bugs.PAGE.read_text().partition("\n## Known issues\n")[2]
     issues = open_bugs.ISSUE.findall(page)

@@ -24,8 +24,8 @@ def ask(words):
     return json.loads(done.stdout)
 
 
-def assert_at_most_half(job, skips=1):
-    for epoch in ask(f"bench {job}")["epochs"][skips:]:
+def assert_at_most_half(job):
+    for epoch in ask(f"bench {job}")["epochs"][1:]:
         with bug_shows():
             assert epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2
 
@@ -279,9 +279,11 @@ def test_a_spare_above_the_disk_costs_at_most_half(job):
     assert_at_most_half(f"{job} --keep-spare")
 
 
-def test_the_first_epoch_costs_at_most_half():
-    """The case shuffle/first_epoch. Disks start empty, so every byte must cross the link once."""
-    assert_at_most_half("--workers 8 --samples 800 --sample-size 4000 --epochs 3", skips=0)
+def test_the_first_epoch_costs_one_pass():
+    """Disks start empty, so every byte must cross the link once. The same pass fills the spare."""
+    first, *later = ask("bench --workers 8 --samples 800 --sample-size 4000 --epochs 3")["epochs"]
+    assert 1 <= first["link_bytes"] / (800 * 4000) <= 1.05
+    assert all(epoch["link_bytes"] <= epoch["uncoded_bytes"] / 2 for epoch in later)
 
 
 @pytest.mark.parametrize("disk", ["default", "1500kB"])
