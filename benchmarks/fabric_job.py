@@ -101,6 +101,7 @@ class Job:
         fabrics.run(f"reshuffle credentials {CREDENTIALS}")
         RUN.mkdir(exist_ok=True)
         corpus = f"synthetic:samples={options.samples},size={options.sample_size},sigma={options.sigma}"
+        fabrics.run(f"reshuffle index {corpus} --manifest {RUN / 'manifest'}")
         corpus_flags = ["--corpus", corpus, "--manifest", RUN / "manifest"]
         master_flags = ["--workers", options.workers, *master_flags]
         self.add(
@@ -123,11 +124,17 @@ class Job:
         for worker in self.fabric.workers:
             self.add(worker, worker, "worker", "--master", SENDER_ENDPOINT, "--dir", RUN / worker)
         self.await_status(lambda status: all(it["presence"] == "live" for it in status["workers"]))
+        init = self.fabric.command_on(
+            SENDER, "reshuffle", "init", SENDER_ENDPOINT, "--credentials", CREDENTIALS
+        )
+        subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
 
     def add(self, name, host, role, *flags):
         command = [
             "reshuffle",
             role,
+            "--job",
+            "fabric",
             "--name",
             name,
             "--credentials",

@@ -673,3 +673,25 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [What the guards leave open](what-the-guards-leave-open.md)
 - [Where half the bytes is out of reach](where-half-the-bytes-is-out-of-reach.md)
 - [Which job is this?](which-job-is-this.md)
+
+## Decisions since 0.4.0
+
+- [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
+- [A dataset belongs to one process group](a-dataset-belongs-to-one-process-group.md)
+- [One flag waives every doubt, so that new checks can refuse](doubts-that-one-flag-waives.md)
+- [When a file's times stand for its bytes](times-that-prove-nothing.md)
+- [A checkpoint's missing field is never guessed](a-missing-field-is-never-guessed.md)
+- [Taking turns where locks are local or missing](turns-without-locks.md)
+- [Stages that reorder](stages-that-reorder.md)
+- [Which address is the head's](which-address-is-the-heads.md)
+- [Power cuts with asynchronous and direct I/O](power-cuts-with-asynchronous-io.md)
+- [The cache's two halves](the-caches-two-halves.md)
+- [A denied change file counts as missing only with a witness](a-denial-needs-a-witness.md)
+- [A missing manifest is never a first start](a-missing-manifest-is-never-a-first-start.md)
+- [Leaving out malformed JSONL lines](bad-rows.md)
+- [A record that can grow](a-record-that-can-grow.md)
+- [A peek on one rank](a-peek-on-one-rank.md)
+- [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
+- [A new master named a step that does not exist](bug-a-step-to-the-start-of-epoch-0.md)
+- [Nodes that are started by hand have a name](nodes-that-are-started-by-hand-have-a-name.md)
+- [Bad samples](bad-samples.md)

@@ -163,11 +163,10 @@ def test_no_output_follows_another_users_link(up, tmp_path, public, precious):
         (public / name).symlink_to(precious)
         give_away(public / name)
     job = ("--corpus", tmp_path / "corpus", "--workers", 2)
-    master = ("master", *job, "--dir", tmp_path / "m0", "--listen", "127.0.0.1:0")
     for command in [
         ("report", up(1).run, "--output", public / "page.html"),
         ("plan", *job, "--svg", public / "chart.svg"),
-        (*master, "--manifest", public / "manifest"),
+        ("index", tmp_path / "corpus", "--manifest", public / "manifest"),
     ]:
         done = reshuffle(*command)
         assert (done.returncode, "belongs to another user" in done.stderr) == (2, True), done.stderr
@@ -364,7 +363,9 @@ def test_another_users_worker_is_trusted_where_it_was_given_its_place_or_is_name
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):
     (tmp_path / "w0").mkdir()
     (tmp_path / "w0/lease").symlink_to(precious)
-    with running("worker", "--name", "w0", "--master", "127.0.0.1:1", "--dir", tmp_path / "w0") as worker:
+    with running(
+        "worker", "--job", "a", "--name", "w0", "--master", "127.0.0.1:1", "--dir", tmp_path / "w0"
+    ) as worker:
         wait_until(
             lambda: worker.poll() or precious.read_bytes() != PRECIOUS, "the worker has got to its lease"
         )

@@ -113,21 +113,21 @@ def test_a_master_with_no_manifest_takes_over_whatever_has_become_of_the_corpus(
     assert_whole(cluster.epoch(7), corpus)
 
 
-def test_a_master_that_is_killed_just_as_it_has_indexed_a_changed_corpus_leads_again(up, corpus, tmp_path):
+def test_a_master_that_has_indexed_a_changed_corpus_leads_again_after_a_restart(up, corpus, tmp_path):
     cluster = up(3, *NO_SPARE, *NAMED)
     cluster.epoch(0)
     add_a_file(corpus, tmp_path / "corpus")
     manifest = tmp_path / "masters.manifest"
     set_flag(cluster, "m0", "--manifest", manifest)
-    with open(f"{manifest}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)  # holds the indexing up
-        restart(cluster, "m0", wiped=True)
-        assert exits_or_leads(cluster) == "leads"
-        wait_until(Path(f"{manifest}.as-found").exists, "the master has begun to index")
-        cluster.kill("m0")
+    for name in cluster.workers:
+        cluster.kill(name)
+    restart(cluster, "m0", wiped=True)
+    wait_until(lambda: status_of(cluster, "m0").get("spec"), "the master has indexed the corpus")
     assert not manifest.exists()
-    index(tmp_path).rename(manifest)
-    cluster.restart("m0")
+    for name in cluster.workers:
+        cluster.restart(name)
+    assert exits_or_leads(cluster) == "leads"
+    restart(cluster, "m0")
     assert exits_or_leads(cluster) == "leads"
 
 
@@ -808,7 +808,7 @@ def test_with_etcd_a_blank_master_with_no_manifest_takes_over_beside_a_stray_fil
 
 def test_a_master_refuses_an_exclude_that_matches_nothing_once_no_node_of_a_job_has_called(corpus, tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
-    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm"]
+    job = ["--corpus", tmp_path / "corpus", "--workers", "1", "--exclude", "*.tpm", "--allow-unnamed"]
     done = subprocess.run(
         ["reshuffle", "master", *place, *job], capture_output=True, text=True, timeout=PATIENCE_S
     )
@@ -902,7 +902,7 @@ def test_folders_that_are_left_bring_no_old_manifest_back_once_the_corpus_is_ind
 
 def test_a_new_jobs_master_refuses_a_corpus_at_a_mistyped_port(tmp_path):
     place = ["--dir", tmp_path / "m0", "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"]
-    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1"]
+    job = ["--corpus", "http://127.0.0.1:1/{0..9}.bin", "--workers", "1", "--allow-unnamed"]
     assert exit_code_within(45, ["reshuffle", "master", *place, *job]) == 2
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 import time
@@ -9,12 +10,14 @@ from functools import partial
 from itertools import chain, islice
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle
+from as_saved import switched_on
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from open_bugs import bug_shows
@@ -154,7 +157,11 @@ def test_a_state_from_a_round_that_other_replicas_began_resumes_too(up, tmp_path
 
 def resume_a_state_of_0_3_0(folder, order, rank, sockets):
     trained = train(loader := in_a_pipeline(sockets, [0, 1, 2]), 3)
-    trained += train(in_a_pipeline(sockets, order, as_of_0_3_0(loader.state_dict())))
+    old = as_of_0_3_0(loader.state_dict())
+    with pytest.raises(reshuffle.StateMismatch, match="does not say which ranks"):
+        in_a_pipeline(sockets, order, old)
+    with switched_on():
+        trained += train(in_a_pipeline(sockets, [0, 1, 2], old))
     (folder / f"{rank}.json").write_text(json.dumps(of_all_replicas(trained)))
 
 
@@ -388,10 +395,18 @@ def test_one_rank_may_peek_past_the_batches_that_a_resume_owes(up, tmp_path):
 
 
 def draw_beside_a_random_transform(folder, rank, socket):
-    torch.manual_seed(0)
-    dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.rand(1))
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
-    (folder / f"{rank}.json").write_text(json.dumps([torch.rand(1).item() for _ in loader]))
+    def draw(*_):
+        return torch.rand(1, dtype=torch.float64).item(), random.random(), np.random.rand()
+
+    for seed in torch.manual_seed, random.seed, np.random.seed:
+        seed(0)
+    loader = EpochLoader(
+        DataLoader(Dataset(socket, tail="pad", transform=draw), 4, collate_fn=list), dp_rank=0
+    )
+    steps = [(batch, draw()) for _ in range(2) for batch in loader]
+    (folder / f"{rank}.json").write_text(json.dumps(steps))
+    in_transform = [it for batch, _ in steps for sample in batch for it in sample]
+    assert len(set(in_transform)) == 2 * 101 * 3, "each sample of each epoch has other draws"
 
 
 def test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform(up, tmp_path):
@@ -403,9 +418,10 @@ def make_a_loader_between_groups(folder, rank, socket):
     dataset = Dataset(socket, tail="pad", transform=key_of)
     dist.barrier()
     dist.destroy_process_group()
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
+    with pytest.raises(reshuffle.MembershipMismatch, match="make a new dataset"):
+        EpochLoader(DataLoader(dataset, 4), dp_rank=0)
     dist.init_process_group("gloo", f"file://{folder}/second-group", world_size=2, rank=rank)
-    (folder / f"{rank}.json").write_text(json.dumps(train(loader)))
+    (folder / f"{rank}.json").write_text(json.dumps(train(split_loader(socket))))
 
 
 def test_a_loader_from_between_two_process_groups_follows_its_dp_rank(up, tmp_path):

@@ -13,6 +13,7 @@ use crate::key::printable;
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
+pub(crate) const ALLOW_BAD_ROWS: &str = "replace it with a whole copy, leave it out with --exclude, or skip up to N such lines in all with --max-bad-rows N";
 pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
 pub(crate) const PUT_SHARD_BACK: &str = "put it back, or give --allow-missing-shards if the gap is meant";
 pub(crate) const REPLACE_OR_REPACK: &str =
@@ -68,8 +69,9 @@ pub enum CorpusError {
     OtherSelection { path: PathBuf, made_with: String, wanted: String },
 
     #[error(
-        "cannot write {}: {cause}; make room there, or choose a folder that you can write to",
-        shown(path)
+        "cannot write {}: {cause}; make room there, or choose a folder that you can write to{}",
+        shown(path),
+        how_to_choose(path)
     )]
     Write { path: PathBuf, cause: io::Error },
 
@@ -125,7 +127,10 @@ impl CorpusError {
             Self::NoCorpus { .. }
                 | Self::Empty { .. }
                 | Self::Changed { .. }
-                | Self::Unusable { remedy: REPLACE | REPLACE_OR_REPACK | PUT_SHARD_BACK, .. }
+                | Self::Unusable {
+                    remedy: REPLACE | ALLOW_BAD_ROWS | REPLACE_OR_REPACK | PUT_SHARD_BACK,
+                    ..
+                }
         )
     }
 
@@ -179,6 +184,10 @@ impl fmt::Display for Change {
             Self::Truncated => "changed (it was truncated)",
         })
     }
+}
+
+fn how_to_choose(path: &Path) -> &'static str {
+    if path.starts_with(crate::manifest::manifest_cache()) { " by setting XDG_CACHE_HOME" } else { "" }
 }
 
 pub(crate) fn shown(path: &Path) -> String {

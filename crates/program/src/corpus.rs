@@ -13,8 +13,9 @@ use clap::{
     builder::{OsStringValueParser, TypedValueParser},
 };
 use reshuffle_corpus::{
-    Format, IndexOptions, Location, Manifest, NamedSource, Selection, Sharing, Sources, TokenWindow,
-    Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths, staging_path,
+    Format, IndexOptions, Location, MAX_BAD_ROWS, Manifest, NamedSource, Selection, Sharing, Sources,
+    TokenWindow, Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
+    keep_cache_under_at_worst, staging_path,
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
@@ -52,6 +53,18 @@ pub struct SelectionFlags {
     // unnoticed. Give it if the gap is meant. See journal/what-a-corpus-says-of-itself.md.
     #[arg(long)]
     allow_missing_shards: bool,
+    /// Accept a corpus whatever its lists, checksums and names say against it. It changes neither samples nor slices
+    // Lets a stored job begin again on new machines though a later check refuses its corpus, and admits web servers
+    // that fail for missing paths. Off, since damaged or held-out shards would be trained on. Give it when an error
+    // names it. See journal/doubts-that-one-flag-waives.md.
+    #[arg(long)]
+    trust_corpus: bool,
+    /// Leave out up to N malformed JSONL lines in all, and print their keys. Other rows keep their numbers, and
+    /// commands that find the manifest need no flag
+    // Spares rewriting shards for a few bad lines; nothing else is gained. Off, since a cut download would lose its
+    // rows unnoticed. Give it where the lines are known to be bad at their origin. See journal/bad-rows.md.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=MAX_BAD_ROWS))]
+    max_bad_rows: u64,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -110,6 +123,7 @@ impl SelectionFlags {
     }
 
     pub fn of(&self, location: &Location) -> CorpusSpec {
+        self.staging.as_deref().inspect(|folder| keep_cache_under_at_worst(folder));
         let selection = Selection {
             format: self.general_format().unwrap_or_default(),
             exclude: self.exclude.iter().cloned().collect(),
@@ -122,7 +136,12 @@ impl SelectionFlags {
             location: location.absolute(),
             typed_paths: location.typed_paths(),
             selection,
-            waiver: if self.allow_missing_shards { Waiver::MissingShards } else { Waiver::Nothing },
+            waiver: match (self.trust_corpus, self.allow_missing_shards) {
+                (true, _) => Waiver::Everything,
+                (false, true) => Waiver::MissingShards,
+                (false, false) => Waiver::Nothing,
+            },
+            max_bad_rows: self.max_bad_rows,
             staging_root: self.staging.clone(),
             sharing: None,
         }
@@ -147,6 +166,8 @@ pub struct CorpusSpec {
     pub typed_paths: Vec<PathBuf>,
     pub selection: Selection,
     pub waiver: Waiver,
+    /// Like the waiver, this is no part of a job's identity.
+    pub max_bad_rows: u64,
     /// `--staging`. Without it, indexing stages nothing.
     pub staging_root: Option<PathBuf>,
     /// The senders among which indexing and staging are divided.
@@ -201,7 +222,16 @@ impl CorpusSpec {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
         let (selection, sharing) = (self.selection.clone(), self.sharing.clone());
         let typed_paths = self.typed_paths.clone();
-        IndexOptions { selection, typed_paths, waiver: self.waiver, staging, sharing, ..Default::default() }
+        let max_bad_rows = Some(self.max_bad_rows).filter(|&most| most > 0);
+        IndexOptions {
+            selection,
+            typed_paths,
+            waiver: self.waiver,
+            max_bad_rows,
+            staging,
+            sharing,
+            ..Default::default()
+        }
     }
 
     /// The same flags again, for a node's command line.
@@ -209,6 +239,8 @@ impl CorpusSpec {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
         args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
+        args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
+        args.extend((self.max_bad_rows > 0).then(|| format!("--max-bad-rows={}", self.max_bad_rows)));
         if let Some(root) = &self.staging_root {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }

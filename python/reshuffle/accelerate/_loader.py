@@ -14,7 +14,9 @@ from accelerate.utils import load, send_to_device
 from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
+from reshuffle._as_saved import require_as_saved
 from reshuffle._course import Pass, Reading
+from reshuffle._iterators import Guarded
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
 from reshuffle._position import Position, Saved, Span, is_loader_state
 from reshuffle.accelerate._weights import checksums
@@ -111,8 +113,8 @@ class Slots:
             loader.load_state_dict(
                 loader.at_last_step(states[name]) if is_loader_state(state) else states[name]
             )
-        for name in state.get(AT_FIRST_STEP, ()):
-            self.loaders[name].resumes_first_step = not Saved.parse(states[name]).untold
+        for name in states.keys() - state.get(AT_FIRST_STEP, states):
+            self.loaders[name].resumes_first_step = False
 
     def watch_optimizers(self) -> None:
         for optimizer in self.accelerator._optimizers:
@@ -169,7 +171,7 @@ class Slots:
 class _PreparedStages(Staged):
     def __iter__(self) -> Any:
         self.loader.stages = self
-        return self.loader.watched(super().__iter__(), self.tally)
+        return Guarded(self.loader.watched(super().__iter__(), self.tally))
 
 
 class PreparedLoader(FrameworkLoader):
@@ -193,7 +195,7 @@ class PreparedLoader(FrameworkLoader):
         self._lost_counts, self._has_lost_count = lost_counts(self), False
         self._has_stepped = False
         self.resumes_first_step = False
-        """Whether the loaded checkpoint was saved while `may_owe_steps` held."""
+        """Whether the loaded checkpoint may have been saved while `may_owe_steps` held."""
         # How many batches have had a step of all optimizers, since it was made or loaded.
         self._steps = 0
         self._forget_batches()
@@ -222,15 +224,26 @@ class PreparedLoader(FrameworkLoader):
     def load_state_dict(self, state: Mapping[str, Any], *, untrained: int | None = None) -> None:
         super().load_state_dict(state, untrained=untrained)
         self._forget_batches()
-        self._steps, self.resumes_first_step = 0, False
+        # Only a note beside the state can say that it is from no first step. 0.3.0 saved no such note.
+        saved = Saved.parse(state)
+        has_begun = saved.position.is_mid_epoch or saved.position.is_over
+        self._steps, self.resumes_first_step = 0, has_begun and not saved.untold
         # Accelerate has restored its count of the accumulated batches, but their gradients are gone.
         self._accelerator.step -= self._accelerator.step % self._accelerator.gradient_accumulation_steps
 
     def at_last_step(self, old: dict[str, Any]) -> dict[str, Any]:
         """0.1.0 saved all that had been read. Accelerate's count lacks how many batches a step then had."""
         position = Position(**old)
-        waiting = self._accelerator.step % self._accelerator.gradient_accumulation_steps
-        if not (waiting and position.is_mid_epoch) or "at_step" in position.dataset_state:
+        counted, each = self._accelerator.step, self._accelerator.gradient_accumulation_steps
+        if not (counted and position.is_mid_epoch) or "at_step" in position.dataset_state:
+            return old
+        if not (waiting := counted % each) and self._untrained is None:
+            require_as_saved(
+                f"how many of its last {counted} batches had had no step",
+                f"it was saved with gradient_accumulation_steps={each} too",
+                f"give that number as k: {self._to_load}",
+                PositionUnknown,
+            )
             return old
         if self._untrained is None:
             raise PositionUnknown(
@@ -280,8 +293,8 @@ class PreparedLoader(FrameworkLoader):
             self._lose_count()  # a batch has several steps, so the first does not cover it
             if self.resumes_first_step and is_first_batch and self._untrained != 0:
                 raise PositionUnknown(
-                    "this loop takes several steps on a batch, but the checkpoint was saved after a run's "
-                    "very first step, and counts that batch as done. To lose nothing, start from where that "
+                    "this loop takes several steps on a batch, but the checkpoint may be from a run's very "
+                    "first step, and counts that batch as done. If so, lose nothing by starting where that "
                     "run did, one step earlier, with loader.commit(0, ahead=True) before the loop and "
                     "loader.commit(n) after each batch's last step. To go on after that batch instead, pass "
                     "prepare(accelerator, loader, untrained=0)"

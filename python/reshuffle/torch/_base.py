@@ -6,6 +6,7 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from itertools import starmap
 from typing import TypeVar, cast
 
@@ -14,7 +15,8 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
-from reshuffle.torch._group import has_process_group
+from reshuffle.torch._bad_samples import BadSamples, attempt
+from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
 
@@ -43,23 +45,38 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         transform: Callable[[str, bytes], T] | None,
         timeout: float | None,
         local: tuple[int, int] | None,
+        bad: BadSamples,
     ) -> None:
-        self.transform = transform
+        self.transform, self._bad = transform, bad
         self._timeout = timeout
         self._socket = _reach(socket_path(socket))
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._needs_group = local is None
+        self._known_group: KnownGroup | None = None
 
     def _worker(self) -> Worker:
-        return Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
+        worker = Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
+        worker._takes_bare_checkpoints = True
+        return worker
 
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         """Learns the ranks from the process group, the first time that one exists. A collective call."""
+        self._check_group()
         if self._needs_group and has_process_group():
             self._ranks = Ranks.from_group(self._await(Worker.name), self._await_job().id, group)
-            self._needs_group = False
+            self._needs_group, self._known_group = False, KnownGroup.present()
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
+
+    def _check_group(self) -> None:
+        """Raises if the ranks were learnt from a process group that has gone since."""
+        if self._known_group:
+            self._known_group.check()
+
+    def _has_its_group(self) -> bool:
+        """Whether the ranks among which it divides the samples can still be reached."""
+        is_gone = self._known_group and self._known_group.is_gone
+        return bool(self._ranks.by_worker) and has_process_group() and not is_gone
 
     def _lacks_ranks(self) -> bool:
         """Whether a process group has been made since the dataset, and nothing says where its ranks are.
@@ -68,8 +85,10 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """
         if not (self._needs_group and has_process_group()):
             return False
+        if self._known_group:
+            return False
         if ranks := _learnt.get(dist.group.WORLD, {}).get(self._socket):
-            self._ranks = ranks
+            self._ranks, self._known_group = ranks, KnownGroup.present()
         return ranks is None and "LOCAL_WORLD_SIZE" not in os.environ
 
     def _join_replica(self, dp_rank: int | None) -> Replica | None:
@@ -77,7 +96,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if dp_rank is None or not has_process_group():
             return None
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
-            self._ranks = replica.ranks
+            self._ranks, self._known_group = replica.ranks, KnownGroup.present()
         return replica
 
     def _early_rank(self, dp_rank: int | None) -> EarlyRank:
@@ -118,9 +137,14 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
         if self.transform is None and type(self)._item is WorkerDataset._item:
             return cast("list[T]", list(pairs))
-        return list(starmap(self._checked_item, pairs))
+        make_item = partial(attempt, self._item) if self._bad.are_allowed else self._checked_item
+        return list(starmap(make_item, pairs))
 
     def _checked_item(self, key: str, sample: bytes) -> T:
+        """The item. If bad samples are allowed, it may be `Failed`, which the caller must take out."""
+        if self._bad.are_allowed:
+            item: T = attempt(self._item, key, sample)
+            return item
         try:
             return self._item(key, sample)
         except (StopIteration, IndexError) as error:

@@ -4,13 +4,15 @@ import logging
 import math
 import os
 import time
-from collections.abc import Callable, Generator, Iterator
-from typing import Any, TypeVar, cast
+from collections.abc import Callable, Generator, Iterator, Sequence
+from typing import Any, Literal, TypeVar, cast
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Error, MembershipMismatch, Removed, Timeout, ValidationPart
+from reshuffle.torch import _mending
+from reshuffle.torch._bad_samples import BadSamples
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks.validation import ValidationChecks
 from reshuffle.torch._failures import Batches, attempts
@@ -48,6 +50,9 @@ class ValidationDataset(WorkerDataset[T]):
     Args:
         socket: This machine's worker; by default $RESHUFFLE_SOCKET.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
+        on_error: "skip" leaves a sample out of its batch if the transform raises on it. A batch with no good
+            sample repeats another, which then counts twice.
+        max_errors: How many of this rank's samples may fail, before `TooManyErrors` is raised.
         timeout: Seconds to wait for the worker to hold its part, before raising `reshuffle.Timeout`.
         group: The ranks that divide the split, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -58,11 +63,17 @@ class ValidationDataset(WorkerDataset[T]):
         socket: str | os.PathLike[str] | None = None,
         *,
         transform: Callable[[str, bytes], T] | None = None,
+        on_error: Literal["raise", "skip"] = "raise",
+        max_errors: int = 100,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
     ) -> None:
-        super().__init__(socket, transform, timeout, local)
+        if on_error not in ("raise", "skip"):
+            raise ValueError(
+                f'validation counts each sample once, so on_error is "raise" or "skip", not {on_error!r}'
+            )
+        super().__init__(socket, transform, timeout, local, BadSamples(on_error, max_errors))
         self._members: list[str] | None = None
         self._part: ValidationPart | None = None
         self._listed_at = 0.0
@@ -72,10 +83,16 @@ class ValidationDataset(WorkerDataset[T]):
     @property
     def part(self) -> ValidationPart:
         """The whole machine's part of the split."""
+        self._check_group()
         if self._part is None or time.monotonic() > self._listed_at + LIST_AGAIN_AFTER_S:
             self._part = self._open()
             self._members, self._listed_at = self._part.members, time.monotonic()
         return self._part
+
+    @property
+    def failed_keys(self) -> list[str]:
+        """This rank's samples that `on_error` has passed over since launch, also in loader processes."""
+        return self._bad.keys(self._ranks.local_rank)
 
     def __len__(self) -> int:
         self._checks.check_length()
@@ -84,8 +101,23 @@ class ValidationDataset(WorkerDataset[T]):
     def __getitem__(self, index: int) -> T:
         self._checks.check_read(index, self._ranks)
         part = self.part
-        position = self._positions(part)[index]
-        return self._checked_item(part.keys[position], part[position])
+        position = (positions := self._positions(part))[index]
+        item = self._checked_item(part.keys[position], part[position])
+        if self._bad.any_among([item]):
+            others = _mending.items_at(part, _mending.after_and_before(positions, index), self._checked_item)
+            seats = self._bad.mended(self._ranks.local_rank, None, [(0, item)], others)
+            _mending.tell_batch(self, [index], seats, is_bad=True)
+            (item,) = _mending.items_in(seats)
+        return item
+
+    @property
+    def __getitems__(self) -> Callable[[Sequence[int]], list[T]] | None:
+        """None if not needed, since a loader would then bypass a wrapper that forwards attributes."""
+        return self._read_batch if self._bad.are_allowed else None
+
+    def _read_batch(self, indices: Sequence[int]) -> list[T]:
+        items, seats = _mending.read_singly(self, indices)
+        return _mending.items_in(seats) if seats else items
 
     def __getstate__(self) -> dict[str, Any]:
         self._lacks_ranks()  # a spawned process has no group to go by
@@ -177,6 +209,7 @@ class ValidationLoader:
         samples, steps = len(dataset), dataset._steps(batch_size)
         batches = [range(samples * step // steps, samples * (step + 1) // steps) for step in range(steps)]
         options = {name: getattr(loader, name) for name in LOADER_OPTIONS}
+        self._dataset = dataset
         self._loader = DataLoader(dataset, batch_sampler=cast(Any, batches), **options)
         self._readers_samples = self._replica.of_readers(samples) if self._replica else [samples]
         self._turns = range(steps * len(self._readers_samples))
@@ -185,8 +218,17 @@ class ValidationLoader:
         return len(self._turns)
 
     def __iter__(self) -> Iterator[Any]:
+        self._check_ranks()
+        return Batches(self._attempts()) if self._replica else map(self._checked, self._loader)
+
+    def _check_ranks(self) -> None:
+        self._dataset._check_group()
         self._early_rank.check()
-        return Batches(self._attempts()) if self._replica else iter(self._loader)
+
+    def _checked(self, batch: Any) -> Any:
+        """A loader's process cannot see that the process group has gone."""
+        self._dataset._check_group()
+        return batch
 
     def _samples_in(self, turn: int) -> int:
         step, reader = divmod(turn, len(self._readers_samples))
@@ -194,5 +236,7 @@ class ValidationLoader:
         return samples * (step + 1) // steps - samples * step // steps
 
     def _attempts(self) -> Generator[Any, None, None]:
-        self._early_rank.check()
-        return self._replica.broadcast(self._loader, self._turns) if self._replica else attempts(self._loader)
+        self._check_ranks()
+        if self._replica:
+            return self._replica.broadcast(self._loader, self._turns)
+        return (self._checked(it) for it in attempts(self._loader))

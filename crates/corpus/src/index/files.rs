@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, path::Path, time::SystemTime};
 
 use super::{
+    bad_rows::BadRowBudget,
     classes, held_out,
     listing::{Listing, has_todays_checks, names},
     options::IndexOptions,
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
-    doubt::DoubtKind,
+    doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
@@ -33,6 +34,9 @@ const LEAST_SAMPLES_A_TALLY: u64 = 8;
 const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
 /// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
 const MOST_CHECKPOINT_BYTES_A_SAMPLE: u64 = 4;
+
+/// Judges a file as soon as it has been read.
+type FileCheck<'a> = &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync);
 
 /// One indexing of `source`, into a manifest at `path`. The caller holds the manifest's lock.
 #[derive(Clone, Copy)]
@@ -106,7 +110,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
     let mds_indexes = if listed.is_empty() { MdsIndexes::read(&vetting)? } else { MdsIndexes::default() };
     findings.notices.extend(notices);
-    findings.doubt = doubt;
+    findings.doubt = Doubt::graver(doubt, source.unanswered());
     // A glob may name a shard that is missing.
     unmatched.retain(|glob| !options.inherited.contains(glob) && exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
@@ -134,8 +138,11 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         _ => None,
     };
     let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
+    let mut checksums = vetting.read_checksums()?;
+    findings.notices.append(&mut checksums.notices);
+    options.raise(source.unanswered().as_ref())?;
     // Also for a job that has begun, since a new one would take its manifest for checked.
-    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum()? } else { None };
+    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum(&checksums)? } else { None };
     findings.doubt = wrong_checksum.or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
@@ -147,6 +154,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     paths.sort();
     let partitioning = Partitioning::of(paths.into_iter().map(Vec::as_slice), selection, encoding);
     let unconverted = Conversions::new();
+    let budget = BadRowBudget::new(source, options, old.as_ref());
     let context = |file: &File| Context {
         conversions: &unconverted,
         exclusions: &exclusions,
@@ -156,6 +164,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         listed: listed.get(&file.path),
         encoding,
         is_indexed: false,
+        max_bad_rows: budget.most_in(&file.path),
     };
     let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
@@ -165,7 +174,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room_for_mirrors(bytes)));
     let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
     let has_mirrors = staging.is_some();
-    let mut read_all = |mut files: Vec<File>, conversions: &Conversions, schema: Option<&SchemaCheck>| {
+    let mut read_all = |mut files: Vec<File>, conversions: &Conversions, check: FileCheck| {
         if staging.is_none()
             && files.iter().any(|file| FileKind::of(&file.path, selection.format).is_staged())
         {
@@ -182,7 +191,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
                 Some(folder) if is_mirrored => mirroring(input, folder, read)?,
                 _ => read(input)?,
             };
-            schema.map_or(Ok(()), |schema| schema.check(&indexed))?;
+            check(&indexed)?;
             meter.add(1, 0);
             Ok::<_, CorpusError>(indexed)
         };
@@ -191,7 +200,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         if let Some((sharing, deal)) = &shares {
             let on_part = &|part: &IndexedFile| {
                 meter.add(1, part.file.stamp.bytes);
-                schema.map_or(Ok(()), |schema| schema.check(part))
+                check(part)
             };
             let (context, checkpoint) =
                 (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
@@ -206,8 +215,9 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Ok::<_, CorpusError>(indexed)
     };
     let schema = SchemaCheck::new(source);
-    indexed.iter().try_for_each(|file| schema.check(file))?;
-    indexed.extend(read_all(unknown, &unconverted, Some(&schema))?);
+    let check = |file: &IndexedFile| budget.spend_on(file).and_then(|()| schema.check(file));
+    indexed.iter().try_for_each(check)?;
+    indexed.extend(read_all(unknown, &unconverted, &check)?);
     // Only all schemas together say which files differ from the rest, so those are read twice.
     let mut conversions = schema.finish(&indexed, options)?;
     conversions.extend(deleted.into_iter().map(|path| (path.clone(), Default::default())));
@@ -215,7 +225,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         |it: &mut IndexedFile| it.note.conversion != conversion_hash(&conversions, &it.file.path);
     let outdated = Vec::from_iter(indexed.extract_if(.., is_outdated).map(|it| it.file));
     if !outdated.is_empty() {
-        indexed.extend(read_all(outdated, &conversions, None)?);
+        indexed.extend(read_all(outdated, &conversions, &|_| Ok(()))?);
     }
     indexed.sort_unstable_by(|a, b| a.file.path.cmp(&b.file.path));
 
@@ -257,7 +267,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         .or_else(|| find_cut(source, &indexed, is_waived))
         .or(repeated)
         .or(contradicted)
-        .or(findings.doubt);
+        .or(Doubt::graver(findings.doubt, source.unanswered()));
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
@@ -265,6 +275,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let without_samples = indexed.iter().filter(|it| it.copy.is_none() && it.samples.is_empty());
     let noted = indexed.iter().filter(|it| it.note != FileNote::default());
     findings.notes = noted.map(|it| (it.file.path.clone(), it.note)).collect();
+    let with_bad_rows = indexed.iter().filter(|it| !it.bad_rows.is_empty());
+    findings.bad_rows = with_bad_rows.map(|it| (it.file.path.clone(), it.bad_rows.clone())).collect();
     if let Some(shards) = names(indexed.iter().filter(|it| it.note.left_out > 0).map(|it| &it.file)) {
         let entries: u64 = indexed.iter().map(|it| it.note.left_out).sum();
         findings.notices.push(format!(
@@ -285,6 +297,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     // No later listing may pass for this one, if a file was left out or unchecked, or not read as it was listed.
     let is_in_question = !options.left_out.is_empty()
         || !options.accepted.is_empty()
+        || source.unanswered().is_some()
         || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
     let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };

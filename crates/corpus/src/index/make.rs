@@ -8,6 +8,7 @@ use std::{
 use reshuffle_folder::refuse_planted;
 
 use super::{
+    bad_rows,
     files::Indexing,
     given::{Strays, check_files},
     listing,
@@ -15,9 +16,11 @@ use super::{
     synthetic,
 };
 use crate::{
-    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, default_manifest_path,
+    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
+    default_manifest_path,
+    doubt::Doubt,
     error::shown,
-    manifest::{Origin, Part, beside, write_mixture},
+    manifest::{Origin, Part, beside, read_only_twin, write_mixture},
     mixture::staging_of,
     progress::ProgressMeter,
     source::{self, Patience, Storage},
@@ -30,6 +33,29 @@ use crate::{
 /// Processes that share the path take turns, and the later ones find the work done.
 /// `progress` is called about ten times a second, and at the start and end of each stage.
 pub fn index(
+    location: &Location,
+    manifest_path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Manifest, CorpusError> {
+    let manifest = index_quietly(location, manifest_path, options, progress)?;
+    for doubt in doubts(&manifest).filter(|_| options.waiver == Waiver::Everything) {
+        tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
+    }
+    manifest.warn_of_what_it_leaves_out();
+    Ok(manifest)
+}
+
+fn doubts(manifest: &Manifest) -> impl Iterator<Item = &Doubt> {
+    let sources = manifest.parts().iter().map(|part| &part.manifest).chain([manifest]);
+    sources.filter_map(|source| match source.origin() {
+        Origin::Files(files) => files.findings.doubt.as_ref(),
+        _ => None,
+    })
+}
+
+/// As [`index`], without saying what the manifest leaves out.
+fn index_quietly(
     location: &Location,
     manifest_path: &Path,
     options: &IndexOptions,
@@ -48,12 +74,8 @@ pub fn index(
             );
         }
     }
-    for source in manifest.parts().iter().map(|part| &part.manifest).chain([&manifest]) {
-        if let Origin::Files(files) = source.origin() {
-            options.raise(files.findings.doubt.as_ref())?;
-        }
-    }
-    manifest.warn_of_what_it_leaves_out();
+    doubts(&manifest).try_for_each(|doubt| options.raise(Some(doubt)))?;
+    bad_rows::check_total(&manifest, options)?;
     Ok(manifest)
 }
 
@@ -189,6 +211,13 @@ pub fn open_or_make(
 
     location.refuse_path_inside("manifest", manifest_path)?;
     let _lock = meter.lock(&beside(manifest_path, ".lock")).map_err(CorpusError::writing(manifest_path))?;
+    if let Some(twin) =
+        read_only_twin(manifest_path).filter(|it| !manifest_path.exists() && Manifest::open(it).is_ok())
+    {
+        // This only spares the corpus a second reading.
+        let draft = beside(manifest_path, ".unfinished");
+        _ = reshuffle_folder::copy(&twin, &draft).and_then(|_| fs::rename(&draft, manifest_path));
+    }
     let old = existing(manifest_path)?;
     if let Some(old) = old.as_ref().filter(|_| !options.refresh)
         && is_current(old, &options.selection)?
@@ -212,7 +241,9 @@ fn index_mixture(
     options: &IndexOptions,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    mix(sources, path, options, |_, source, own, options| index(&source.location, own, options, progress))
+    mix(sources, path, options, |_, source, own, options| {
+        index_quietly(&source.location, own, options, progress)
+    })
 }
 
 /// Likewise, with each source's manifest from `index_part`.
@@ -222,6 +253,7 @@ pub(super) fn mix(
     options: &IndexOptions,
     index_part: impl Fn(usize, &NamedSource, &Path, &IndexOptions) -> Result<Manifest, CorpusError>,
 ) -> Result<Manifest, CorpusError> {
+    let mut max_bad_rows = options.max_bad_rows;
     let part = |(number, source): (usize, &NamedSource)| {
         let selection = sources.selection_for(source, &options.selection);
         let cached = default_manifest_path(&source.location, &selection);
@@ -231,9 +263,17 @@ pub(super) fn mix(
             _ = reshuffle_folder::copy(&cached, &own);
         }
         let staging = options.staging.as_deref().map(|folder| staging_of(source, &selection, folder));
-        let options =
-            IndexOptions { refresh: true, sets_aside: false, selection, staging, ..options.clone() };
-        Ok(Part { name: source.name().into(), manifest: index_part(number, source, &own, &options)? })
+        let options = IndexOptions {
+            refresh: true,
+            sets_aside: false,
+            selection,
+            staging,
+            max_bad_rows,
+            ..options.clone()
+        };
+        let manifest = index_part(number, source, &own, &options)?;
+        max_bad_rows = max_bad_rows.map(|most| most.saturating_sub(manifest.keys_of_bad_rows().len() as u64));
+        Ok(Part { name: source.name().into(), manifest })
     };
     write_mixture(
         &sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?,

@@ -1,6 +1,7 @@
 //! Makes a manifest, or checks that the one already there still describes the corpus.
 
 mod addition;
+mod bad_rows;
 mod classes;
 mod files;
 mod given;
@@ -21,7 +22,7 @@ mod validation;
 mod vetting;
 
 pub use addition::{Adding, NewFiles, globs_for_own_files};
-pub use given::{Strays, check_files};
+pub use given::{Strays, check_files, is_a_bare_folder};
 pub use make::{index, remake, set_aside_from, take_back};
 pub use options::IndexOptions;
 pub use overlap::{JobSource, Verdicts};

@@ -1,5 +1,6 @@
 //! Every sample's key, size and hash, read from a file on demand.
 
+mod bad_rows;
 mod earlier;
 mod format;
 mod parts;
@@ -13,11 +14,13 @@ mod tally;
 mod tests;
 mod write;
 
+pub use bad_rows::{BadRows, MAX_BAD_ROWS};
 pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use parts::{Part, write_mixture};
 pub use parts::{key_under, locate};
 pub use paths::{
-    default_manifest_path, default_staging_root, earlier_manifest_paths, manifest_cache, staging_path,
+    default_manifest_path, default_staging_root, earlier_manifest_paths, keep_cache_under_at_worst,
+    manifest_cache, read_only_twin, staging_path,
 };
 pub use read::Manifest;
 pub(crate) use read::batches_of_ids;

@@ -76,10 +76,11 @@ impl Council {
         self.attendance.quorum(self.grounds(is_late, None)).is_some()
             && !self.is_launch_pending()
             && !self.is_in_doubt()
+            && !self.awaits_a_guest()
             && !self.may_be_left_over()
     }
 
-    /// How a ballot that leaves these members would pass, if it would.
+    /// How a ballot that leaves these members would pass, if it would. It may first have to wait for a guest.
     pub fn quorum_for(&self, members: &Membership, is_late: bool, word: Option<&Word>) -> Option<Quorum> {
         let quorum = match word {
             _ if self.is_in_doubt() => return None,
@@ -103,7 +104,6 @@ impl Council {
         let matters = |remote: &Remote| remote.takes_part() || self.latest().is_none();
         self.config.launch.is_some_and(|own| own < self.numbering.highest().launch)
             || self.doubt().is_some()
-            || !self.is_leading() && self.intake.awaits_a_guest() && !self.has_warm_quorum()
             || !self.is_leading()
                 && self.remotes.values().any(|remote| !remote.is_examined && matters(remote))
     }
@@ -149,6 +149,7 @@ impl Council {
             self.attendance.has_most_folders()
                 && self.missing_master().is_none()
                 && !self.is_in_doubt()
+                && !self.awaits_a_guest()
                 && !self.may_be_left_over()
         };
         is_ours && !self.records.is_current_outdated() && (self.is_leading() || is_vouched_for())

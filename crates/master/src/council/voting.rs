@@ -131,6 +131,9 @@ impl Council {
 
     /// Gathers promises, and proposes the motion once it has them. Returns whether it has proposed it.
     pub fn put(&mut self, now: Time, motion: Option<Motion>, out: &mut Outbox) -> bool {
+        let is_held = motion.is_some() && self.awaits_a_guest();
+        self.intake.count_wait_for_guests(now, is_held);
+        let motion = motion.filter(|_| !is_held);
         let begins_generation =
             matches!(&motion, Some(Motion { quorum: Quorum::ByWord, word: Some(Word::Keep { .. }), .. }));
         self.round.take_if(|round| begins_generation && !round.begins_generation);
@@ -345,6 +348,8 @@ impl Council {
                 .is_some_and(|(theirs, ours)| theirs.run != ours.run)
                 && self.is_held(),
             has_warm_quorum: self.has_warm_quorum(),
+            shown: self.shown_record_for(label).map(|record| Patch::between(None, record).into()),
+            run_of_its_workers: self.run_of_the_workers(),
         };
         self.answer_peer(link, Order::Ledger(Box::new(report)), out);
     }
