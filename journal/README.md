@@ -695,3 +695,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new master named a step that does not exist](bug-a-step-to-the-start-of-epoch-0.md)
 - [Nodes that are started by hand have a name](nodes-that-are-started-by-hand-have-a-name.md)
 - [Bad samples](bad-samples.md)
+- [Expected failures that could not fail](expected-failures-that-could-not-fail.md)
+- [The limits and their proofs](the-limits-and-their-proofs.md)
