@@ -112,6 +112,7 @@ def test_states_are_those_of_a_clean_corpus_and_resume_exactly(up, on_error, fla
     assert (batches, states) == (expected(clean, bad, on_error), clean_states)
     for step in 2, 3, len(batches) - 1:
         (loader := open_loader(bad)).load_state_dict(states[step - 1])
+        loader.set_epoch(0)
         assert [(it, mark.keys) for it, mark in loader.marked()] == [(it, it) for it in batches[step:]]
 
 

@@ -126,6 +126,7 @@ def test_a_resume_misses_no_sample_that_a_commit_passed_over(open_dataset, order
         *_held, (batch, mark) = islice(loader.marked(), 1 if mistake == "look" else 3)
         loader.commit(mark)
         resumed.load_state_dict(loader.state_dict())
+        resumed.set_epoch(resumed.next_epoch)
         rest = [it for _ in range(resumed.next_epoch, 2) for it in numbers_in(resumed)]
         with bug_shows():
             assert len(numbers_in([batch]) + rest) == len(order)
@@ -136,9 +137,14 @@ def test_a_resume_holds_though_the_loops_count_of_epochs_is_one_behind(open_data
     for number, _ in enumerate(loader, 1):
         loader.commit(number)
         saved_epoch, state = 0, loader.state_dict()
-    with suppress(reshuffle.PositionUnknown):
-        resumed.load_state_dict(state)
-        assert [it for _ in range(saved_epoch, 2) for it in numbers_in(resumed)] == order[101:]
+    resumed.load_state_dict(state)
+    with pytest.raises(reshuffle.PositionUnknown, match="set_epoch"):
+        numbers_in(resumed)
+    trained = []
+    for epoch in range(saved_epoch, 2):
+        resumed.set_epoch(epoch)
+        trained += numbers_in(resumed)
+    assert trained == order[101:]
 
 
 def test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors(open_dataset, order):
@@ -149,12 +155,15 @@ def test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors(open_d
     loader, resumed = (EpochLoader(DataLoader(open_dataset(), 8)) for _ in range(2))
     trained = numbers_in(islice(prefetched(loader), 11))
     loader.commit(11, ahead=True)
-    with suppress(reshuffle.PositionUnknown):
-        resumed.load_state_dict(loader.state_dict())
-        for _ in range(resumed.next_epoch, 2):
-            trained += numbers_in(prefetched(resumed))
-            resumed.end_epoch()
-        assert trained == order
+    resumed.load_state_dict(loader.state_dict())
+    assert numbers_in(prefetched(resumed)) == []
+    with pytest.raises(reshuffle.PositionUnknown, match="set_epoch"):
+        resumed.end_epoch()
+    for epoch in range(resumed.next_epoch, 2):
+        resumed.set_epoch(epoch)
+        trained += numbers_in(prefetched(resumed))
+        resumed.end_epoch()
+    assert trained == order
 
 
 def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dataset, order, tmp_path):
@@ -167,6 +176,7 @@ def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dat
     resumer, resumed = prepared(open_dataset())
     with suppress(reshuffle.PositionUnknown):
         resumer.load_state(tmp_path / "saved")
+        resumed.set_epoch(0)
         with bug_shows():
             assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
 

@@ -281,7 +281,7 @@ class Course:
             return current
         if current.may_be_a_look and not self._has_commit():
             raise _rest_was_not_committed(self.epoch)
-        if self._previous or self._refusal:
+        if current.is_read_through or self._refusal:
             self.check_epoch_is_named()
         if self._awaits_loop:
             self._refuse(
@@ -367,7 +367,7 @@ class Course:
     def is_finished(self) -> bool:
         """Whether a new iterator would read the next epoch."""
         current, latest = self.current, self.commits.latest
-        if self.is_led:
+        if self.is_led or self.needs_epoch:
             return False
         if latest and latest.is_last and latest.epoch == current.epoch:
             return True
