@@ -96,8 +96,8 @@ def test_a_sender_that_lost_its_copies_stages_the_same_rows(up, tmp_path, folder
 def test_senders_share_the_indexing_and_a_relaunch_needs_no_flag(tmp_path, folder):
     def run(*flags):
         flags = ["--corpus", folder, "--senders", 2, "--transport", "relay", *flags]
-        slices, status, _ = launch(tmp_path, [0, 1], *flags, machines=2)
-        return slices, status["job"]
+        slices, *_ = launch(tmp_path, [0, 1], *flags, machines=2)
+        return slices, json.loads((tmp_path / "m0/run-0/launch.json").read_text())["job"]
 
     rows = {key: row for name in "abcdef" for key, row in write_rows(folder, f"{name}.jsonl", [3]).items()}
     first = run(FLAG, 6)

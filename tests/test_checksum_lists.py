@@ -1,6 +1,7 @@
 """Files of checksums are used however they name the shards, and are never passed over in silence."""
 
 import hashlib
+import json
 import shutil
 
 import pytest
@@ -76,8 +77,8 @@ def test_checksums_among_plain_files_are_no_sample_unasked(folder, name):
 
 def test_a_job_that_began_with_checksums_as_a_sample_keeps_its_id_and_slices(tmp_path, folder):
     def resume(machines, *flags):
-        slices, status, _ = launch(tmp_path / machines, [0, 1], "--corpus", folder, *flags, machines=2)
-        return slices, status["job"]
+        slices, *_ = launch(tmp_path / machines, [0, 1], "--corpus", folder, *flags, machines=2)
+        return slices, json.loads((tmp_path / machines / "m0/run-0/launch.json").read_text())["job"]
 
     write(folder, SHARDS | {"SHA256SUMS": sums()})
     first = resume("old", "--trust-corpus")

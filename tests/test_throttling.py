@@ -76,8 +76,7 @@ def test_launches_outlast_more_refusals_than_a_request_has_retries(server, folde
     left = dict.fromkeys(statuses, 12)
 
     def refuse(request):
-        status = int(request.path.split("/")[1])
-        if KINDS["get"](request) and left[status]:
+        if KINDS["get"](request) and left[status := int(request.path.split("/")[1])]:
             left[status] -= 1
             return status, b""
 
