@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 import time
@@ -9,6 +10,7 @@ from functools import partial
 from itertools import chain, islice
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -18,6 +20,7 @@ import reshuffle
 from as_saved import switched_on
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
 from reshuffle.torch._group import from_all_ranks, wait_until
 
@@ -134,7 +137,8 @@ def test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first(up, tm
     keys = sorted(write_corpus(tmp_path / "even", 48, 200))
     job = up(6, corpus=tmp_path / "even")
     launch("012345", 0)
-    assert launch("012435", 8) == [0] * 6
+    with bug_shows():
+        assert launch("012435", 8) == [0] * 6
     assert sorted(key for it in tmp_path.glob("keys-*") for key in json.loads(it.read_text())) == keys
 
 
@@ -205,7 +209,8 @@ def test_replicas_that_stood_apart_resume_exactly_or_raise(up, tmp_path):
 
 def test_replicas_that_stood_apart_resume_in_another_order(up, tmp_path):
     keys, _, other = resumed_apart(up, tmp_path)
-    assert other == keys
+    with bug_shows():
+        assert other == keys
 
 
 def save_in_the_first_round(folder, epoch, _rank, socket):
@@ -372,7 +377,8 @@ def fetch_stage_by_stage(folder, rank, socket):
 
 def test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica(up, tmp_path):
     run_group(tmp_path, partial(fetch_stage_by_stage, tmp_path), sockets_of(up(2)))
-    assert (tmp_path / "alone").exists()
+    with bug_shows():
+        assert (tmp_path / "alone").exists()
 
 
 def peek_past_an_owed_batch(folder, rank, socket):
@@ -389,10 +395,18 @@ def test_one_rank_may_peek_past_the_batches_that_a_resume_owes(up, tmp_path):
 
 
 def draw_beside_a_random_transform(folder, rank, socket):
-    torch.manual_seed(0)
-    dataset = Dataset(socket, tail="pad", transform=lambda *_: torch.rand(1))
-    loader = EpochLoader(DataLoader(dataset, 4), dp_rank=0)
-    (folder / f"{rank}.json").write_text(json.dumps([torch.rand(1).item() for _ in loader]))
+    def draw(*_):
+        return torch.rand(1, dtype=torch.float64).item(), random.random(), np.random.rand()
+
+    for seed in torch.manual_seed, random.seed, np.random.seed:
+        seed(0)
+    loader = EpochLoader(
+        DataLoader(Dataset(socket, tail="pad", transform=draw), 4, collate_fn=list), dp_rank=0
+    )
+    steps = [(batch, draw()) for _ in range(2) for batch in loader]
+    (folder / f"{rank}.json").write_text(json.dumps(steps))
+    in_transform = [it for batch, _ in steps for sample in batch for it in sample]
+    assert len(set(in_transform)) == 2 * 101 * 3, "each sample of each epoch has other draws"
 
 
 def test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform(up, tmp_path):

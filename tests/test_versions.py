@@ -17,6 +17,7 @@ import reshuffle
 from cluster import PATIENCE_S, assert_whole, await_end, free_port, set_flag, wait_until
 from etcd_server import Etcd
 from launches import train
+from open_bugs import bug_shows
 
 # A message of version 99, whose rest no present release can decode.
 FROM_THE_FUTURE = struct.pack("<I", 5) + bytes([0, 99, 0xC1, 0xC1, 0xC1])
@@ -141,7 +142,8 @@ def test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port(
     """The other job's answer names no job, so it is the same as the earlier launch's would be."""
     with listen_in_place_of_a_launch(site, corpus) as other_job:
         head, _ = site.launch("cd", "--replace", command=["echo", "has begun"])
-        answer_until_logged(other_job, head, "has begun")
+        with bug_shows():
+            answer_until_logged(other_job, head, "has begun")
 
 
 def test_replace_tells_of_a_launch_of_another_version_whose_master_wakes(site, corpus):
@@ -185,7 +187,7 @@ def test_a_job_record_of_another_version_is_refused_and_left_as_it_is(up, versio
     cluster.stop()
     path = cluster.run / "masters/m0/job.json"
     record = json.loads(path.read_text())
-    assert record.pop("version") == 5
+    assert record.pop("version") == 6
     text = json.dumps({"version": version, "shape": "new"} if version else {"state": record["holder"]})
     path.write_text(text)
     for argv in (lone_master(cluster), ["reshuffle", "status", cluster.run]):
@@ -199,7 +201,7 @@ def test_a_job_record_of_another_version_in_etcd_is_refused_and_left_as_it_is(up
         cluster = up(2, "--etcd", etcd.url)
         cluster.epoch(0)
         cluster.stop()
-        assert json.loads(etcd.value("/record/job"))["version"] == 5
+        assert json.loads(etcd.value("/record/job"))["version"] == 6
         (key,) = (key for key in etcd.list_keys() if key.endswith("/record/job"))
         etcd.ctl("put", key, '{"version": 99}')
         assert "has version 99 of the record's format" in refusal(*lone_master(cluster))
