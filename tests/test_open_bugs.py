@@ -8,18 +8,15 @@ import sys
 import pytest
 
 import open_bugs
-from cluster import wait_and_kill_group
+from cluster import GaveUp, RigError, wait_and_kill_group
+from open_bugs import BugShows, bug_shows
 
 BUGS = open_bugs.listed()
 LIMIT_S = 420
 
 
-class BugShows(Exception):
-    """The only failure that is expected. Any other means that the test could not judge."""
-
-
 def each(bugs):
-    params = [pytest.param(bug, marks=bug.expected_failure(raises=BugShows), id=bug.name) for bug in bugs]
+    params = [pytest.param(bug, marks=bug.expected_failure(), id=bug.name) for bug in bugs]
     return pytest.mark.parametrize("bug", params)
 
 
@@ -71,6 +68,23 @@ if not any(bug.is_rust for bug in BUGS):
     del test_ignored_rust_test  # Pytest would report it as skipped.
 
 
+@pytest.mark.parametrize(
+    ("failure", "symptoms", "is_the_bug"),
+    [
+        (AssertionError, (), True),
+        (RigError, (), False),
+        (ImportError, (), False),
+        (GaveUp, (GaveUp,), True),
+        (RigError, (GaveUp,), False),
+        (AssertionError, (GaveUp,), False),
+    ],
+)
+def test_only_a_bugs_own_failure_is_expected(failure, symptoms, is_the_bug):
+    with pytest.raises(BugShows if is_the_bug else failure) as raised, bug_shows(*symptoms):
+        raise failure
+    assert isinstance(raised.value, BugShows) == is_the_bug
+
+
 def test_the_list_names_each_test_once_and_none_that_is_gone():
     assert len({bug.name for bug in BUGS}) == len(BUGS)
     for bug in BUGS:
@@ -88,6 +102,18 @@ def test_the_list_names_just_the_rust_tests_that_are_ignored_as_known_issues():
         for function in re.findall(r'#\[ignore = "a known issue"\].*?fn (\w+)', file.read_text(), re.DOTALL)
     }
     assert ignored == {(bug.file, bug.function) for bug in BUGS if bug.is_rust}
+
+
+def test_each_proven_limit_has_a_listed_test_that_shows_it_and_a_passing_one_of_what_holds():
+    table = (open_bugs.ROOT / "journal/the-limits-and-their-proofs.md").read_text()
+    rows = [row.split(" | ")[-2:] for row in re.findall(r"^\| .*` \|$", table, re.MULTILINE)]
+    files = [*open_bugs.ROOT.glob("tests/test_*.py"), *open_bugs.ROOT.glob("crates/*/tests/**/*.rs")]
+    defined = {name for file in files for name in re.findall(r"\b(?:def|fn) (\w+)\(", file.read_text())}
+    listed = {bug.file.stem if bug.is_script else bug.function for bug in BUGS}
+    assert len(rows) > 20
+    for shows, holds in rows:
+        assert set(re.findall(r"`(\w+)`", shows)) <= listed
+        assert set(re.findall(r"`(\w+)`", holds)) <= defined - listed
 
 
 def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
