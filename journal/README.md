@@ -697,3 +697,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Bad samples](bad-samples.md)
 - [Expected failures that could not fail](expected-failures-that-could-not-fail.md)
 - [The limits and their proofs](the-limits-and-their-proofs.md)
+- [A node's settings are its flags](a-nodes-settings-are-its-flags.md)
