@@ -112,6 +112,7 @@ def test_states_are_those_of_a_clean_corpus_and_resume_exactly(up, on_error, fla
     assert (batches, states) == (expected(clean, bad, on_error), clean_states)
     for step in 2, 3, len(batches) - 1:
         (loader := open_loader(bad)).load_state_dict(states[step - 1])
+        loader.set_epoch(0)
         assert [(it, mark.keys) for it, mark in loader.marked()] == [(it, it) for it in batches[step:]]
 
 
@@ -214,7 +215,7 @@ def stream_in_a_rank(dataset, method, failed):
 def test_a_streams_processes_need_not_be_forked(job, keys, method):
     arguments = open_dataset(job, keys[:3]), method, keys[:3]
     (
-        rank := torch.multiprocessing.get_context("fork").Process(target=stream_in_a_rank, args=arguments)
+        rank := torch.multiprocessing.get_context("spawn").Process(target=stream_in_a_rank, args=arguments)
     ).start()
     rank.join()
     assert rank.exitcode == 0

@@ -44,6 +44,7 @@ def test_persistent_processes_follow_a_load_and_an_epoch_under_file_system(up, s
     loader.set_epoch(0)
     assert loader.peek() == first[:1]
     loader.load_state_dict(state)
+    loader.set_epoch(0)
     assert list(loader) == first[7:]
     loader.set_epoch(1)
     assert list(loader) == second
