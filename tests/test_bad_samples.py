@@ -215,7 +215,7 @@ def stream_in_a_rank(dataset, method, failed):
 def test_a_streams_processes_need_not_be_forked(job, keys, method):
     arguments = open_dataset(job, keys[:3]), method, keys[:3]
     (
-        rank := torch.multiprocessing.get_context("fork").Process(target=stream_in_a_rank, args=arguments)
+        rank := torch.multiprocessing.get_context("spawn").Process(target=stream_in_a_rank, args=arguments)
     ).start()
     rank.join()
     assert rank.exitcode == 0
