@@ -15,8 +15,10 @@
 
 `change-1` counts so that a stored job with changes needs no new file. A store that answers 404, as any does to keys that may list, never reaches this code.
 
+The witness is only created, never replaced. The first version replaced it, and a tester showed that keys which may read only their own objects then read their copy back and missed a drop.
+
 The mark is deleted, with the code that read the end of a remote manifest. It lay before the summary, where no reader looks, so the manifests that have it open as they did. `test_a_manifest_with_the_mark_of_0_4_0_is_the_same_jobs` checks their digest and slices.
 
 **Cost.** Keys that may neither list nor write, beside a manifest with no changes that 0.4.0's `index` or an earlier release wrote, need somebody to create `made-0` once.
 
-**What remains.** Keys that may read `made-0` but not the change files pass for keys that see everything. A policy would have to name that file on purpose.
+**What remains.** Keys that may read `made-0` but not the change files pass for keys that see everything. A policy would have to name that file on purpose, or let the keys read only the manifest and their own objects, beside a manifest of an earlier release that has no witness yet.

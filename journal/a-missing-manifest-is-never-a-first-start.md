@@ -13,7 +13,7 @@ One of those tests did not show its bug. Its neighbouring job could not start, s
 - Only the job's own `reached` note shows that a path is its own.
 - Under `run`, `--on-disks-only` does not apply to an addition. A launch may go on without the disks that have it, and [no rule on records](bug-an-addition-rewrote-released-epochs.md) can then take such a disk back.
 
-The `.as-found` notes and `Reached::is_bare` are deleted. A node that must index before it knows the job's digest does so in its cache, so any manifest at a named path is one that somebody chose, or has the job's digest.
+`Reached::is_bare` is deleted, and no `.as-found` note is written any more. A node that must index before it knows the job's digest does so in its cache, so any manifest at a named path is one that somebody chose, or has the job's digest.
 
 ## To exit, or to wait for a late mount
 
@@ -35,6 +35,12 @@ So a master also accepts the note of the name and order with which it found the 
 The first trial wrote no note at all at a path without that proof. But a first master may die before its first note. Later epochs would then go unnoted at the right place, and an addition on new machines could change them. Such a master now writes the `-away` note, which additions count and which proves nothing. A URL needs no proof, since it means the same on every machine.
 
 A job used to write its first note just after its first release. Two tests that kill the master at that moment then failed now and then, since its successor found no proof and confirmed no change. So the note is now begun, with 0, when the job is founded or gets its first `--manifest`.
+
+## What a tester found
+
+- Only the command checked the job's note, so a drop that was typed on a machine without that path was confirmed in the master's mount point. The master now checks before it writes a change.
+- To ignore old `.as-found` notes stopped a stored job, whose master of 0.4.0 had indexed a grown corpus at its `--manifest`. They are still read for that.
+- `run` advised `reshuffle index` for a missing path, which on new machines brings dropped samples back. It now says to mount the share first. And the refusal of an addition names the manifest to copy, since a grown corpus cannot give it again.
 
 ## Not done
 

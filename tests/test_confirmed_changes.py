@@ -451,6 +451,18 @@ def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, p
         assert (len(keys), GONE in keys, [*bare.iterdir()]) == (100, False, [])
 
 
+def test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url(tmp_path, pinned):
+    """`run` and `up` write the manifest at a URL that has none, so this is also how a new job begins."""
+    with serving(tmp_path / "kept") as server:
+        flags = ["--job", "ours", *pinned[:-1]]
+        with up_in(tmp_path, "first", *flags, f"{server.url}/job") as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        with up_in(tmp_path, "new", *flags, f"{server.url}/mistyped") as job:
+            keys = keys_in(job, 0)
+    with bug_shows():
+        assert GONE not in keys
+
+
 def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
     with by_hand(tmp_path, pinned[-1]) as nodes:
         with up_in(tmp_path, "twin", "--job", "ours", *pinned, "--transport", "peers") as job:
@@ -762,6 +774,23 @@ def test_keys_that_may_not_list_need_a_witness_beside_the_manifest(tmp_path, pin
             machines[0].await_line(f"create an empty object at {server.url}/job.made-0")
             (tmp_path / "kept/job.made-0").touch()
         assert len(keys_on(machines, 0)) == (100 if witness == "a change" else 101)
+
+
+def test_keys_that_may_read_only_their_own_objects_do_not_replace_the_witness(tmp_path, pinned, site):
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        output_of("index", tmp_path / "corpus", *pinned[2:])
+        with up_in(tmp_path, "first", *pinned) as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        (witness := tmp_path / "kept/job.made-0").write_text("theirs")
+
+        def deny(request):
+            is_own = request.path == "/job.made-0" and witness.read_text() != "theirs"
+            return request.command != "PUT" and request.path != "/job" and not is_own and (403, b"")
+
+        server.interfere = deny
+        [machine] = site.launch("a", *pinned, "--launch-timeout", "3s", command=["true"])
+        assert (machine.exit_code() != 0, witness.read_text()) == (True, "theirs")
 
 
 def test_a_manifest_with_the_mark_of_0_4_0_is_the_same_jobs(tmp_path, pinned):

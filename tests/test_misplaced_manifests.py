@@ -1,20 +1,24 @@
 """Nodes that are started by hand, whose `--manifest` has moved, is spelled otherwise, or is out of reach."""
 
+import re
 import shutil
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from cluster import Nodes, output_of, wait_until
+from cluster import Nodes, launch_port, output_of, wait_until
+from recipes import refusal
 from test_confirmed_changes import (
     GONE,
     NEWS,
     await_no_manifest,
     by_hand,
     drop,
+    end,
     founded_by_hand,
     keys_in,
+    keys_on,
     master_flags,
     noted_epochs,
     up_in,
@@ -205,6 +209,58 @@ def test_a_sender_sends_nothing_from_a_store_for_a_master_that_lacks_a_drop(tmp_
         found("unmounted/web")
         assert not keys_if_any(nodes, 3)
         wait_until(lambda: "the master lacks changes" in nodes.command("status").stdout, "status says why")
+
+
+def test_a_master_confirms_no_drop_in_a_mount_point_that_the_command_cannot_see(tmp_path, pinned):
+    """`/proc/self/cwd` leads each process to another folder, as a path does on another machine."""
+    manifest = "/proc/self/cwd/kept/job"
+    with by_hand(tmp_path, manifest) as nodes:
+        nodes.stop("m0", wiped=True)
+        share = (tmp_path / "kept").rename(tmp_path / "unmounted")
+        output_of("index", tmp_path / "corpus", *pinned[2:])
+        start_master(nodes, manifest)
+        keys_in(nodes, 1)
+        done = drop(tmp_path, nodes.address, GONE, "--manifest", share / "job")
+        assert (done.returncode, "are not noted beside" in done.stderr) == (1, True)
+
+
+def test_a_master_goes_on_beside_a_manifest_that_0_4_0_made_of_a_grown_corpus(tmp_path, pinned):
+    with by_hand(tmp_path, pinned[-1]) as nodes:
+        nodes.stop("m0")
+        (tmp_path / "corpus/class0/new.bin").write_text("new")
+        output_of("index", tmp_path / "corpus", "--manifest", own := tmp_path / "own/job")
+        with up_in(tmp_path, "other", "--manifest", own) as other:
+            (tmp_path / "own/job.as-found").write_bytes(bytes(other.status()["spec"]["corpus"]))
+        start_master(nodes, own)
+        wait_until(
+            lambda: nodes.processes["m0"].poll() or nodes.command("status").returncode == 0, "it decides"
+        )
+        assert nodes.processes["m0"].poll() is None
+        assert len(keys_in(nodes, 1)) == 101
+
+
+def test_a_launch_advises_no_new_manifest_for_a_job_that_may_have_changed(tmp_path):
+    line = [
+        "--corpus",
+        tmp_path / "corpus",
+        "--dir",
+        tmp_path / "run",
+        "--manifest",
+        tmp_path / "unmounted/job",
+    ]
+    assert "mount its share" in refusal("up", *line, "--workers", 1)
+    assert "mount its share" in refusal("run", *line, "--port", launch_port(), "--", "true")
+
+
+def test_the_advice_for_an_addition_under_run_works_for_a_grown_corpus(tmp_path, site, pinned):
+    flags, more = ["--job", "ours", "--readers", 4], f"more={tmp_path}/corpus"
+    keys_on(machines := site.launch("a", *flags), 0)
+    (tmp_path / "corpus/class0/new.bin").write_text("new")
+    own = re.search("the job's own, (.*), in a place", refusal("corpus", tmp_path / "a", "add", more))[1]
+    end(machines)
+    keys_on(machines := site.launch("a", *flags, "--manifest", shutil.copy(own, tmp_path / "shared")), 1)
+    output_of("corpus", tmp_path / "a", "add", more)
+    assert len(keys_on(machines, 2)) == 102
 
 
 def test_no_drop_is_confirmed_in_a_mount_point_that_another_job_has_used(tmp_path, pinned):

@@ -24,6 +24,8 @@ pub struct Errand {
     pub writes: bool,
     /// No record is known to have this master's `--manifest`.
     pub may_be_astray: bool,
+    /// An earlier master must have left the job's note at this place, which is the record's.
+    pub needs_a_note: bool,
     /// The settings are a record's, and not only those with which a job would be founded.
     pub is_recorded: bool,
     /// The job takes in what they have beyond that.
@@ -115,6 +117,7 @@ impl Master {
             spec,
             writes,
             may_be_astray,
+            needs_a_note: !may_be_astray && !self.may_be_first_at_home(),
             is_recorded,
             looks: mem::take(&mut self.keeping.wants_a_look),
         })

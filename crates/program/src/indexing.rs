@@ -78,10 +78,16 @@ pub fn index_after(earlier: &Path, corpus: &CorpusSpec, path: &Path) -> Result<M
     })
 }
 
+/// Whether a node of 0.4.0 or earlier made this manifest, of the corpus as it found it. It need not be any job's.
+pub fn was_left_by_an_old_node(manifest: &Manifest) -> bool {
+    let note = reshuffle_folder::read_input(&manifest.path().with_added_extension("as-found"));
+    note.is_ok_and(|digest| digest == manifest.digest())
+}
+
 /// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
 /// It may only return to where it was, and only until another job has changes there.
 pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
-    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest);
+    let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && !was_left_by_an_old_node(it));
     let Some(other) = other else { return Ok(()) };
     let own = match other.predecessor(digest) {
         Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),

@@ -51,7 +51,7 @@ impl ManifestPlace {
         make: impl FnOnce() -> Result<Manifest, E>,
     ) -> Result<Manifest, E> {
         match self {
-            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Path(path) => Ok(open_named(path)?),
             Self::Url(shared) => match with_progress(|_| shared.fetch_before_writing())? {
                 Some(manifest) => Ok(manifest),
                 None => {
@@ -92,7 +92,7 @@ impl ManifestPlace {
 
     pub fn open_existing(&self) -> Result<Manifest> {
         match self {
-            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Path(path) => Ok(open_named(path)?),
             Self::Url(shared) => {
                 shared.fetch()?.with_context(|| format!("manifest {self} does not exist; check the URL"))
             }
@@ -216,6 +216,19 @@ impl ManifestPlace {
         _ = fs::remove_file(&draft);
         outcome
     }
+}
+
+/// A manifest that is made anew in a mount point has none of the job's changes, so the error does not just advise that.
+fn open_named(path: &Path) -> Result<Manifest, CorpusError> {
+    if matches!(path.try_exists(), Ok(false)) {
+        return Err(CorpusError::unusable(
+            format!("manifest {}", path.display()),
+            "does not exist",
+            "mount its share, or give the right --manifest. Only for a new job, or one that has never added or \
+             dropped samples, run `reshuffle index` on the corpus",
+        ));
+    }
+    Manifest::open(path)
 }
 
 fn read_start(path: &Path) -> io::Result<Vec<u8>> {

@@ -268,7 +268,14 @@ impl Args {
         let Some(need) = need_for_a_place(&job.status, spec) else { return Ok(()) };
         let risk = "only the job's own disks keep its changes, so machines that are all new would train without this one";
         if !self.accepts_disks_only(&job.status) {
-            return Err(format!("{risk}; {need}{}", self.waiver(&job.status)));
+            let source = match job.status.corpus.pinned.is_empty() {
+                true => format!(
+                    ". As --manifest, give a copy of the job's own, {}, in a place that all machines share",
+                    job.manifests.own_place()
+                ),
+                false => String::new(),
+            };
+            return Err(format!("{risk}; {need}{}{source}", self.waiver(&job.status)));
         }
         logging::warning(&format!(
             "{risk}, and a checkpoint from before now cannot tell; save a new one, and before the job moves, {need}"

@@ -2,17 +2,18 @@
 
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use reshuffle_folder::{create_anew, refuse_planted};
+use reshuffle_folder::{create_anew, create_parents, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path, error::DENIED, file_kind::marks,
-    progress::ProgressMeter, source::LoneObject,
+    parallel::unique_number, progress::ProgressMeter, source::LoneObject,
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
@@ -83,9 +84,15 @@ impl SharedManifest {
             .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
 
-    /// Writes the witness if these keys may. Keys that may neither list nor write depend on it.
+    /// Writes the witness if these keys may. Keys that may neither list nor write depend on it. One that is there is
+    /// never replaced, since keys that may read only their own objects would then pass for keys that see everything.
     pub fn leave_a_witness(&self) {
-        if let Err(error) = self.beside(WITNESS).replace(b"{}") {
+        let draft = beside(&self.path_of_copy(), &format!(".{:016x}", unique_number()));
+        let written = create_parents(&draft).and_then(|()| create_anew(&draft, 0o600)?.write_all(b"{}"));
+        let outcome =
+            written.map_err(CorpusError::writing(&draft)).and_then(|()| self.beside(WITNESS).upload(&draft));
+        _ = fs::remove_file(&draft);
+        if let Err(error) = outcome {
             tracing::debug!("cannot write beside the manifest: {error}");
         }
     }

@@ -6,7 +6,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reshuffle_master::{Errand, Master};
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::JobSpec;
@@ -53,7 +53,8 @@ impl ChangeKeeper {
                 };
                 let kept = files.entry(errand.place.clone()).or_insert_with(|| KeptChanges::beside(&place));
                 let outcome = match errand.writes && may_write {
-                    true => kept.keep(name, &errand.spec),
+                    true => rule_out_a_mount_point(&errand, &place, kept, &paths)
+                        .and_then(|()| kept.keep(name, &errand.spec)),
                     false => kept.look_up(name, &errand.spec).map_err(Into::into),
                 };
                 if may_write
@@ -101,6 +102,29 @@ impl ChangeKeeper {
 fn reachable(recorded: &str) -> Result<ManifestPlace> {
     let place = ManifestPlace::recorded_as(recorded).context("it is no path or URL; give --manifest")?;
     place.rule_out_absence().map(|()| place)
+}
+
+/// Fails if a change would be written at a path that lacks the job's note. The command checks that too, but its machine
+/// may not see this path.
+fn rule_out_a_mount_point(
+    errand: &Errand,
+    place: &ManifestPlace,
+    kept: &mut KeptChanges,
+    paths: &CorpusPaths,
+) -> Result<()> {
+    if !errand.needs_a_note || matches!(place, ManifestPlace::Url(_)) || kept_changes::is_or_was_a_copy(paths)
+    {
+        return Ok(());
+    }
+    let (name, spec) = (errand.name.as_ref(), &errand.spec);
+    let note = Reached::of(place, name, spec);
+    ensure!(
+        note.exists()? || spec.changes_beyond(kept.look_up(name, spec)?.as_ref()).is_none(),
+        "the job's earlier epochs are not noted beside {place}; mount that share on the master's machine. If it is the \
+         right place, write 0 into {}",
+        note.file()
+    );
+    Ok(())
 }
 
 /// Warns of a failure, unless it is the one that was `logged` last.

@@ -197,7 +197,10 @@ impl GivenCorpus {
         if self.is_manifest_named && !self.is_supervised {
             indexing::check_may_take_the_place_of(&self.manifest_path, record.payload.spec.corpus)?;
         }
-        let is_as_recorded = recorded.location == self.corpus.location.to_string() && !self.is_pinned();
+        let is_as_recorded = recorded.location == self.corpus.location.to_string()
+            && (!self.is_pinned()
+                || Manifest::open(&self.manifest_path)
+                    .is_ok_and(|it| indexing::was_left_by_an_old_node(&it)));
         ensure!(
             is_as_recorded || self.may_give(&record.payload.spec),
             "the job record belongs to another job (it has other samples than {}); give that job's --corpus and \
