@@ -19,6 +19,8 @@ To add a flag that only passes through, put it in `JobFlags` or `WorkerFlags`, a
 **What stays hand-written.** `Selection::to_args`, `CorpusSpec::to_args` and `Verdicts::to_args` are stored formats: the first is hashed into a manifest's digest, and the others are in job records.
 A flag that selects samples must be added to those on purpose.
 
+**Cost.** The change was meant to leave fewer lines, and added about 390 lines of Rust, 64 of them tests. The generic writer takes about as many as the functions that it replaced, and a struct literal takes more than a list of strings.
+
 **Care.** Clap refuses a flag that is given twice, so a line must not gain flags that people append. `--transport relay` is still left out, and a flag with no value given is not written with its default.
 
 **Flags of another transport** passed without a word, since `to_args` dropped them. They are optional now, so a job can see that they were given, and refuses them. `plan` does not, as it compares transports.
