@@ -172,7 +172,10 @@ def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
     (tmp_path / "keys").write_text("a/class0/0.bin")
     flags, corpus = ["--source", f"a={folder}/a", "--readers", 4], f"corpus {tmp_path}/m0"
     changes = [f"{corpus} drop --keys {tmp_path}/keys", f"{corpus} add b={folder}/b"]
-    launch(tmp_path, [0, *changes, 1], *flags, machines=2)
+    # An addition needs it. The next launch leaves it out, and so goes by the disks alone.
+    pinned = ["--manifest", tmp_path / "kept/job"]
+    assert command("index", *flags[:2], *pinned).returncode == 0
+    launch(tmp_path, [0, *changes, 1], *flags, *pinned, machines=2)
     (folder / "a/class0/0.bin").unlink()
     [one], [other] = launch(tmp_path, [2], *flags, machines=2)[0]
     assert sorted(one + other) == sorted(keys)

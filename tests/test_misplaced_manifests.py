@@ -256,7 +256,7 @@ def test_the_advice_for_an_addition_under_run_works_for_a_grown_corpus(tmp_path,
     flags, more = ["--job", "ours", "--readers", 4], f"more={tmp_path}/corpus"
     keys_on(machines := site.launch("a", *flags), 0)
     (tmp_path / "corpus/class0/new.bin").write_text("new")
-    own = re.search("the job's own, (.*), in a place", refusal("corpus", tmp_path / "a", "add", more))[1]
+    own = re.search("the master's (.*), in a place", refusal("corpus", tmp_path / "a", "add", more))[1]
     end(machines)
     keys_on(machines := site.launch("a", *flags, "--manifest", shutil.copy(own, tmp_path / "shared")), 1)
     output_of("corpus", tmp_path / "a", "add", more)

@@ -268,10 +268,10 @@ impl Args {
         let Some(need) = need_for_a_place(&job.status, spec) else { return Ok(()) };
         let risk = "only the job's own disks keep its changes, so machines that are all new would train without this one";
         if !self.accepts_disks_only(&job.status) {
-            let source = match job.status.corpus.pinned.is_empty() {
+            let source = match job.status.corpus.pinned.is_empty() && !job.status.corpus.manifest.is_empty() {
                 true => format!(
-                    ". As --manifest, give a copy of the job's own, {}, in a place that all machines share",
-                    job.manifests.own_place()
+                    ". As --manifest, give a copy of the master's {}, in a place that all machines share",
+                    job.status.corpus.manifest
                 ),
                 false => String::new(),
             };
