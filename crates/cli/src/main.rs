@@ -59,6 +59,11 @@ enum Command {
     Corpus(Box<commands::corpus::Args>),
     /// Print a slice's keys in training order, with no node running
     Slice(slice::Args),
+    /// Print the samples of some steps of a job with readers, from its flags, with no node running
+    Show(Box<commands::show::Args>),
+    /// Serve samples by key to Python's `reshuffle.open`
+    #[command(hide = true)]
+    Open(commands::open::Args),
     /// Build a corpus's manifest ahead of time, or bring it up to date
     Index(index::Args),
     /// Forecast a job's bytes, disk and period, by running the real planner with no payload
@@ -149,6 +154,8 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Members(args) => members::run(args),
         Command::Corpus(args) => commands::corpus::run(*args),
         Command::Slice(args) => slice::run(args),
+        Command::Show(args) => commands::show::run(*args),
+        Command::Open(args) => commands::open::run(args),
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Credentials(args) => credentials::run(args),

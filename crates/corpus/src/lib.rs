@@ -21,6 +21,7 @@
 //! | `mixture` | several named sources as one corpus |
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
+//! | `inspect` | reading samples by key, with no job |
 
 mod doubt;
 mod error;
@@ -29,6 +30,7 @@ mod filter;
 mod formats;
 mod hashing;
 mod index;
+mod inspect;
 mod key;
 mod location;
 mod lock;
@@ -54,6 +56,7 @@ pub use index::{
     Adding, IndexOptions, JobSource, NewFiles, Strays, Verdicts, check_files, globs_for_own_files, index,
     index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
 };
+pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
     MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, default_staging_root,

@@ -90,6 +90,14 @@ impl ManifestPlace {
         }
     }
 
+    /// As [`Self::open_existing`], but leaves alone the copy of a URL that jobs on this machine use, and its lock.
+    pub fn open_privately(&self) -> Result<Manifest, CorpusError> {
+        match self {
+            Self::Path(path) => Manifest::open(path),
+            Self::Url(shared) => reshuffle_corpus::private_copy(shared),
+        }
+    }
+
     pub fn open_existing(&self) -> Result<Manifest> {
         match self {
             Self::Path(path) => Ok(Manifest::open(path)?),

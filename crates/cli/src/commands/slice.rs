@@ -3,7 +3,7 @@ use std::io::{BufWriter, Write, stdout};
 use anyhow::{Context, Result, ensure};
 use reshuffle_plan::{
     Checkpoint, Epoch, JobId, JobSpec, Membership, Rest,
-    grid::{Dealing, Grid},
+    grid::{Dealing, Grid, Order},
 };
 use reshuffle_program::{
     flags,
@@ -120,8 +120,7 @@ pub fn run(args: Args) -> Result<()> {
         (Some(epoch), _) if spec.grid.is_some() => {
             spec.grid.iter().try_for_each(|grid| grid.check_workers(members.count()))?;
             let (grid, dealing) = (Grid::new(spec), Dealing::new(spec, &members));
-            let order =
-                grid.order(epoch.checked_add(spec.epoch_offset()).context("no job has such an --epoch")?);
+            let order = reading_order(&grid, spec, epoch)?;
             order.slice(dealing.readers(worker), args.from_step.unwrap_or(0)).map(|it| it.sample).collect()
         }
         (Some(epoch), Some(checkpoint)) => Rest::new(spec, epoch, checkpoint, &members).slice(worker),
@@ -145,7 +144,17 @@ fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> 
             || kept.as_ref().is_none_or(|it| it.additions_shared_with(spec) == it.additions().len()),
         "the job that this is a copy of has added samples since; start the copy first"
     );
-    Ok(kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept)))
+    Ok(with_changes(spec, kept))
+}
+
+/// The settings with the changes that the files beside the manifest have `kept`.
+pub(super) fn with_changes(spec: &JobSpec, kept: Option<JobSpec>) -> JobSpec {
+    kept.map_or(spec.clone(), |kept| spec.yielding_to(&kept, 0).adding_no_earlier_than(&kept))
+}
+
+/// The order of an epoch as trainers count it, in a job with readers.
+pub(super) fn reading_order<'a>(grid: &'a Grid, spec: &JobSpec, epoch: Epoch) -> Result<Order<'a>> {
+    Ok(grid.order(epoch.checked_add(spec.epoch_offset()).context("no job has such an --epoch")?))
 }
 
 /// Whether the epoch may have been read by other members than the job has now.

@@ -57,7 +57,7 @@ impl IndexOptions {
     }
 
     /// Refuses settings that contradict each other or the location.
-    pub(super) fn check(&self, location: &Location) -> Result<(), CorpusError> {
+    pub(crate) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;
         let (problem, remedy) = match (location, format, window) {
             (Location::Mixture(_), ..) => return Ok(()),

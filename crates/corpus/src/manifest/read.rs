@@ -243,6 +243,16 @@ impl Manifest {
         slots.map(|(index, slot)| self.entry_in(slot, SampleId(ids.start + index as u64))).collect()
     }
 
+    /// The sample among these few that has the key. It takes one read, and no other thread.
+    pub(crate) fn find_among(&self, ids: Range<u64>, key: &[u8]) -> Result<Option<SampleId>, CorpusError> {
+        for (slot, id) in self.slots(ids.clone())?.chunks(self.0.summary.slot_bytes).zip(ids) {
+            if self.entry_in(slot, SampleId(id))?.key == key {
+                return Ok(Some(SampleId(id)));
+            }
+        }
+        Ok(None)
+    }
+
     fn slots(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>, CorpusError> {
         let slot_bytes = self.0.summary.slot_bytes;
         self.read(SampleId(start), slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)

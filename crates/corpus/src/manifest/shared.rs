@@ -181,7 +181,7 @@ impl SharedManifest {
         beside(&default_manifest_path(&Location::Objects(self.0.clone()), &Selection::default()), ".fetched")
     }
 
-    fn unreadable(&self, error: &CorpusError) -> CorpusError {
+    pub(crate) fn unreadable(&self, error: &CorpusError) -> CorpusError {
         match error {
             CorpusError::OtherVersion { .. } => {
                 self.unusable("is of a later version of reshuffle", "install that version")

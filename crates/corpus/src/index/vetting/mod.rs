@@ -103,6 +103,12 @@ impl Vetting<'_> {
         })
     }
 
+    /// The part of [`Self::run`] that decides the samples, without the checks.
+    pub fn exclusions_and_token_bytes(&self) -> Result<(Exclusions, Option<NonZeroU32>), CorpusError> {
+        let token_type = token_indexes::stated_type(self, &token_indexes::read(self)?)?;
+        Ok((listed_files::exclusions(self, &listed_files::read(self)?), token_type.and_then(|it| it.width())))
+    }
+
     /// Whether the user has said that the file counts as it is, whatever speaks against it.
     fn is_waived(&self, path: &[u8]) -> bool {
         self.train_on.matches(path)

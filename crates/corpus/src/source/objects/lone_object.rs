@@ -9,7 +9,7 @@ use object_store::{
 use super::{Objects, client::block_on};
 use crate::{
     CorpusError, ObjectUrl,
-    source::{Patience, Source},
+    source::{File, Patience, Source},
 };
 
 const PART_BYTES: usize = 16 << 20;
@@ -29,8 +29,17 @@ impl<'a> LoneObject<'a> {
         Ok(Self { url, bucket: Objects::new(&url.of_bucket(), Patience::Waits)? })
     }
 
+    /// As [`Self::new`], but calls fail while the store is down.
+    pub fn impatient(url: &'a ObjectUrl) -> Result<Self, CorpusError> {
+        Ok(Self { url, bucket: Objects::new(&url.of_bucket(), Patience::Reports)? })
+    }
+
+    pub fn find(&self) -> Result<Option<File>, CorpusError> {
+        block_on(self.bucket.head(self.url.path().as_bytes()))
+    }
+
     pub fn exists(&self) -> Result<bool, CorpusError> {
-        Ok(block_on(self.bucket.head(self.url.path().as_bytes()))?.is_some())
+        Ok(self.find()?.is_some())
     }
 
     /// What follows its name in each name that begins with it. `None` if the store or the keys allow no such listing.
@@ -55,15 +64,26 @@ impl<'a> LoneObject<'a> {
     }
 
     /// Copies up to `most_bytes` of it into `file`, which lies at `path`. Returns whether it exists.
-    pub fn download(&self, mut file: impl Write, path: &Path, most_bytes: u64) -> Result<bool, CorpusError> {
-        let Some(object) = block_on(self.bucket.head(self.url.path().as_bytes()))? else { return Ok(false) };
+    pub fn download(&self, file: impl Write, path: &Path, most_bytes: u64) -> Result<bool, CorpusError> {
+        let Some(object) = self.find()? else { return Ok(false) };
+        self.copy(&object, file, path, most_bytes).map(|()| true)
+    }
+
+    /// As [`Self::download`], for the version that [`Self::find`] has returned.
+    pub fn copy(
+        &self,
+        object: &File,
+        mut file: impl Write,
+        path: &Path,
+        most_bytes: u64,
+    ) -> Result<(), CorpusError> {
         let bytes = object.stamp.bytes.min(most_bytes);
         for offset in (0..bytes).step_by(PART_BYTES) {
             let mut part = vec![0; PART_BYTES.min((bytes - offset) as usize)];
-            self.bucket.read_at(&object, offset, &mut part)?;
+            self.bucket.read_at(object, offset, &mut part)?;
             file.write_all(&part).map_err(CorpusError::writing(path))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {

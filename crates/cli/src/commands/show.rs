@@ -1,0 +1,204 @@
+//! Prints the samples of some global batches of a job with readers, from its flags and the files beside its manifest.
+
+use std::{
+    io::{BufWriter, Write, stdout},
+    ops::Range,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgMatches, Command, FromArgMatches, parser::ValueSource};
+use reshuffle_corpus::{IndexOptions, Manifest, Selection, Strays, private_manifest_path};
+use reshuffle_plan::{
+    Epoch, JobSpec, SampleId, SchemeKind,
+    grid::{Grid, Order, Reader, Step},
+};
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    flags::{self, CorpusFlags, JobFlags, JobNameFlag},
+    indexing,
+    job_corpus::JobManifests,
+    kept_changes::KeptChanges,
+    logging,
+    pinning::{ManifestPlace, hold_to},
+    reached::Reached,
+};
+
+use super::slice::{reading_order, with_changes};
+use crate::keys;
+
+/// A mixture's order takes memory for every step of each reader that is asked about, so readers take turns.
+const READERS_AT_ONCE: usize = 64;
+const SAMPLES_AT_ONCE: u32 = 4 << 20;
+
+#[derive(clap::Args)]
+#[command(mut_arg("transport", |flag| flag.default_value("peers")))]
+pub struct Args {
+    /// The samples of all ranks together, as given to `batch_sampler`. A multiple of --readers
+    #[arg(long, value_name = "G", allow_negative_numbers = true)]
+    global_batch: u64,
+    /// The global batch A of the epoch, counting from 0, or all from A up to B, which is left out
+    #[arg(long, value_name = "A[:B]", value_parser = batches, allow_hyphen_values = true)]
+    step: Range<u64>,
+    /// The epoch, counting from 0
+    #[arg(long, value_name = "T", allow_negative_numbers = true)]
+    epoch: Epoch,
+    #[command(flatten)]
+    job_name: JobNameFlag,
+    /// The job's manifest. Its additions and drops are read from the files beside it [default: index the corpus]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: Option<ManifestPlace>,
+    #[command(flatten)]
+    corpus: CorpusFlags,
+    // This field comes first, since parsing `job` takes its flags out of the matches.
+    #[command(flatten)]
+    transport: TransportGiven,
+    #[command(flatten)]
+    job: JobFlags,
+}
+
+/// Whether the line has a `--transport`. Without one it may be a line of `run` or of `up`, whose defaults differ.
+struct TransportGiven(bool);
+
+impl FromArgMatches for TransportGiven {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.value_source("transport") == Some(ValueSource::CommandLine)))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|given| *self = given)
+    }
+}
+
+impl clap::Args for TransportGiven {
+    fn augment_args(command: Command) -> Command {
+        command
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        command
+    }
+}
+
+fn batches(text: &str) -> Result<Range<u64>, &'static str> {
+    let range = || match text.split_once(':') {
+        Some((first, end)) => Some(first.parse().ok()?..end.parse().ok()?),
+        None => text.parse().ok().map(|only: u64| only..only.saturating_add(1)),
+    };
+    range()
+        .filter(|it| !it.is_empty())
+        .ok_or("write a step such as 7, or a range such as 7:9 for steps 7 and 8")
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let readers = args.job.grid.readers.context(
+        "only a job with --readers has global batches that follow from its flags; for another, use `reshuffle slice`",
+    )?;
+    let (steps_a_batch, global_batch) = (args.global_batch / u64::from(readers), args.global_batch);
+    ensure!(
+        steps_a_batch > 0 && global_batch.is_multiple_of(readers.into()),
+        "--global-batch must be a multiple of the {readers} readers, not {global_batch}"
+    );
+    let corpus = args.corpus.spec_for(&args.job)?;
+    args.job.check(Some(&corpus.location))?;
+    let manifest = manifest_of(&corpus, args.manifest.as_ref())?;
+    let spec = settings(&args, &manifest)?;
+    flags::check_spec(&spec)?;
+
+    // A drop leaves a hole and moves no other sample, so the order without drops has each where it would have been.
+    let grid = Grid::new(&spec.as_of(0));
+    let order = reading_order(&grid, &spec, args.epoch)?;
+    let (steps, count) = (u64::from(order.steps()), u64::from(order.steps()).div_ceil(steps_a_batch));
+    ensure!(
+        args.step.end <= count,
+        "--step is out of range: epoch {} has {count} global batches of {global_batch}, steps 0 to {}; give steps within 0:{count}",
+        args.epoch,
+        count.saturating_sub(1)
+    );
+    let [first, end] = [args.step.start, args.step.end].map(|it| (it * steps_a_batch).min(steps) as Step);
+
+    let mut manifests = JobManifests::new(manifest, Some(corpus.location), args.manifest);
+    manifests.catch_up_with(&spec)?;
+    let (mut out, steps_at_once) = (BufWriter::new(stdout().lock()), (SAMPLES_AT_ONCE / readers).max(1));
+    let mut dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
+    dropped.sort_unstable();
+    for start in (first..end).step_by(steps_at_once as usize) {
+        for (step, reader, sample) in
+            drawn(&order, readers, start..end.min(start.saturating_add(steps_at_once)))
+        {
+            writeln!(
+                out,
+                r#"{{"step":{},"reader":{reader},"key":{},"dropped":{}}}"#,
+                u64::from(step) / steps_a_batch,
+                keys::quoted(&manifests.label(sample)?.key),
+                dropped.binary_search(&sample).is_ok()
+            )?;
+        }
+    }
+    Ok(out.flush()?)
+}
+
+/// What all readers train on in these steps, in order.
+fn drawn(order: &Order, readers: Reader, steps: Range<Step>) -> Vec<(Step, Reader, SampleId)> {
+    let mut all = Vec::new();
+    for some in Vec::from_iter(0..readers).chunks(READERS_AT_ONCE) {
+        let drawn = order.slice(some, steps.start).take_while(|it| it.step < steps.end);
+        all.extend(drawn.map(|it| (it.step, it.reader, it.sample)));
+    }
+    all.sort_unstable();
+    all
+}
+
+/// Writes no manifest that a job uses.
+fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Manifest> {
+    if let Some(place) = given {
+        let manifest = place.open_privately()?;
+        if corpus.selection != Selection::default() {
+            manifest.check_selection(&corpus.selection)?;
+        }
+        return Ok(manifest);
+    }
+    let of_jobs = corpus.default_manifest_path();
+    match Manifest::open(&of_jobs) {
+        Ok(manifest) => Ok(hold_to(corpus, &manifest, Strays::Refuse).map(|()| manifest)?),
+        Err(_) => {
+            let options = IndexOptions { refresh: true, staging: None, ..corpus.index_options() };
+            Ok(indexing::index(&corpus.location, &private_manifest_path(&of_jobs), &options)?)
+        }
+    }
+}
+
+/// The job's settings, with its additions and drops. Warns if nothing shows that such a job has run.
+fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
+    let (name, typed) = (args.job_name.name(), args.job.spec(manifest));
+    let Some(place) = &args.manifest else {
+        logging::warning(&format!(
+            "without --manifest, no additions or drops are known; showing a new job with --scheme {}",
+            typed.scheme
+        ));
+        return Ok(typed);
+    };
+    let mut files = KeptChanges::beside(place);
+    let mut begun = Vec::new();
+    // A job keeps the scheme that it began with, and its notes and change files say which that was.
+    for scheme in SchemeKind::WITH_READERS {
+        let spec = args.job.resuming(Some(scheme)).spec(manifest);
+        let kept = files.look_up(name, &spec)?;
+        if spec.scheme == scheme && (kept.is_some() || Reached::of(place, name, &spec).exists()?) {
+            begun.push(with_changes(&spec, kept));
+        }
+    }
+    // Unnamed jobs that differ in their transport's scheme are different jobs.
+    if args.transport.0 && (name.is_none() || begun.len() > 1) {
+        begun.retain(|it| it.scheme == typed.scheme);
+    }
+    if begun.len() > 1 {
+        bail!("jobs with these flags have run on {place} under both schemes; give --scheme grid or uncoded");
+    }
+    Ok(begun.pop().unwrap_or_else(|| {
+        logging::warning(&format!(
+            "no job with this --job and these flags has run on {place}; showing a new one with --scheme {}",
+            typed.scheme
+        ));
+        typed
+    }))
+}

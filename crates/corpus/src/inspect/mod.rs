@@ -1,0 +1,111 @@
+//! Reads samples by key, with no job.
+//!
+//! Nothing here writes a manifest or a staged copy, or takes their locks, so a running job is never disturbed.
+//! What is worth keeping goes into a folder of its own in the user's cache. See journal/reading-without-a-job.md.
+
+mod cache;
+mod indexed;
+mod key_index;
+mod key_search;
+mod listed;
+mod unpacked;
+
+use std::path::PathBuf;
+
+pub use self::cache::{private_copy, private_manifest_path};
+use self::indexed::Indexed;
+use crate::{
+    CorpusError, IndexOptions, Location, Manifest, Selection, default_staging_root, key_under, staging_path,
+};
+
+/// The most keys that one call of [`Inspector::keys`] returns.
+const KEYS_A_PAGE: u64 = 4096;
+
+/// A corpus that is open for reading by key.
+pub struct Inspector {
+    /// Each source, with what its keys begin with in a mixture.
+    sources: Vec<(Vec<u8>, Box<dyn Samples>)>,
+}
+
+/// A place in the list of all keys. It means the same to every [`Inspector`] of the same corpus.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    pub source: u64,
+    pub file: u64,
+    pub sample: u64,
+}
+
+/// Some keys, and where the next ones are, unless these are the last.
+pub type Page = (Vec<Vec<u8>>, Option<Cursor>);
+
+/// The samples of one source.
+trait Samples {
+    fn keys(&mut self, from: Cursor) -> Result<Page, CorpusError>;
+
+    fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError>;
+
+    fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError>;
+}
+
+impl Inspector {
+    /// Reads the samples that `manifest` lists, and verifies each. It uses any copies that are staged under `staging_root`.
+    pub fn with_manifest(
+        location: &Location,
+        manifest: &Manifest,
+        staging_root: Option<PathBuf>,
+    ) -> Result<Self, CorpusError> {
+        let root = staging_root.unwrap_or_else(default_staging_root);
+        let open = |location: &Location, part: &Manifest| {
+            let staging = staging_path(&root, location, &part.selection());
+            Ok::<Box<dyn Samples>, CorpusError>(Box::new(Indexed::open(location, part, &staging)?))
+        };
+        let sources = match location {
+            Location::Mixture(sources) => crate::mixture::with_manifests(sources, manifest)?
+                .map(|(source, part)| Ok((key_under(source.name(), b""), open(&source.location, part)?)))
+                .collect::<Result<_, CorpusError>>()?,
+            _ => vec![(Vec::new(), open(location, manifest)?)],
+        };
+        Ok(Self { sources })
+    }
+
+    /// Lists the corpus, and later reads only the files that hold the samples asked for. Nothing is verified.
+    pub fn without_manifest(location: &Location, options: &IndexOptions) -> Result<Self, CorpusError> {
+        let open = |location: &Location, selection: Selection| {
+            listed::open(location, &IndexOptions { selection, ..options.clone() })
+        };
+        let sources = match location {
+            Location::Mixture(sources) => sources
+                .iter()
+                .map(|it| {
+                    let samples = open(&it.location, sources.selection_for(it, &options.selection))?;
+                    Ok((key_under(it.name(), b""), samples))
+                })
+                .collect::<Result<_, CorpusError>>()?,
+            _ => vec![(Vec::new(), open(location, options.selection.clone())?)],
+        };
+        Ok(Self { sources })
+    }
+
+    /// The keys from this place on. A page may be empty though more follow.
+    pub fn keys(&mut self, from: Cursor) -> Result<Page, CorpusError> {
+        let Some((prefix, samples)) = self.sources.get_mut(from.source as usize) else {
+            return Ok((Vec::new(), None));
+        };
+        let (keys, next) = samples.keys(from)?;
+        let next = next.unwrap_or(Cursor { source: from.source + 1, ..Cursor::default() });
+        Ok((keys.iter().map(|key| [prefix, &key[..]].concat()).collect(), Some(next)))
+    }
+
+    pub fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError> {
+        self.source_of(key).map_or(Ok(false), |(samples, key)| samples.contains(key))
+    }
+
+    /// The bytes that a trainer would get, or `None` if no sample has this key.
+    pub fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError> {
+        self.source_of(key).map_or(Ok(None), |(samples, key)| samples.read(key))
+    }
+
+    fn source_of<'k>(&mut self, key: &'k [u8]) -> Option<(&mut Box<dyn Samples>, &'k [u8])> {
+        self.sources.iter_mut().find_map(|(prefix, samples)| Some((samples, key.strip_prefix(&prefix[..])?)))
+    }
+}
