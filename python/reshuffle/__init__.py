@@ -12,6 +12,7 @@ PyTorch users want `reshuffle.torch.Dataset`.
 from reshuffle import _native
 from reshuffle._checkpoint import checkpoint
 from reshuffle._marks import Mark, one_for_one
+from reshuffle._open import OpenCorpus, open
 from reshuffle._progress import Progress
 from reshuffle._row import row
 from reshuffle._slice import Slice
@@ -48,6 +49,7 @@ __all__ = [
     "Job",
     "Mark",
     "MembershipMismatch",
+    "OpenCorpus",
     "PositionUnknown",
     "Progress",
     "Refused",
@@ -69,6 +71,7 @@ __all__ = [
     "fields",
     "group",
     "one_for_one",
+    "open",
     "pack",
     "row",
 ]

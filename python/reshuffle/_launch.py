@@ -38,7 +38,7 @@ class MachineLaunch:
         self._is_stopping = False
         self._last_lines: deque[str] = deque(maxlen=LINES_IN_AN_ERROR)
         self._process = subprocess.Popen(
-            [_program(), "run", *flags, "--", *COMMAND],
+            [installed_program(), "run", *flags, "--", *COMMAND],
             # Only one of the machine's ranks starts it, so it is to see no rank's variables.
             env={name: it for name, it in os.environ.items() if name not in RANK_VARIABLES},
             stdin=subprocess.DEVNULL,
@@ -75,7 +75,7 @@ class MachineLaunch:
             on_failure()
 
 
-def _program() -> str:
+def installed_program() -> str:
     """Prefers the one that was installed with this package, since a scheduler may not have it on the PATH."""
     program = shutil.which("reshuffle", path=sysconfig.get_path("scripts")) or shutil.which("reshuffle")
     if program is None:

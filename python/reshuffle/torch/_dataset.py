@@ -21,6 +21,7 @@ from torch.utils.data import get_worker_info
 from reshuffle import DividedTwice, Error, Progress, Slice, SliceExpired, StateMismatch, Worker
 from reshuffle._changes import ChangeWatch
 from reshuffle._checkpoint import MAX_COUNT, at_step
+from reshuffle._corpus_flags import Corpus
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _mending, _state, _survivors
 from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
@@ -34,6 +35,7 @@ from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._peeks import Peeks, Request
 from reshuffle.torch._positions import Tail, samples_per_rank
+from reshuffle.torch._private import check_is_only_rank, start_private_job
 from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._rest_or_whole import AskAgain, RestOrWhole
@@ -58,6 +60,9 @@ class Dataset(WorkerDataset[T]):
 
     Args:
         socket: This machine's worker; by default $RESHUFFLE_SOCKET.
+        corpus: In place of a socket, for a notebook or a test: starts a private job on this path or URL,
+            which lasts as long as the dataset. A dict from names to places is a mixture. Only for one rank.
+        flags: That job's flags, such as `["--readers", "8"]`.
         tail: What to do when the corpus does not divide evenly among the ranks. "drop" leaves a few
             samples out and "pad" repeats a few, so that all ranks take the same number of steps;
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
@@ -83,6 +88,8 @@ class Dataset(WorkerDataset[T]):
         self,
         socket: str | os.PathLike[str] | None = None,
         *,
+        corpus: Corpus | None = None,
+        flags: Sequence[str | os.PathLike[str]] = (),
         tail: Tail,
         transform: Callable[[str, bytes], T] | None = None,
         # Lets training go on past a sample that cannot be decoded. Off, since that sample is then not trained
@@ -105,7 +112,12 @@ class Dataset(WorkerDataset[T]):
     ) -> None:
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
-        super().__init__(socket, transform, timeout, local, BadSamples(on_error, max_errors))
+        bad = BadSamples(on_error, max_errors)
+        is_private = corpus is not None or bool(flags)
+        self._private_job = start_private_job(socket, corpus, flags, local) if is_private else None
+        super().__init__(
+            self._private_job.socket if self._private_job else socket, transform, timeout, local, bad
+        )
         self._tail, self._elastic, self._early_start, self._group = tail, elastic, early_start, group
         self._discards = Discards() if discard else None
         self._cursor = Shared(Cursor())
@@ -292,6 +304,11 @@ class Dataset(WorkerDataset[T]):
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
         return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None, "_peeks": None}
+
+    def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
+        if self._private_job:
+            check_is_only_rank()
+        super()._learn_ranks(group)
 
     # States.
 

@@ -1,0 +1,59 @@
+# Reading without a job
+
+A new user could not print a sample, say what was in a step, or try a loop in a notebook without launching a job. Three things now do that:
+`reshuffle.open`, `reshuffle show` and `Dataset(corpus=...)`. The rule for all three was that looking must not disturb a job on the same data.
+
+## Finding a key
+
+Manifests stay as they are. Their entries are in the order of the ids, and the only lookup by key was a scan.
+
+| option | cost of a first lookup | verdict |
+|---|---|---|
+| scan | the whole manifest, every time | grows with the corpus |
+| a table of keys, made at `open` | one scan and a sort; some seconds for 3 million keys here | the first sample waits for it |
+| read the key's file for the sample's size, then bisect | the whole shard | not built: a shard may be gigabytes, and a changed file would look like an absent key |
+| search the manifest's own order | different sizes × log of the samples | chosen, with the table as a later step |
+
+Each split is sorted by size and then by a hash of the key, so there is one place to look for each size. The first version split ranges until both ends had one size,
+and bisected each. It bisected every piece of a run, and read 424 kB of a 17 MB manifest with about 45 sizes. Carrying the hash in the bounds prunes those pieces with no read, and the test now holds it under 344 kB.
+For plain files, whose sizes nearly all differ, the file's own size is tried first.
+
+A search takes milliseconds, which is too slow for a loader. Once searches have read 65,536 entries, a thread writes a sorted table of hashes into the cache, and lookups go on searching until it is there.
+Its pages are sealed, since a damaged page would otherwise mean a wrong `KeyError`.
+
+## Reading the bytes
+
+The senders' `FileCorpus` was the obvious reader, and the wrong one: it takes the staging lock, restores missing copies and deletes damaged ones. `open` only reads a staged copy, and on any mismatch
+unpacks the source file into a nameless temporary file, as far as the sample. Fetching a manifest from a URL also took a lock that launches need, so `open` has its own copy.
+
+## Figures
+
+The development build (optimized, with debug assertions), on 3 cores of a machine with a load average of 120 to 270, with files in the page cache. Rows are JSONL of 30,000 a file, with log-normal sizes.
+Times are in ms, through Python. The first sample includes `open`, and is the range of three runs; the others are single runs.
+
+| corpus | first sample: manifest, staged | not staged | no manifest | first 2,000 random lookups, staged | `get_many` of 2,000 after that | all keys |
+|---|---|---|---|---|---|---|
+| 30,000 rows | 19–25 | 32–44 | 44 | 446 | 43 | 51 |
+| 300,000 rows | 20–37 | 33–41 | 35–36 | 816 | 55 | 496 |
+| 3 million rows | 24–38 | 31–41 | 37–45 | 4,229 | 71 | 5,212 |
+| 60,000 in tar shards | 13–20 | | 34–39 | 464 | 93 | 105 |
+| 50,000 files | 16–21 | | 360–410 | 301 | 76 | 87 |
+
+The first 2,000 lookups include the time until the table exists, which does grow with the corpus, once for each manifest and machine. Without a manifest, plain files pay for their listing.
+
+The worst gap was `get_many` with a manifest: 238 ms at 3 million rows, against 14 ms without one. Bisecting the table read 17 pages for each key. Hashes are even, so interpolating takes about three: 71 ms.
+Sending a page of keys as one field, and not one field each, took the list of all keys from 8,145 to 5,212 ms, and without a manifest from 5,400 to 2,178.
+
+`show` printed one step of 1,024 samples in 13 to 21 ms at every size, and a whole epoch of 3 million in 13 s. These corpora have one source; a mixture's order costs time for every step of the epoch, and was not timed.
+`Dataset(corpus=...)` gave its first sample after 0.6 s on 30,000 rows, 3.4 s on 300,000, and 1.8 s on 60,000 samples in tar shards.
+
+## Which scheme `show` means
+
+The order depends on the scheme, whose default follows the transport, and `run` and `up` have different default transports. So the same flags are two jobs. `show` takes `run`'s default,
+unless the notes and change files beside the manifest show that the job has the other scheme. If both have run it refuses, and if neither has it warns.
+
+## The private job
+
+The design had it start `reshuffle run`. But `run` reads the variables of torchrun, Slurm and cloud platforms, and meets other machines on a fixed port, all of which a private job would have to defeat.
+`up` reads none of them and takes free ports, so the job is `up` with `run`'s transport. A signal on the parent's death would stop the nodes and leave the folder.
+So a shell in a session of its own waits for a pipe from the program to close, then stops the job and deletes the folder. If that shell is killed too, by SIGKILL, the folder stays.
