@@ -698,3 +698,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Expected failures that could not fail](expected-failures-that-could-not-fail.md)
 - [The limits and their proofs](the-limits-and-their-proofs.md)
 - [A node's settings are its flags](a-nodes-settings-are-its-flags.md)
+- [Reading without a job](reading-without-a-job.md)
