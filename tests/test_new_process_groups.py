@@ -132,3 +132,24 @@ def stay_alone(folder, keys, _rank, socket):
 
 def test_an_only_rank_keeps_its_loader_in_a_new_group_of_one(up, tmp_path, corpus):
     run_group(tmp_path, partial(stay_alone, tmp_path, sorted(corpus)), [up(1).socket("w0")])
+
+
+def go_on_in_a_smaller_subgroup(_rank, socket):
+    group = dist.new_group([0, 1, 2])
+    dataset, other = (Dataset(socket, tail="pad", group=group, timeout=PATIENCE_S) for _ in range(2))
+    stream = Stream(other)
+    dataset.set_epoch(0)
+    state = dataset.state_dict(consumed=0)
+    dist.barrier(group)
+    dist.destroy_process_group(group)
+    dist.new_group([0, 1])
+    assert_refused(
+        partial(dataset.load_state_dict, state),
+        partial(dataset.set_epoch, 0),
+        partial(dataset.__getitem__, 0),
+        stream.gather,
+    )
+
+
+def test_a_dataset_whose_subgroup_was_destroyed_is_refused(up, tmp_path):
+    run_group(tmp_path, go_on_in_a_smaller_subgroup, [up(1).socket("w0")] * 3)

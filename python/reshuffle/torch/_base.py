@@ -64,7 +64,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._check_group()
         if self._needs_group and has_process_group():
             self._ranks = Ranks.from_group(self._await(Worker.name), self._await_job().id, group)
-            self._needs_group, self._known_group = False, KnownGroup.present()
+            self._needs_group, self._known_group = False, KnownGroup.present(group)
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
 
@@ -96,7 +96,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if dp_rank is None or not has_process_group():
             return None
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
-            self._ranks, self._known_group = replica.ranks, KnownGroup.present()
+            self._ranks, self._known_group = replica.ranks, self._known_group or KnownGroup.present()
         return replica
 
     def _early_rank(self, dp_rank: int | None) -> EarlyRank:

@@ -23,7 +23,7 @@ SAVE_PATIENCE_S = 10.0
 # PyTorch's TCP store takes no value over 8 MiB.
 PIECE_BYTES = 4 << 20
 
-# An id for each default process group of this process. Unlike the group, it can be pickled.
+# An id for each process group of this process. Unlike the group, it can be pickled.
 _group_ids: "weakref.WeakKeyDictionary[object, str]" = weakref.WeakKeyDictionary()
 
 
@@ -33,7 +33,7 @@ def has_process_group() -> bool:
 
 @dataclass(frozen=True)
 class KnownGroup:
-    """The default process group from which a dataset or a stream has learnt how to divide the samples.
+    """The process group from which a dataset or a stream has learnt how to divide the samples.
 
     Any later group counts as different, even one of the same size. Only a collective call could show that
     it has the same ranks on the same machines, and a rank that was restarted would not take part in that.
@@ -41,28 +41,38 @@ class KnownGroup:
 
     id: str
     size: int
+    """The default group's, like `id`."""
     pid: int
+    subgroup_id: str | None
+    """The id of the `group=` that divides the samples, if one was given."""
 
     @classmethod
-    def present(cls) -> "KnownGroup":
-        group_id = _group_ids.setdefault(dist.group.WORLD, uuid.uuid4().hex)
-        return cls(group_id, dist.get_world_size(), os.getpid())
+    def present(cls, subgroup: "dist.ProcessGroup | None" = None) -> "KnownGroup":
+        subgroup_id = None if subgroup is None else _id_of(subgroup)
+        return cls(_id_of(dist.group.WORLD), dist.get_world_size(), os.getpid(), subgroup_id)
 
     @property
     def is_gone(self) -> bool:
         """Whether it was destroyed or replaced. A rank that was alone, and still is, has lost nothing."""
         if (world := dist.group.WORLD) is None:
             return self.size > 1 and self.pid == os.getpid()  # a spawned loader process never has a group
-        return _group_ids.get(world) != self.id and max(self.size, dist.get_world_size()) > 1
+        is_there = _group_ids.get(world) == self.id
+        if is_there and self.subgroup_id:
+            is_there = self.subgroup_id in map(_group_ids.get, dist.distributed_c10d._world.pg_names.copy())
+        return not is_there and max(self.size, dist.get_world_size()) > 1
 
     def check(self) -> None:
         if self.is_gone:
             raise MembershipMismatch(
-                f"this dataset divides its samples among a process group of {self.size} that has been "
-                "destroyed, so going on could leave some out. To fix it, take the state_dict(), make a new "
-                "dataset and loader or stream after the last init_process_group(), and load the state into "
+                "this dataset divides its samples among a process group that has been destroyed, so going "
+                "on could leave some out. To fix it, take the state_dict(), make a new dataset and loader "
+                "or stream after the last init_process_group() or new_group(), and load the state into "
                 "that. On other machines or ranks, give the dataset elastic=True"
             )
+
+
+def _id_of(group: object) -> str:
+    return _group_ids.setdefault(group, uuid.uuid4().hex)
 
 
 def from_all_ranks(own: A, group: "dist.ProcessGroup | None" = None) -> list[A]:

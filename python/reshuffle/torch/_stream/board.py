@@ -41,7 +41,7 @@ class Group:
     def __init__(self, group: "dist.ProcessGroup | None", worker: str, ranks: Ranks) -> None:
         self._group, self._boards = group, 0
         self.size = dist.get_world_size(group) if has_process_group() else 0
-        self._known = KnownGroup.present() if self.size else None
+        self._known = KnownGroup.present(group) if self.size else None
         everyone = self.from_all((uuid.uuid4().hex, worker, ranks.local_rank, ranks.local_ranks))
         self._name = everyone[0][0] if everyone else ""
         self.by_worker = Counter(it[1] for it in everyone)
