@@ -13,3 +13,10 @@ Their seed is a hash of the generator's state after the iterator's draw, so it d
 A prefetcher's thread swaps nothing, since the loop draws meanwhile. There the guide still asks for loader processes. To broadcast the reader's state instead would overwrite generators that differ on purpose, as for dropout.
 
 **Test.** `test_a_replicas_ranks_with_one_seed_draw_the_same_numbers`.
+
+**The first seed was the same on every reader.** A split model seeds its ranks alike, so a tester found 48 distinct draws among 96 samples, even with NumPy seeded apart. Loader processes had always had that weakness.
+Every rank now draws one seed, and a reader mixes its rank into it. That seeds its loader's processes, or else the three generators, each also mixed with the state of the global one that it stands in for.
+One hash of all three states would be simpler, but an unseeded `random` would then make PyTorch's draws differ from run to run.
+
+**Why a prefetcher's thread stays a limit.** `random` and NumPy each have one generator for the whole process, and a draw does not say which thread made it. While a transform and the loop both run, any swap gives the loop the transform's numbers.
+Nor can we refuse: a state that has moved may have been moved by the loop, and to refuse all such threads would stop programs with no random transform. `test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread` shows it.

@@ -6,6 +6,7 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import chain, islice
 from unittest.mock import patch
@@ -453,3 +454,45 @@ def regroup_with_large_batches(keys, rank, socket):
 def test_a_regrouped_pass_makes_no_group_since_it_may_run_on_a_thread(up, tmp_path):
     check = partial(regroup_with_large_batches, list(write_corpus(tmp_path / "even", 48, 200)))
     run_group(tmp_path, check, sockets_of(up(4, corpus=tmp_path / "even")))
+
+
+def three_draws(*_):
+    return torch.rand(1, dtype=torch.float64).item(), random.random(), np.random.rand()
+
+
+def draw_on_several_readers(rank, socket):
+    def draws(dp_rank, seeds=(0, 0, 0), **options):
+        for seed, value in zip((torch.manual_seed, random.seed, np.random.seed), seeds, strict=True):
+            seed(value)
+        dataset = Dataset(socket, tail="pad", transform=three_draws)
+        loader = EpochLoader(DataLoader(dataset, 4, collate_fn=list, **options), dp_rank=dp_rank)
+        loader.set_epoch(0)
+        return list(zip(*chain(*loader), strict=True))
+
+    for options in {}, {"num_workers": 1, "multiprocessing_context": "fork"}:
+        for dp_rank, replicas in (0, 1), (rank // 2, 2):
+            everyone = from_all_ranks(list(chain(*draws(dp_rank, **options))))
+            assert len(set(chain(*everyone))) == replicas * len(everyone[0]) == 3 * 102
+    first = draws(0)
+    assert draws(0) == first
+    assert [new == old for new, old in zip(draws(0, (0, 1, 0)), first, strict=True)] == [True, False, True]
+    assert [new == old for new, old in zip(draws(0, (0, 0, 1)), first, strict=True)] == [True, True, False]
+
+
+def test_no_two_readers_share_a_transforms_draws_and_each_seed_counts(up, tmp_path):
+    run_group(tmp_path, draw_on_several_readers, sorted(sockets_of(up(2)) * 2))
+
+
+def draw_beside_a_prefetchers_thread(folder, rank, socket):
+    torch.manual_seed(0)
+    loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", transform=three_draws), 4), dp_rank=0)
+    with ThreadPoolExecutor(1) as prefetcher:
+        assert len(prefetcher.submit(list, loader).result()) == 26
+    (folder / f"{rank}.json").write_text(json.dumps(torch.rand(1).item()))
+
+
+def test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread(up, tmp_path):
+    run_group(tmp_path, partial(draw_beside_a_prefetchers_thread, tmp_path), [up(1).socket("w0")] * 2)
+    first, second = ((tmp_path / f"{rank}.json").read_text() for rank in range(2))
+    with bug_shows():
+        assert first == second

@@ -1,13 +1,15 @@
-"""Random generators for a transform that runs in the trainer's process, on the one rank that reads.
+"""Random generators for the transform of a split model, which runs only on the ranks that read.
 
-Its draws would otherwise move that rank's global generators, and not those of the rest of its replica.
+Its draws would otherwise move a reader's global generators, and not those of the rest of its replica.
+And since such ranks are seeded alike, all readers would draw the same numbers.
 See journal/bug-a-replicas-generators-drifted-apart.md.
 """
 
+import hashlib
+import pickle
 import random
 import sys
 import threading
-import zlib
 from collections.abc import Iterator
 from functools import partial
 from itertools import repeat
@@ -17,19 +19,32 @@ import torch
 from torch.utils.data import DataLoader
 
 
-def read_apart(loader: DataLoader[Any]) -> Iterator[Any]:
-    """The loader's batches, made with generators of their own, as in a loader's process."""
-    batches = repeat(iter(loader))  # a subclass's iterator may have no `__iter__`
+def draw_seed(loader: DataLoader[Any]) -> int:
+    """Draws as a new iterator does. Every rank calls it once a pass, so that equal generators stay equal."""
+    return int(torch.empty((), dtype=torch.int64, device="cpu").random_(generator=loader.generator))
+
+
+def read_apart(loader: DataLoader[Any], seed: int, rank: int) -> Iterator[Any]:
+    """The loader's batches, made with generators that no other rank or pass shares."""
+    seed, given = _mixed(seed, rank), loader.generator
+    loader.generator = torch.Generator().manual_seed(seed)  # it seeds the loader's processes
+    try:
+        batches = repeat(iter(loader))  # a subclass's iterator may have no `__iter__`
+    finally:
+        loader.generator = given
     if loader.num_workers:
         return map(next, batches)
-    # The iterator has just drawn from this generator, so its state differs in each pass.
-    seed = zlib.crc32(bytes((loader.generator or torch.default_generator).get_state().tolist()))
-    states: dict[str, Any] = {"torch": torch.Generator().manual_seed(seed).get_state()}
-    states["random"] = random.Random(seed).getstate()
+    # Each generator also follows the global one that it stands in for, so that the program's seeds count.
+    own = torch.Generator().manual_seed(_mixed(seed, bytes(torch.get_rng_state().tolist())))
+    states = {"torch": own.get_state(), "random": random.Random(_mixed(seed, random.getstate())).getstate()}
     if numpy := sys.modules.get("numpy"):
-        # NumPy would turn the same seed into the same numbers as PyTorch.
-        states["numpy"] = numpy.random.RandomState([seed, 1]).get_state()
+        words = divmod(_mixed(seed, numpy.random.get_state()), 2**32)
+        states["numpy"] = numpy.random.RandomState(words).get_state()
     return map(partial(_next_with, states), batches)
+
+
+def _mixed(*parts: object) -> int:
+    return int.from_bytes(hashlib.blake2b(pickle.dumps(parts, 4), digest_size=8).digest(), "little")
 
 
 def _next_with(states: dict[str, Any], batches: Iterator[Any]) -> Any:

@@ -9,14 +9,14 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain, count
-from typing import Any, cast
+from typing import Any
 
 import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 from reshuffle import Error
 from reshuffle.torch._failures import attempts
-from reshuffle.torch._generators import read_apart
+from reshuffle.torch._generators import draw_seed, read_apart
 from reshuffle.torch._group import collect, from_all_ranks, group_store, has_process_group, post
 from reshuffle.torch._ranks import Ranks
 
@@ -104,11 +104,8 @@ class Replica:
         """
         # A reader could otherwise finish a short epoch before a rank that never reads has asked for it.
         dist.barrier(self._live_group())
-        rank = dist.get_rank()
-        if rank not in self.readers or (loader.persistent_workers and loader._iterator is not None):
-            # A new iterator draws a seed. Every rank draws one, so that equal generators stay equal.
-            iter(DataLoader(cast(Any, ()), generator=loader.generator))
-        batches = attempts(read_apart(loader) if rank in self.readers else ())
+        rank, seed = dist.get_rank(), draw_seed(loader)
+        batches = attempts(read_apart(loader, seed, rank) if rank in self.readers else ())
         if first_round:
             rest = first_round(label(next(batches, None)))
             yield from rest[: len(turns)]
