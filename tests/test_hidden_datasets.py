@@ -129,3 +129,27 @@ def test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample(
         with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
             read(job, state, ranks=2)
         assert_each_once(first + read(job, state)[0])
+
+
+def test_a_kept_iterator_says_what_it_counts_before_a_later_pass_comes_to_the_dataset(up):
+    def new_loader(ranks=1):
+        dataset = open_dataset(job, "pad", local=(0, ranks), timeout=30)
+        mixture = ConcatDataset([["other"] * 64, dataset])
+        return dataset, StatefulDataLoader(mixture, 8, collate_fn=list, persistent_workers=True, **FORK)
+
+    def resumed(ranks):
+        dataset, loader = new_loader(ranks)
+        loader.load_state_dict(copy.deepcopy(state))
+        dataset.set_epoch(1)
+        return list(chain(*loader))
+
+    job = up(1)
+    dataset, loader = new_loader()
+    dataset.set_epoch(0)
+    list(loader)
+    dataset.set_epoch(1)
+    next(batches := iter(loader))
+    state, rest = copy.deepcopy(loader.state_dict()), list(chain(*batches))
+    assert resumed(1) == rest
+    with pytest.raises(reshuffle.StateMismatch, match="finish it on those ranks"):
+        resumed(2)

@@ -83,18 +83,29 @@ def guard_stateful_loaders(notes_in: Callable[[object], list[CountNote | None]])
     if loader_type is None or hasattr(make_iterator := loader_type._get_iterator, "is_guarded"):
         return
 
-    @wraps(make_iterator)
-    def guarded(loader: Any) -> Any:
-        notes = [] if isinstance(loader.dataset, IterableDataset) else notes_in(loader.dataset)
-        if notes and (state := loader.next_iter_state) and is_bare_count(state):
-            _check_bare_count(parts(state)[1].get(NOTE), notes, loader.dataset)
-        iterator = make_iterator(loader)
+    begin_pass = loader_type.__iter__
+
+    def notes_of(loader: Any) -> list[CountNote | None]:
+        return [] if isinstance(loader.dataset, IterableDataset) else notes_in(loader.dataset)
+
+    def noted(iterator: Any, notes: list[CountNote | None]) -> Any:
         for note in filter(None, notes):
             note.note_in(iterator)
         return iterator
 
+    @wraps(make_iterator)
+    def guarded(loader: Any) -> Any:
+        if (notes := notes_of(loader)) and (state := loader.next_iter_state) and is_bare_count(state):
+            _check_bare_count(parts(state)[1].get(NOTE), notes, loader.dataset)
+        return noted(make_iterator(loader), notes)
+
+    @wraps(begin_pass)
+    def noted_again(loader: Any) -> Any:
+        """A loader with persistent workers keeps its iterator, and clears the note at each pass."""
+        return noted(begin_pass(loader), notes_of(loader) if loader.persistent_workers else [])
+
     vars(guarded)["is_guarded"] = True
-    loader_type._get_iterator = guarded
+    loader_type._get_iterator, loader_type.__iter__ = guarded, noted_again
 
 
 def _check_bare_count(saved: object, notes: list[CountNote | None], wrapper: object) -> None:
