@@ -32,5 +32,7 @@ We had [turned such a patch down](bug-a-wrappers-count-on-other-ranks.md), as it
 It also makes the note there. Otherwise a mixture that saves before its first sample of ours would have no note, and need the switch.
 
 **Cost.** Texts that 0.4.0 made from bare names need the switch once. So can one rare state of 0.3.0 or 0.4.0, which equals that of 0.2.0: ranks had gathered equal marks before an epoch's last batches, and saved in the next epoch with no commit or `gather()` since. New states say which epoch was read.
+A tester met that state with carried gradients. Such a loop's state has the note `step_batches`, which 0.2.0 never wrote, so it now loads unasked. With no accumulation it still equals 0.2.0's.
+A wrapper's count of 0.4.0 also needs the switch if it was saved before the pass came to our samples. It holds nothing of ours, so it is truly ambiguous.
 
 **Tests.** `test_ambiguous_resumes.py`, `test_hidden_datasets.py`, and those that use `only_as_saved`.

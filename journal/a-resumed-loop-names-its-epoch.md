@@ -17,3 +17,8 @@ A refusal stands: each of those raises it again, and if the program never names 
 **Cost.** Several dozen tests had skipped the call. Most needed one line in a helper.
 
 **Tests.** `test_a_resumed_loop_may_only_look_until_it_names_its_epoch`, `test_a_refused_pass_whose_error_was_swallowed_fails_the_process`.
+
+**Later: any error that ends a pass stands.** A tester resumed on other ranks behind such a prefetcher. That `StateMismatch` was not one of the two refusals that stood, so the next `set_epoch` skipped 72 of 96 samples.
+A longer list of refusals would have left out `Timeout` and a loader process that dies. So the pass now keeps whatever error ended it, and neither a later epoch nor `end_epoch()` is allowed until a new iterator has handed out a batch, or the same epoch has been named again.
+`EpochRepeated` on the main thread is exempt, since its advice is to name the next epoch; a test that follows that advice showed it.
+The last epoch has no later call. There a refusal or a `Timeout` fails the process at exit, if it was raised off the main thread. Other errors do not, since a thread that reads ahead can meet them while a right program destroys its process group.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
+from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
@@ -307,6 +308,41 @@ except Exception:
 def test_a_refused_pass_whose_error_was_swallowed_fails_the_process(socket, remedy):
     status, log = end_of_resumed(socket, resumed_after(socket, 5).state_dict(), SWALLOWS_ERRORS + remedy)
     assert (status, "set_epoch(epoch)" in log) == ((0, False) if remedy else (1, True))
+
+
+@pytest.mark.parametrize("error", [reshuffle.StateMismatch, reshuffle.Timeout])
+@pytest.mark.parametrize("remedy", ["a new iterator", "set_epoch", "give up"])
+def test_no_epoch_is_left_after_an_error_has_ended_its_pass(socket, error, remedy):
+    loader = resumed_after(socket, 5)
+    state = loader.state_dict()
+    with patch.object(loader.dataset, "set_epoch", side_effect=error("the cause")), suppress(error):
+        list(loader)
+    loader.dataset._asked_epoch = 1  # as `dataset.set_epoch(1)` leaves it
+    assert loader.state_dict() == state
+    for call in partial(list, loader), partial(loader.set_epoch, 1), loader.end_epoch:
+        with pytest.raises(reshuffle.PositionUnknown, match=r"the cause.*set_epoch\(0\)"):
+            call()
+    if remedy != "a new iterator":
+        loader.set_epoch(0)
+    if remedy != "give up":
+        assert train(loader, 2) == ORDER[40:56]
+    loader.set_epoch(1)
+    assert train(loader) == ORDER[101:]
+
+
+ON_A_THREAD = """
+import threading
+loader.set_epoch(0)
+(thread := threading.Thread(target=list, args=[loader])).start()
+thread.join()
+"""
+
+
+def test_a_refusal_on_a_prefetchers_thread_fails_the_process_in_the_last_epoch(socket):
+    state = resumed_after(socket, 5).state_dict()
+    state["dataset"] = json.dumps(json.loads(state["dataset"]) | {"local_ranks": [2]})
+    status, log = end_of_resumed(socket, state, ON_A_THREAD)
+    assert (status, "since the pass over epoch 0 ended in StateMismatch" in log) == (1, True)
 
 
 def test_a_rest_of_only_a_bad_batch_needs_no_commit(socket):
@@ -616,6 +652,16 @@ def test_owed_batches_of_0_2_0_that_get_no_pass_fail_the_process(socket, remedy)
     with switched_on():
         status, log = end_of_resumed(socket, state, f"assert not range(loader.next_epoch, 1)\n{remedy}")
     assert (status, "loader.set_epoch(0)" in log) == ((0, False) if remedy else (1, True))
+
+
+def test_carried_gradients_that_0_4_0_saved_after_a_gather_need_no_switch(socket):
+    train(saver := new_loader(socket), every=4)
+    saver.set_epoch(1)
+    state = saver.state_dict()
+    notes = json.loads(state["dataset"])
+    del notes["read_epoch"]  # 0.4.0 left it out of a gathered state
+    (loader := new_loader(socket, state | {"dataset": json.dumps(notes)})).set_epoch(1)
+    assert train(loader) == ORDER[96:]
 
 
 BY_A_BARS_TOTAL = """

@@ -1,5 +1,6 @@
 """A loader's way through the epochs: what its next pass reads, and what its state says. No framework."""
 
+import threading
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from typing import NoReturn
 from reshuffle import _exit
 from reshuffle._marks import PEEK_BATCHES, Mark, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.errors import EpochRepeated, Error, PositionUnknown
+from reshuffle.errors import EpochRepeated, Error, PositionUnknown, StateMismatch, Timeout
 
 _REFUSED_PASS = "a refused pass"
 
@@ -51,6 +52,8 @@ class Pass:
     """Whether it is a resumed rest, which a look at the first batches may have read through."""
     is_ended: bool = False
     """Whether `end_epoch` has been called for it."""
+    error: str | None = None
+    """What ended its last iterator, unless a batch has been handed out since."""
 
     @property
     def furthest(self) -> Reading:
@@ -161,6 +164,32 @@ class Course:
                 "loader.set_epoch(loader.next_epoch) once, after loading"
             )
 
+    def note_error(self, ended: Pass, error: Exception) -> None:
+        """Keeps the error that has ended an iterator, since a prefetcher may take it for the pass's end."""
+        if ended is not self.current or self.is_led or self._refusal:
+            return
+        is_aside = threading.current_thread() is not threading.main_thread()
+        if isinstance(error, EpochRepeated) and not is_aside:
+            return  # its remedy may be to name the next epoch
+        ended.error = f"the pass over epoch {ended.epoch} ended in {type(error).__name__}: {error}"
+        # The last epoch has no later call to raise in, and no code of the program may have seen the error.
+        # Other errors can also come from reading ahead while the program ends.
+        is_late = isinstance(error, Timeout) and ended.is_named
+        is_refusal = isinstance(error, StateMismatch | PositionUnknown)
+        if (is_late or is_refusal) and is_aside:
+            _exit.owe((_REFUSED_PASS, self.job), ended.error)
+
+    def skips_after_error(self, epoch: int) -> bool:
+        """Whether going to this epoch would give up batches that an error has kept from the loop."""
+        return bool(self.current.error) and epoch > self.epoch and not self.is_read_through
+
+    def check_may_go_to(self, epoch: int) -> None:
+        if self.skips_after_error(epoch):
+            raise PositionUnknown(
+                f"going on would skip the rest of an epoch, since {self.current.error}. To try again, or to "
+                f"give those batches up on purpose, first call loader.set_epoch({self.epoch})"
+            )
+
     def commit(self, mark: Mark) -> None:
         self.check_epoch_is_named()
         rest = self._previous
@@ -199,6 +228,7 @@ class Course:
         """Commits all of the pass that the loop has been in. A look at the one after it does not count."""
         if self._refusal or self.current.furthest.attempts:
             self.check_epoch_is_named()
+        self.check_may_go_to(self.epoch + 1)
         self._see_to_owed()
         ending, previous = self.current, self._previous
         has_begun = ending.is_read_through or ending.furthest.attempts > PEEK_BATCHES or self._has_commit()
@@ -302,6 +332,9 @@ class Course:
 
     def hand_out(self, reading: Reading, mark: Mark, *, has_failed: bool) -> None:
         current = self.current
+        if current.error:
+            current.error = None
+            _exit.forget((_REFUSED_PASS, self.job))
         if mark.batches == 1:
             reading.spans.append(mark.span)
         if not has_failed:

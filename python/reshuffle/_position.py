@@ -118,7 +118,7 @@ class Saved:
     @property
     def may_name_no_real_epoch(self) -> bool:
         """Whether `loop_epoch` is as 0.2.0 saved it: the epoch after owed batches, even after the last."""
-        is_of_0_2_0 = self.read_epoch is None and not (self.ranks or self.untold)
+        is_of_0_2_0 = self.read_epoch is None and not (self.ranks or self.untold or self.step_batches)
         return is_of_0_2_0 and self.loop_epoch > self.position.next_epoch
 
     @classmethod

@@ -216,6 +216,7 @@ class EpochLoader:
     def _set_epoch(self, epoch: int) -> None:
         self.dataset._check_group()
         self.dataset._take_asked_epoch()
+        self._course.check_may_go_to(operator.index(epoch))
         before = self._course.position
         self._course.set_epoch(operator.index(epoch))
         self._lengths.note_word()
@@ -349,7 +350,16 @@ class EpochLoader:
 
     def _read_pass(self, reading: Reading) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        course, last, current = self._course, self._course.current, self._open_pass()
+        last, current = self._course.current, None
+        try:
+            current = self._open_pass()
+            yield from self._batches_of(current, last, reading)
+        except Exception as error:
+            self._course.note_error(current or self._course.current, error)
+            raise
+
+    def _batches_of(self, current: Pass, last: Pass, reading: Reading) -> Generator[Any, None, None]:
+        course = self._course
         if last is not current and not (current.is_named or reading.is_marked):
             self._lengths.check_end(*self._end_of(last), has_gone_on=True)
         length = self._pass_length(current)
@@ -470,13 +480,19 @@ class EpochLoader:
 
     # States.
 
-    def _saved(self) -> Saved:
-        """This rank's own state. Changes nothing, since a signal handler may ask at any moment."""
+    def _course_as_asked(self) -> Course:
+        """The course as `_follow_dataset` will leave it: a copy, if that changes it."""
         course, epoch, start = self._course, self.dataset._asked_epoch, self._course.resumes_from
-        if not (epoch is None or self._course.is_led or (start and epoch < start.epoch)):
+        if epoch is None or course.is_led or (start and epoch < start.epoch):
+            return course
+        if not course.skips_after_error(epoch):
             course = copy.copy(course)
             course.set_epoch(epoch)
-        saved = self._untold or course.saved()
+        return course
+
+    def _saved(self) -> Saved:
+        """This rank's own state. Changes nothing, since a signal handler may ask at any moment."""
+        saved = self._untold or self._course_as_asked().saved()
         had_group = len(self.dataset._ranks.per_worker) > 1 and not saved.position.is_mid_epoch
         return self._lengths.noted_in(replace(saved, had_group=had_group))
 
