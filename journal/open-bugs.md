@@ -1,21 +1,14 @@
 # Open bugs
 
 [The known issues](../README.md#known-issues) say when each strikes. A script in [tests/bugs](../tests/bugs) gives its own cause in its first lines.
-This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs.
+This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs. Losses and wrong answers are in [the table of limits](the-limits-and-their-proofs.md) too.
 
 | test | cause |
 |---|---|
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
-| `test_keys_that_may_read_only_the_manifest_miss_no_change` | The store [answers them as it does for a job with no changes](bug-unread-change-files-counted-as-none.md). |
-| `test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks` | [The state has only counts](bug-a-wrappers-count-on-other-ranks.md). |
-| `test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample` | [The dataset is never read](bug-a-wrappers-count-on-other-ranks.md). |
-| `test_a_resume_misses_nothing_behind_a_prefetcher_that_swallows_errors` | [The program throws the refusal away](trainers-open-bugs.md#a-prefetcher-that-swallows-errors). |
-| `test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform` | [Only the reader runs the transform](bug-a-replicas-generators-drifted-apart.md). |
-| `test_a_loader_from_between_two_process_groups_follows_its_dp_rank` | [It is taken for a rank that reads alone](trainers-open-bugs.md#a-loader-from-between-two-process-groups). |
-| `test_a_first_steps_state_with_no_note_loses_nothing` | [Only this release's `save_state` has the note](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bug-a-first-step-did-not-finish-its-batch.md). |
 | `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bug-overfit-batches-gave-no-advice.md). |
-| `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop`, `test_a_checkpoint_of_0_1_0_holds_under_a_slightly_other_accumulation`, `test_a_checkpoint_that_names_no_job_is_refused_by_another`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
+| `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bug-a-cut-off-launch-overwrote-checkpoints.md) needs etcd. [A marker beside `--manifest`](what-a-launch-cannot-tell.md) ended sweeps. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bug-faults-that-only-a-neighbour-shows.md) shows the loss. |
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
@@ -27,11 +20,10 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
-| the three that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
+| the two that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
-| `test_a_split_models_state_of_0_3_0_resumes_in_another_order`, `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
-| `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes` | A broadcast and a new epoch [each wait for other ranks](a-replicas-ranks-fetch-together.md). |
-| `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch` | A peek needs the epoch, which is released only once all ranks have asked for it, and [it makes the same call as training](bug-batches-fetched-ahead.md#a-peek-on-one-rank). |
+| `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
+| `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica` | A broadcast [waits for the other ranks](a-replicas-ranks-fetch-together.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
@@ -51,7 +43,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bug-a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bug-no-save-on-a-full-btrfs.md). |
-| `test_replace_tells_of_a_launch_of_another_version_whose_master_wakes` | [The answer that names the version is discarded](bug-replace-misses-a-paused-launch-of-0-3-0.md). No fix was tried. |
 | `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` | [The store's host waits for no other replica](bug-a-regrouped-resume-loses-its-store.md). No fix was tried. |
 | `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bug-replace-waits-for-another-versions-job.md). No fix was tried. |
 | `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bug-no-restart-on-a-full-btrfs.md). No fix was tried. |
