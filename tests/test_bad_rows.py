@@ -42,7 +42,24 @@ def test_the_limit_is_for_all_files_together(folder, rows, columns):
         assert FLAG in refusal("index", folder, *columns, FLAG, most)
     count, said = indexed(folder, *columns, FLAG, 3)
     assert (count, keys_in(said)) == (len(rows), ["a.jsonl#0", "a.jsonl#4", "b.jsonl.gz#11"])
-    assert FLAG in refusal(*plan_of(folder, *columns, FLAG, 2))
+    for most in 2, 0:
+        assert FLAG in refusal(*plan_of(folder, *columns, FLAG, most))
+        assert FLAG in refusal("index", folder, *columns, FLAG, most)
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (b'{"a": 1}\r' * 9, "carriage return"),
+        (b'{"a": 0}\n' + b'{"a": 1}\r' * 9, "carriage return"),
+        (json.dumps([{"a": 1}] * 9).encode(), "no line that is a whole JSON object"),
+        (b'{"a": 1}' * 9, "no line that is a whole JSON object"),
+    ],
+    ids=["returns", "returns after a good line", "array", "no line ends"],
+)
+def test_a_whole_file_of_rows_is_not_one_bad_row(folder, text, cause):
+    write(folder, {"a.jsonl": b'{"a": 1}\r\n', "b.jsonl": text})
+    assert re.search(f"b.jsonl.*{cause}", refusal("index", folder, FLAG, 1))
 
 
 def test_the_limit_is_for_all_sources_together(folder):

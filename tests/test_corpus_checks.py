@@ -4,6 +4,7 @@ import gzip
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -219,6 +220,16 @@ def test_a_shard_is_held_to_the_checksum_beside_it(folder, file, name, form):
     assert indexed(folder, "--exclude", file, "--train-on", "0.tar")[0] == 1
 
 
+@pytest.mark.parametrize("file", ["dataset.sha256", "train.MD5", "x.sha256sum", "SHA384SUMS", "0.sha224"])
+def test_each_list_that_is_no_sample_is_used_or_named(folder, file):
+    digits = hashlib.new(re.search(r"md5|sha\d+", file.lower())[0], TAR + b"more").hexdigest()
+    write(folder, {"0.tar": TAR, file: f"{digits}  0.tar".encode()})
+    assert_refused(["index", folder], file, "would be a sample")
+    assert_refused(["index", folder, "--exclude", file], "0.tar does not have the checksum")
+    write(folder, {file: f"{digits}  other.zip".encode()})
+    assert f"{file} is not used" in indexed(folder, "--exclude", file)[1]
+
+
 @pytest.mark.parametrize("name", ["sha1", "sha512"])
 def test_a_shards_checksum_is_no_sample_unasked(folder, name):
     write(folder, {"0.tar": TAR, f"0.tar.{name}": hashlib.new(name, TAR).hexdigest().encode()})
@@ -271,15 +282,16 @@ def test_a_cached_manifest_does_not_hide_checksums_that_came_later(folder, tmp_p
 
 def test_indexing_again_does_not_forget_a_wrong_checksum_that_a_sender_passed_over(up, folder, tmp_path):
     write(folder, {"0.tar": TAR})
-    job, manifest = up(1, corpus=folder), tmp_path / "manifest"
+    job, cache = up(1, corpus=folder), tmp_path / "cache"
+    assert not any(cache.rglob("*.manifest"))
     write(folder, {"0.tar.md5": b"0" * 32})
-    flags = ["--master", flag(job, "s0", "--master"), "--corpus", folder, "--manifest", manifest]
+    flags = ["--master", flag(job, "s0", "--master"), "--corpus", folder]
     with subprocess.Popen(["reshuffle", "sender", "--name", "s9", *flags]) as sender:
         try:
-            wait_until(manifest.exists, "the sender has indexed")
+            wait_until(lambda: any(cache.rglob("*.manifest")), "the sender has indexed")
         finally:
             sender.kill()
-    assert_refused(["index", folder, "--manifest", manifest], "0.tar does not have the checksum")
+    assert_refused(["index", folder], "0.tar does not have the checksum")
 
 
 def test_training_on_a_folder_of_tokens_does_not_make_data_of_their_indexes(folder):

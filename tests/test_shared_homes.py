@@ -59,6 +59,26 @@ def test_machines_that_share_a_cache_take_turns_without_locks(tmp_path, folder, 
     assert not [*tmp_path.rglob("*.lease"), *tmp_path.rglob("*.unfinished")]
 
 
+@pytest.mark.parametrize(
+    "line",
+    [
+        "run --corpus {corpus} -- true",
+        "up --workers 1 --corpus {corpus}",
+        "master --workers 1 --listen 127.0.0.1:0 --corpus {corpus}",
+        "worker --name w0 --master 127.0.0.1:1",
+    ],
+    ids=lambda line: line.split()[0],
+)
+def test_a_dir_without_locks_is_refused_for_that(tmp_path, folder, line):
+    write(folder, {"a.jsonl": b"{}\n" * 8})
+    name, *flags = line.format(corpus=folder).split()
+    argv, no_locks = ["reshuffle", name, "--dir", tmp_path / "disk", *flags], answering_flock(errno.ENOSYS)
+    done = subprocess.run(argv, capture_output=True, text=True, preexec_fn=no_locks, timeout=PATIENCE_S)
+    assert done.returncode != 0
+    assert "gives no locks" in done.stderr
+    assert "on a local disk" in done.stderr
+
+
 def test_a_copy_that_another_machine_may_be_writing_is_left_until_it_is_old(tmp_path, folder):
     def index(name):
         write(folder, {name: b"{}"})

@@ -232,23 +232,14 @@ impl Sidecar {
     }
 }
 
-/// The hash of a file that is named as `0.tar.md5`, `SHA256SUMS`, `md5sum.txt` or `checksums.sha1` is.
+/// The hash in a file that is named as `0.tar.md5`, `SHA256SUMS`, `md5sum.txt` or `dataset.sha256sum` is.
 pub fn hash_of_checksums(name: &[u8]) -> Option<String> {
     static NAME: LazyLock<Regex> = LazyLock::new(|| {
-        let hash = "(md5|sha1|sha256|sha512)";
-        Regex::new(&format!(r"(?i-u)(?:^{hash}sums?(?:\.txt)?|(?:\.tar|^checksums?)\.{hash})$")).unwrap()
+        let hash = "(md5|sha(?:1|224|256|384|512))";
+        Regex::new(&format!(r"(?i-u)(?:^{hash}sums?(?:\.txt)?|\.{hash}(?:sums?)?)$")).unwrap()
     });
     let (_, [hash]) = NAME.is_match(name).then(|| NAME.captures(name))??.extract();
     Some(String::from_utf8_lossy(hash).to_lowercase())
-}
-
-/// Whether a file is named as those of `sha256sum` and its kin are, whatever files it speaks of.
-pub fn is_named_like_checksums(path: &[u8]) -> bool {
-    static NAME: LazyLock<Regex> = LazyLock::new(|| {
-        let hash = "(md5|sha(1|224|256|384|512))";
-        Regex::new(&format!(r"(?i-u)(^{hash}sums?(\.txt)?|\.{hash}(sums?)?)$")).unwrap()
-    });
-    NAME.is_match(file_name(path))
 }
 
 /// Hadoop and EMR write such an object for each folder, and a copy of the bucket has it as a file.

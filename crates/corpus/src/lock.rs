@@ -1,14 +1,18 @@
 //! Makes processes take turns at a path, also on machines that share it through a file system with poor locks.
 //!
 //! Where `flock` holds on one machine only, or not at all, the holder also keeps a *lease*: a file that it creates
-//! exclusively and keeps rewriting. A waiter takes over a lease that has stopped changing.
+//! exclusively and keeps rewriting. A waiter takes over a lease that has stopped changing, and then does not wait again
+//! for the other leases that its holder left.
 
 use std::{
     fs::{self, TryLockError},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        LazyLock, Mutex,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -88,9 +92,41 @@ fn holds_everywhere(path: &Path, locked: &fs::File) -> bool {
         && second.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
+/// A number for this process, and the start of the clock by which it dates its renewals.
+static HOLDER: LazyLock<(u64, Instant)> = LazyLock::new(|| (unique_number(), Instant::now()));
+/// The last renewal of each lease that this process has seen lapse.
+static LAPSED: Mutex<Vec<Renewal>> = Mutex::new(Vec::new());
+
+/// Who renewed a lease, and when by its own clock.
+#[derive(Clone, Copy)]
+struct Renewal {
+    holder: u64,
+    at: Duration,
+}
+
+impl Renewal {
+    fn now() -> Self {
+        Self { holder: HOLDER.0, at: HOLDER.1.elapsed() }
+    }
+
+    fn after(self, token: [u8; 8]) -> Vec<u8> {
+        [token, self.holder.to_le_bytes(), (self.at.as_millis() as u64).to_le_bytes()].concat()
+    }
+
+    fn of(lease: &[u8]) -> Option<Self> {
+        let ([_token, holder, at], []) = lease.as_chunks() else { return None };
+        Some(Self { holder: u64::from_le_bytes(*holder), at: Duration::from_millis(u64::from_le_bytes(*at)) })
+    }
+
+    /// Whether it is known to be as old as one that has lapsed. A holder renews its leases at most a period apart.
+    fn has_lapsed(self) -> bool {
+        LAPSED.lock().unwrap().iter().any(|it| it.holder == self.holder && self.at <= it.at + 2 * RENEW_EVERY)
+    }
+}
+
 struct Lease {
     path: PathBuf,
-    /// The file starts with this, and a count of renewals follows.
+    /// The file starts with this, and the last [`Renewal`] follows.
     token: [u8; 8],
     /// The thread that renews it ends when the channel closes.
     renewer: Option<(mpsc::Sender<()>, thread::JoinHandle<()>)>,
@@ -114,12 +150,15 @@ impl Lease {
             last_seen.take_if(|(before, _)| *before != seen);
             let since = last_seen.get_or_insert_with(|| (seen.clone(), Instant::now())).1;
             // Only one waiter can create the next lease. Should that one die too, the next round has another name.
-            let round = since.elapsed().as_millis() / lapses_after.as_millis();
+            let renewal = seen.as_deref().and_then(Renewal::of);
+            let waits = since.elapsed().as_millis() / lapses_after.as_millis();
+            let round = waits.max(renewal.is_some_and(Renewal::has_lapsed).into());
             let next = path.with_added_extension(round.to_string());
             if round > 0
                 && let Some(file) = create(&next)?
             {
                 if read() == seen {
+                    LAPSED.lock().unwrap().extend(renewal.filter(|_| waits > 0));
                     file.write_all_at(&unique_number().to_le_bytes(), 0).and_then(|()| file.sync_data())?;
                     break fs::rename(&next, path).map(|()| file)?;
                 }
@@ -129,15 +168,12 @@ impl Lease {
         };
         let (token, (running, ended)) = (unique_number().to_le_bytes(), mpsc::channel());
         // A network file system shows a write to other machines only once it is synced.
-        let renew = move |count: u64| {
-            file.write_all_at(&[token, count.to_le_bytes()].concat(), 0).and_then(|()| file.sync_data())
-        };
-        renew(0).inspect_err(|_| _ = fs::remove_file(path))?;
+        let renew =
+            move || file.write_all_at(&Renewal::now().after(token), 0).and_then(|()| file.sync_data());
+        renew().inspect_err(|_| _ = fs::remove_file(path))?;
         let renewer = thread::spawn(move || {
-            for count in
-                (1..).take_while(|_| ended.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout))
-            {
-                _ = renew(count);
+            while ended.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout) {
+                _ = renew();
             }
         });
         Ok(Self { path: path.into(), token, renewer: Some((running, renewer)) })
@@ -176,5 +212,23 @@ mod tests {
         };
         thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(hold)));
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn only_the_leases_that_stopped_with_a_lapsed_one_are_taken_at_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let is_awaited = |holder, millis| {
+            let (path, lapses_after) = (dir.path().join("lease"), RENEW_EVERY);
+            fs::write(&path, Renewal { holder, at: Duration::from_millis(millis) }.after([0; 8])).unwrap();
+            let looks = Instant::now();
+            // With no end to the wait, only what is known of the holder can free the lease.
+            let is_known = Renewal::of(&fs::read(&path).unwrap()).unwrap().has_lapsed();
+            Lease::take(&path, if is_known { Duration::MAX } else { lapses_after }, || ()).unwrap();
+            !is_known && looks.elapsed() >= lapses_after
+        };
+        assert!(is_awaited(1, 5000));
+        assert!(!is_awaited(1, 4100) && !is_awaited(1, 5900));
+        assert!(is_awaited(2, 5000), "another process");
+        assert!(is_awaited(1, 30_000), "the same process, which was only paused");
     }
 }

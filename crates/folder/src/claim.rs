@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    fmt,
     fs::{self, DirEntry, TryLockError},
     io,
     os::unix::fs::MetadataExt,
@@ -18,7 +19,18 @@ pub enum ClaimError {
     InUse,
     /// The name of an entry that is somebody else's.
     Foreign(OsString),
+    NoLocks(NoLocks),
     Unusable(io::Error),
+}
+
+/// The folder's file system cannot keep a second process out. Shown after the folder's path.
+#[derive(Debug)]
+pub struct NoLocks(io::Error);
+
+impl fmt::Display for NoLocks {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "is on a file system that gives no locks ({}); give --dir a folder on a local disk", self.0)
+    }
 }
 
 impl From<io::Error> for ClaimError {
@@ -47,7 +59,7 @@ impl Folder {
         let folder = Self::open(path)?;
         folder.handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => ClaimError::InUse,
-            TryLockError::Error(error) => error.into(),
+            TryLockError::Error(error) => ClaimError::NoLocks(NoLocks(error)),
         })?;
         check_entries(path, &is_ours)?;
         // Until it is closed, anybody can still add to it. A volume of root's cannot be closed.

@@ -9,7 +9,7 @@ mod shell_word;
 mod swap;
 
 pub use self::{
-    claim::{ClaimError, Parents},
+    claim::{ClaimError, NoLocks, Parents},
     compare::have_the_same_bytes,
     handle::Folder,
     owner::{

@@ -63,7 +63,7 @@ pub struct SelectionFlags {
     #[arg(long)]
     trust_corpus: bool,
     /// Leave out up to N malformed JSONL lines in all, and print their keys. Other rows keep their numbers, and
-    /// commands that find the manifest need no flag [default: 0]
+    /// commands that find the manifest need no flag [default: only those that the manifest has left out]
     // Spares rewriting shards for a few bad lines; nothing else is gained. Off, since a cut download would lose its
     // rows unnoticed. Give it where the lines are known to be bad at their origin. See journal/bad-rows.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_BAD_ROWS))]
@@ -144,7 +144,7 @@ impl SelectionFlags {
                 (false, true) => Waiver::MissingShards,
                 (false, false) => Waiver::Nothing,
             },
-            max_bad_rows: self.max_bad_rows.unwrap_or(0),
+            max_bad_rows: self.max_bad_rows,
             staging_root: self.staging.clone(),
             sharing: None,
         }
@@ -169,8 +169,8 @@ pub struct CorpusSpec {
     pub typed_paths: Vec<PathBuf>,
     pub selection: Selection,
     pub waiver: Waiver,
-    /// Like the waiver, this is no part of a job's identity.
-    pub max_bad_rows: u64,
+    /// See [`IndexOptions::max_bad_rows`]. Like the waiver, it is no part of a job's identity.
+    pub max_bad_rows: Option<u64>,
     /// `--staging`. Without it, indexing stages nothing.
     pub staging_root: Option<PathBuf>,
     /// The senders among which indexing and staging are divided.
@@ -225,12 +225,11 @@ impl CorpusSpec {
         let staging = self.staging_root.is_some().then(|| self.staging_path());
         let (selection, sharing) = (self.selection.clone(), self.sharing.clone());
         let typed_paths = self.typed_paths.clone();
-        let max_bad_rows = Some(self.max_bad_rows).filter(|&most| most > 0);
         IndexOptions {
             selection,
             typed_paths,
             waiver: self.waiver,
-            max_bad_rows,
+            max_bad_rows: self.max_bad_rows,
             staging,
             sharing,
             ..Default::default()
@@ -248,7 +247,7 @@ impl CorpusSpec {
             train_on: Vec::from_iter(train_on),
             allow_missing_shards: self.waiver == Waiver::MissingShards,
             trust_corpus: self.waiver == Waiver::Everything,
-            max_bad_rows: Some(self.max_bad_rows).filter(|&most| most > 0),
+            max_bad_rows: self.max_bad_rows,
             columns: Vec::from_iter(columns),
             window: window.map(|it| it.tokens),
             token_bytes: window.and_then(|it| it.token_bytes),
@@ -262,7 +261,7 @@ impl CorpusSpec {
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
         args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
         args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
-        args.extend((self.max_bad_rows > 0).then(|| format!("--max-bad-rows={}", self.max_bad_rows)));
+        args.extend(self.max_bad_rows.map(|most| format!("--max-bad-rows={most}")));
         if let Some(root) = &self.staging_root {
             args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
         }

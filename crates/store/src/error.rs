@@ -18,6 +18,8 @@ pub enum OpenError {
          run the version of reshuffle that wrote it, or empty the folder"
     )]
     UnknownVersion { what: &'static str, found: u32, known: u32 },
+    #[error("{} {problem}", dir.display())]
+    NoLocks { dir: PathBuf, problem: reshuffle_folder::NoLocks },
     #[error("cannot use {} as a worker's folder: {source}; give --dir a folder you can write to", dir.display())]
     Folder { dir: PathBuf, source: io::Error },
     #[error("cannot open the worker's store: {0}; check that its disk is healthy and has room")]

@@ -56,6 +56,7 @@ impl RunFolder {
             ClaimError::Foreign(name) => {
                 anyhow!("{shown} holds {name:?}, which is not a job's file; give --dir an empty folder")
             }
+            ClaimError::NoLocks(problem) => anyhow!("{shown} {problem}"),
             ClaimError::Unusable(error) => unusable(error),
         })?;
         let folder = Self { path: path.canonicalize().map_err(unusable)?, handle: lock };

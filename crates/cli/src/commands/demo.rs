@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         sharing: None,
         typed_paths: Vec::new(),
         waiver: Default::default(),
-        max_bad_rows: 0,
+        max_bad_rows: None,
         location: Location::Folder(folder.path().into()),
         selection: Selection::default(),
         staging_root: None,

@@ -12,7 +12,11 @@ use serde_json::value::RawValue;
 
 use super::{Context, Found, error::FormatError, schema::RowSchema, sink::Sink};
 
-/// Blank lines are not rows. A malformed line is a row that has a number and no sample.
+pub const ONE_ROW_A_LINE: &str =
+    "save it with one object a line, each ending in \\n, and not as an array; or leave it out with --exclude";
+
+/// Blank lines are not rows. A malformed line is a row that has a number and no sample. A file that is laid out in
+/// another way is refused, since one of its lines may hold any number of rows.
 ///
 /// In the schema, a chosen column that no line has is left without a type.
 pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
@@ -29,13 +33,20 @@ pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -
         match row_in(&line, columns, &mut never_seen) {
             Ok(None) => continue,
             Ok(Some(row)) => sink.write_row(rows, row.as_bytes())?,
+            Err(_) if has_rows_between_returns(&line) => {
+                let problem = format!("has rows that end in a carriage return alone, in line {line_number}");
+                return Err(FormatError::refused(problem, ONE_ROW_A_LINE));
+            }
             Err(_) if (bad_rows.len() as u64) < context.max_bad_rows => bad_rows.push(rows),
             Err(flaw) => return Err(FormatError::BadRow(format!("line {line_number} {flaw}"))),
         }
         rows += 1;
     }
+    if rows > 0 && rows == bad_rows.len() as u64 {
+        return Err(FormatError::refused("has no line that is a whole JSON object in UTF-8", ONE_ROW_A_LINE));
+    }
     let seen = columns.iter().map(|column| (&column[..], (!never_seen.contains(column)).then_some("JSON")));
-    let schema = (rows > bad_rows.len() as u64 && !columns.is_empty()).then(|| RowSchema::flat(seen));
+    let schema = (rows > 0 && !columns.is_empty()).then(|| RowSchema::flat(seen));
     Ok(Found { schema, bad_rows, ..Found::default() })
 }
 
@@ -55,6 +66,11 @@ fn row_in<'a>(
         project(text, columns, never_seen).map(Cow::Owned)
     };
     row.map(Some).ok_or("is not a whole JSON object")
+}
+
+fn has_rows_between_returns(line: &[u8]) -> bool {
+    let is_row = |part: &&[u8]| matches!(row_in(part, &BTreeSet::new(), &mut BTreeSet::new()), Ok(Some(_)));
+    line.split(|&byte| byte == b'\r').filter(is_row).nth(1).is_some()
 }
 
 fn is_object(text: &str) -> bool {

@@ -90,7 +90,10 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
 /// To its format's reader, a pointer to a file that was never fetched only looks damaged.
 fn with_true_cause(error: FormatError, input: Input) -> FormatError {
     match error {
-        FormatError::Damaged(_) | FormatError::Truncated | FormatError::BadRow(_) => {
+        FormatError::Damaged(_)
+        | FormatError::Truncated
+        | FormatError::BadRow(_)
+        | FormatError::Refused { remedy: jsonl::ONE_ROW_A_LINE, .. } => {
             refuse_pointer(input).err().unwrap_or(error)
         }
         error => error,

@@ -43,6 +43,7 @@ impl Claim {
             Err(ClaimError::Foreign(name)) => {
                 anyhow::bail!("{shown} holds {name:?}, which is not ours; give another --dir")
             }
+            Err(ClaimError::NoLocks(problem)) => anyhow::bail!("{shown} {problem}"),
             Err(ClaimError::Unusable(error)) => Err(unusable(path, &error)),
         }
     }

@@ -46,6 +46,7 @@ impl FileLedger {
             ClaimError::Foreign(name) => io::Error::other(format!(
                 "{shown} holds {name:?}, which is not a master's file; give --dir an empty folder"
             )),
+            ClaimError::NoLocks(problem) => io::Error::other(format!("{shown} {problem}")),
             ClaimError::Unusable(error) => io::Error::new(
                 error.kind(),
                 format!(

@@ -93,6 +93,7 @@ impl FolderDisk {
             Folder::claim_unsynced(dir, is_a_workers).map_err(|error| match error {
                 ClaimError::InUse => OpenError::InUse(dir.into()),
                 ClaimError::Foreign(entry) => OpenError::ForeignFile { dir: dir.into(), entry: entry.into() },
+                ClaimError::NoLocks(problem) => OpenError::NoLocks { dir: dir.into(), problem },
                 ClaimError::Unusable(source) => unusable(source),
             })?;
         let dir = dir.canonicalize().map_err(unusable)?;

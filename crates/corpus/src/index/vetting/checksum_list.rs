@@ -75,8 +75,8 @@ pub fn place<'s, 't>(
         }
     }
     if placed.is_empty() && loose.is_empty() {
-        let mut by_name = BTreeMap::new();
-        for (shard, file) in shards.iter().enumerate() {
+        let (names, mut by_name) = (BTreeSet::from_iter(unplaced.iter().map(|it| it.0)), BTreeMap::new());
+        for (shard, file) in shards.iter().enumerate().filter(|(_, it)| names.contains(file_name(&it.path))) {
             by_name.entry(file_name(&file.path)).and_modify(|it| *it = None).or_insert(Some(shard));
         }
         for (name, line) in unplaced {

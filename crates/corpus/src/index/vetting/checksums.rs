@@ -9,7 +9,6 @@ use crate::{
     doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, extension, file_name, folder_of, hash_of_checksums},
     formats::{Input, NamedHash, read_pieces},
-    index::records::under,
     parallel::on_threads,
     source::{File, Source},
 };
@@ -69,10 +68,12 @@ impl Vetting<'_> {
             return Ok(Checksums { notices, ..Default::default() });
         };
         let threads = self.source.useful_concurrency();
-        let mut lists = on_threads(threads, listed().collect(), |list| self.read_list(self.input(list)))?;
+        let tars = &Vec::from_iter(self.files.iter().filter(|it| self.is_plain_tar(it)));
+        let mut lists =
+            on_threads(threads, listed().collect(), |list| self.read_list(self.input(list), tars))?;
         if !self.source.is_a_whole_folder() {
             let look_for = |path: Vec<u8>| match self.source.companion(&path)? {
-                Some((source, list)) => self.read_list(Input::new(&*source, &list, self.meter)),
+                Some((source, list)) => self.read_list(Input::new(&*source, &list, self.meter), tars),
                 None => Ok(None),
             };
             let probed = [&first.path[..], &first_new.path[..]];
@@ -137,8 +138,8 @@ impl Vetting<'_> {
         Some(format!("{first}{more} is not used: it gives the checksum of no plain tar shard of the corpus"))
     }
 
-    /// Returns `None` for the page that a web site has at every path.
-    fn read_list(&self, input: Input) -> Result<Option<List<'_>>, CorpusError> {
+    /// Returns `None` for the page that a web site has at every path. `tars` are all plain shards, sorted by path.
+    fn read_list<'f>(&self, input: Input, tars: &[&'f File]) -> Result<Option<List<'f>>, CorpusError> {
         let path = &input.file.path;
         let Some(hash) = hash_of_checksums(file_name(path)) else { return Ok(None) };
         let digits = NamedHash::new(&hash).map_or(0, |it| it.finish().len());
@@ -153,15 +154,14 @@ impl Vetting<'_> {
         if lines.is_empty() && has_a_page_for_any_path(self.source)? {
             return Ok(None);
         }
-        let (folder, own) = (folder_of(path), own_shard(path).map(|shard| self.file(shard)));
-        let plain_tars = |files| Vec::from_iter(<[File]>::iter(files).filter(|it| self.is_plain_tar(it)));
-        let subjects = plain_tars(
-            own.map_or_else(|| under(self.files, folder), |it| it.map_or(&[], std::slice::from_ref)),
-        );
+        let (folder, own) = (folder_of(path), own_shard(path));
+        let rest = &tars[tars.partition_point(|it| &it.path[..] < own.unwrap_or(folder))..];
+        let is_subject = |it: &&File| own.map_or_else(|| it.path.starts_with(folder), |own| it.path == own);
+        let subjects = &rest[..rest.partition_point(is_subject)];
         let placed = match (own, &lines[..]) {
             // A shard's own file means that shard, whatever name it gives.
             (Some(_), [line]) => subjects.iter().map(|&shard| (shard, vec![line])).collect(),
-            _ => checksum_list::place(&lines, folder, &subjects, |path| self.exclude.excuses(path)),
+            _ => checksum_list::place(&lines, folder, subjects, |path| self.exclude.excuses(path)),
         };
         let claims = Vec::from_iter(placed.into_iter().map(|(shard, lines)| {
             let lines = lines.iter().map(|it| (String::from_utf8_lossy(it.name).into(), it.digits.into()));
@@ -169,7 +169,7 @@ impl Vetting<'_> {
         }));
         let claimed = BTreeSet::from_iter(claims.iter().map(|it| &it.shard.path));
         let unchecked =
-            subjects.into_iter().find(|it| self.needs_a_checksum(it) && !claimed.contains(&it.path));
+            subjects.iter().copied().find(|it| self.needs_a_checksum(it) && !claimed.contains(&it.path));
         Ok(Some(List { path: path.clone(), hash, claims, flaw, unchecked }))
     }
 

@@ -9,8 +9,8 @@ use crate::{
     Format,
     doubt::{Doubt, DoubtKind},
     file_kind::{
-        FileKind, Sidecar, extension, file_name, has_ending, is_container, is_countable, is_litdata_chunk,
-        is_named_like_checksums,
+        FileKind, Sidecar, extension, file_name, has_ending, hash_of_checksums, is_container, is_countable,
+        is_litdata_chunk,
     },
     formats::{Columns, Contents},
     index::{
@@ -51,7 +51,7 @@ fn is_one_sample(corpus: &Vetting, file: &File) -> bool {
 /// Finds a file of checksums that would be a sample. To leave it out unasked would give a stored job other slices.
 pub fn find_checksums(corpus: &Vetting) -> Option<Doubt> {
     let files = corpus.files.iter().filter(|_| corpus.selection.format == Format::Auto);
-    let mut lists = files.filter(|file| is_named_like_checksums(&file.path));
+    let mut lists = files.filter(|file| hash_of_checksums(file_name(&file.path)).is_some());
     let list = lists.find(|file| is_one_sample(corpus, file) && !corpus.accepted.contains(&file.path))?;
     let problem = "holds checksums of other files, and would be a sample itself";
     Some(Doubt::new(DoubtKind::ChecksumsAsSample, corpus.source.name(&list.path), problem))
