@@ -21,13 +21,26 @@ These were weighed by reading, and not built:
 | Raise after a while | No wait is too long to be right: another rank may be saving a checkpoint. |
 
 **Cost.** One idle thread for each loader in a process group, and one connection to the store. A lone peek waits up to half a second more, or a second for each 1,000 ranks.
-Ranks that all peek with different checkpoints now wait, and are shown for whom, where they used to get `StateMismatch` at once.
 
 **Left.** A split model's ranks read and broadcast their first batches together, so all of them must still come to the epoch first. With no process group there is no store, but no collective call of PyTorch's to wait in either.
+
+## What a tester broke
+
+| the find | the cause | the change |
+|---|---|---|
+| After a lone peek at a pass's end, a roll-back raised `SliceExpired` on the other ranks | The thread gave up the slice, and the loader thought it still had it | The thread says that it has moved, and the next pass asks again |
+| The same for a rank that was still reading its dataset | A finished pass was taken to mean that the slice was free | With no epoch named, the thread asks only once its rank has begun a collective call that the peeking rank has not. Such a rank could not go on otherwise |
+| A hang with two loaders on one dataset | The newer one stopped the older one's thread | The thread is the dataset's, and follows the loader that was used last |
+| A hang after `dataset.set_epoch` | The thread gave no answer then | It looks at the course as that call will leave it, as a save does |
+| Ranks that all peeked from different checkpoints waited | The comparison had been left to the pass | A waiting peek compares its request with the one in the store |
+| A stack trace from a rank that outlived rank 0 | Its thread looked in a store that had gone | If the store ends with rank 0, that stops the other threads first, which delays its exit by 0.75 s |
+
+A thread that cannot ask, on a rank that waits in such a call, now says so, and the peek raises. That replaces the remaining hangs between passes with an error.
+We weighed deleting the thread, and raising for any peek at an epoch that is not yet open. That would break programs in which every rank peeks, as the Lightning guide advises: a peek cannot tell whether the others are about to make it too.
 
 ## Past the batches that a resume owes
 
 A pass may begin with the last batches of the epoch before. A peek beyond those asked for the next epoch, and then came back, which could cost two transfers even on all ranks.
 [An earlier try](a-replicas-ranks-fetch-together.md#a-peek-past-owed-batches) kept copies of the owed batches, and changed programs that never peek. Now a peek stays in the epoch that the pass is in, and returns fewer batches, as it does for any short rest.
 
-**Tests.** `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch`, `test_a_peek_at_the_next_epoch_takes_no_slice_from_a_slower_rank`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes`.
+**Tests.** `test_lone_peeks.py`, `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch`, `test_a_peek_at_the_next_epoch_takes_no_slice_from_a_slower_rank`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes`.

@@ -226,7 +226,9 @@ def test_batches_that_a_state_of_0_2_0_owes_after_the_last_epoch_show_before_the
     socket = up(1).socket("w0")
     dataset = json.dumps({"job": Places(socket)._await_job().id, "loop_epoch": 1} | MID_EPOCH)
     state = {"epoch": 0, "is_over": False, "dataset": dataset, "turn": 0, "layout": ""}
-    _, log = end_of_resumed(socket, state, "for _ in range(loader.next_epoch, 1): list(loader)")
+    status, log = end_of_resumed(socket, state, "for _ in range(loader.next_epoch, 1): list(loader)")
+    assert status == 1
+    assert "StateMismatch: this checkpoint does not say whether the loop has an epoch 1" in log
     assert AT_EXIT not in log
 
 

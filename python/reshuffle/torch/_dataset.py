@@ -411,6 +411,8 @@ class Dataset(WorkerDataset[T]):
             choice.check_wait(progress)
             if late:
                 late.check_wait(progress)
+            if self._peeks:
+                self._peeks.check_wait()
 
         while part is None:
             checkpoint, state = self._resume_point(saved, epoch, members, choice) if saved else (None, None)

@@ -82,10 +82,9 @@ class EpochLoader:
         self._hinted: Reading | None = None
         # Whether the program has named an epoch itself, and not only a framework through `sampler`.
         self._has_been_named = False
-        if (group := self.dataset._known_group) and group.size > 1:
-            if self.dataset._peeks:
-                self.dataset._peeks.stop()
-            self.dataset._peeks = Peeks(self._job, self.dataset._worker(), group, self._may_ask_for_a_peek)
+        if (group := self.dataset._known_group) and group.size > 1 and not self.dataset._peeks:
+            self.dataset._peeks = Peeks(self._job, self.dataset._worker(), group)
+        self._answer_peeks()
 
     def commit(self, at: int | Mark, *, ahead: bool = False) -> None:
         """Says that a batch, and all before it, are wholly done with. Call it after the optimizer's step.
@@ -183,6 +182,7 @@ class EpochLoader:
         self.dataset._loader_resumes = saved
         self._load(saved)
         self._course.needs_epoch = True
+        self._answer_peeks()
 
     @property
     def next_epoch(self) -> int:
@@ -219,6 +219,7 @@ class EpochLoader:
         self._course.check_may_go_to(operator.index(epoch))
         before = self._course.position
         self._course.set_epoch(operator.index(epoch))
+        self._answer_peeks()
         self._lengths.note_word()
         if self._course.position != before:
             self._is_own, self._gathered = False, None
@@ -269,7 +270,7 @@ class EpochLoader:
         self._follow_dataset()
         self.dataset._is_peeking = True
         try:
-            span = self._open_span(self._peeked_epoch(self._course.open_pass()))
+            span = self._open_span(_peeked_epoch(self._course, self._course.open_pass()))
         finally:
             self.dataset._is_peeking = False
         with closing(Batches(self._attempts(span))) as first:
@@ -370,7 +371,7 @@ class EpochLoader:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
         if goes_by_length and (current.is_named or not reading.is_marked):
             self._lengths.check_start(length)
-        epochs = self._epochs_of(current)
+        epochs = _epochs_of(course, current)
         if epochs.start == current.start.epoch:  # or else its count is not the pass's
             current.add(reading)
         try:
@@ -403,6 +404,7 @@ class EpochLoader:
         return ended.ran_out_after, latest.batches if latest and latest.epoch == ended.epoch else 0
 
     def _open_pass(self) -> Pass:
+        self._answer_peeks()
         self._follow_dataset()
         if self._untold and self._untold.untold:
             raise self._unknown(self._untold.untold)
@@ -420,33 +422,26 @@ class EpochLoader:
             self._course.begin_at(first)
         return span
 
-    def _epochs_of(self, current: Pass) -> range:
-        """Leaves out owed batches that training has got past, since a look must not take the dataset back."""
-        latest = self._course.commits.latest
-        past = [it.spans[-1].epoch for it in current.readings if it.is_open and it.attempts > PEEK_BATCHES]
-        if latest and (spans := current.furthest.spans):
-            past.append(spans[-1].epoch)
-        return range(max([current.start.epoch, *past]), current.epoch + 1)
+    def _answer_peeks(self) -> None:
+        if self.dataset._peeks:
+            self.dataset._peeks.follow(self._may_ask_for_a_peek)
 
-    def _peeked_epoch(self, current: Pass) -> int:
-        """The epoch that the pass is in. A move to its other epoch would need every rank."""
-        reached = [it.spans[-1].epoch for it in current.readings if it.is_open and it.spans]
-        return max([self._epochs_of(current).start, *reached])
-
-    def _may_ask_for_a_peek(self, epoch: int | None) -> bool:
+    def _may_ask_for_a_peek(self, epoch: int | None, is_waiting: bool) -> bool:
         """As `Peeks` needs it. Another thread calls this, so it changes nothing."""
-        course, current = self._course, self._course.current
-        if course.is_led or self.dataset._asked_epoch is not None:
+        course = self._course_as_asked()
+        current = course.current
+        if course.is_led:
             return False
         if course.is_finished():
-            return epoch in (None, current.epoch + 1)
+            # Nothing has named the next epoch, so a rank that is not held up may still be using its slice.
+            return epoch is None or (is_waiting and epoch == current.epoch + 1)
         if any(it.is_open and it.attempts > PEEK_BATCHES for it in current.readings):
             return False
         # A rank that has no slice yet loses nothing, even if it has loaded a state of another epoch.
-        return epoch in (None, self._peeked_epoch(current)) or self.dataset._socket not in last_leases
+        return epoch in (None, _peeked_epoch(course, current)) or self.dataset._socket not in last_leases
 
     def _pass_length(self, current: Pass) -> int:
-        epochs, whole = self._epochs_of(current), self._most_batches() or self._next_batches()
+        epochs, whole = _epochs_of(self._course, current), self._most_batches() or self._next_batches()
         passed = [it for it in current.furthest.spans if it.epoch < epochs.start]
         return sum(map(len, [*passed, self._open_span(epochs.start)])) + (len(epochs) - 1) * whole
 
@@ -539,6 +534,20 @@ class EpochLoader:
             f"{self._to_load}, where the last k batches had not reached the weights: 0 just after a plain "
             "loop's step, and more if gradients waited or a wrapper read ahead"
         )
+
+
+def _epochs_of(course: Course, current: Pass) -> range:
+    """Leaves out owed batches that training has got past, since a look must not take the dataset back."""
+    past = [it.spans[-1].epoch for it in current.readings if it.is_open and it.attempts > PEEK_BATCHES]
+    if course.commits.latest and (spans := current.furthest.spans):
+        past.append(spans[-1].epoch)
+    return range(max([current.start.epoch, *past]), current.epoch + 1)
+
+
+def _peeked_epoch(course: Course, current: Pass) -> int:
+    """The epoch that the pass is in. A move to its other epoch would need every rank."""
+    reached = [it.spans[-1].epoch for it in current.readings if it.is_open and it.spans]
+    return max([_epochs_of(course, current).start, *reached])
 
 
 def _overtaken() -> Error:

@@ -2,19 +2,24 @@
 
 An epoch is released only once every rank has asked, and the others may be waiting in a collective call for
 the one that peeks. So that rank leaves its request in the process group's store. Between two passes, a thread
-on each other rank repeats it to its own worker. See journal/a-peek-on-one-rank.md.
+on each other rank repeats it to its own worker, or else says that it never will, which ends the peek with an
+error. See journal/a-peek-on-one-rank.md.
 """
 
 import atexit
 import os
 import threading
+import time
+import uuid
 import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from reshuffle import Error, Worker
-from reshuffle.torch._group import KnownGroup
+import torch.distributed as dist
+
+from reshuffle import Error, StateMismatch, Worker
+from reshuffle.torch._group import KnownGroup, collectives_begun
 from reshuffle.torch._stream.board import Board
 
 # A rank looks for a request this often, unless all ranks together would then exceed the store's share.
@@ -22,8 +27,12 @@ LOOK_EVERY_S = 0.5
 LOOKS_PER_S = 1000
 # A thread that is stuck in a call must not hold up the process's exit.
 STOP_WITHIN_S = 5.0
+# Takes the place of a note once the store is about to go.
+CLOSED = "closed"
 
 _running: "weakref.WeakSet[Peeks]" = weakref.WeakSet()
+
+MayAsk = Callable[[int | None, bool], bool]
 
 
 class Request(NamedTuple):
@@ -35,79 +44,174 @@ class Request(NamedTuple):
     early_start: bool
 
 
+class Note(NamedTuple):
+    """What a rank that peeks leaves in the store."""
+
+    request: Request
+    id: str
+    is_first: bool
+    """Whether its dataset has asked for no epoch before."""
+    collectives: dict[str, int]
+    """The calls that it has begun. A rank that has begun more is waiting for it."""
+
+    @classmethod
+    def parse(cls, fields: list[Any]) -> "Note":
+        return cls(Request(*fields[0]), *fields[1:])
+
+    def excludes(self, other: "Note") -> bool:
+        """Whether two ranks that wait for these would wait for ever."""
+        if self.request.epoch == other.request.epoch:
+            return self.request.checkpoint != other.request.checkpoint
+        return self.is_first and other.is_first
+
+
 class Peeks:
-    """One loader's part in that exchange. Making it is no collective call.
+    """One dataset's part in that exchange. Making it is no collective call."""
 
-    Args:
-        may_ask: Given None, whether this rank is between two passes. Given an epoch, whether it can ask for
-            that one without giving up a slice that it still needs. It is a method, and is held weakly.
-    """
-
-    def __init__(
-        self, job: str, worker: Worker, group: KnownGroup, may_ask: Callable[[int | None], bool]
-    ) -> None:
-        self._job, self._worker, self._group = job, worker, group
-        self._may_ask = weakref.WeakMethod(may_ask)
+    def __init__(self, job: str, worker: Worker, group: KnownGroup) -> None:
+        self.has_moved = False
+        """Whether the thread has given up the dataset's slice, so that its epoch must be asked for again."""
+        self._job, self._worker, self._group, self._rank = job, worker, group, dist.get_rank()
+        self._pause_s = max(LOOK_EVERY_S, group.size / LOOKS_PER_S)
+        self._loaders: list[weakref.WeakMethod[MayAsk]] = []
         self._board: Board | None = None
         # Held while the thread asks, so that its request never overtakes a later one of the trainer's.
         self._turn = threading.Lock()
         self._is_trainer_asking, self._trainers_requests = False, 0
+        self._last_request: Request | None = None
+        # The trainer's own peek while it waits, and when that last looked for an objection.
+        self._own: Note | None = None
+        self._looked_at = 0.0
+        # The id of the note that the thread could not answer at its last look.
+        self._unanswered: str | None = None
         self._stopped = threading.Event()
-        self._thread = threading.Thread(target=self._run, name="reshuffle-peeks", daemon=True)
-        self._thread.start()
+        self._thread: threading.Thread | None = None
         _running.add(self)
+
+    def follow(self, may_ask: MayAsk) -> None:
+        """Lets this loader speak for the rank, until another of the dataset's loaders is used.
+
+        Args:
+            may_ask: Given None, whether this rank is between two passes. Given an epoch, and whether this
+                rank waits for the one that peeks, whether it can ask for that epoch without giving up a slice
+                that it still needs. It is a method, and is held weakly.
+        """
+        others = [it for it in self._loaders if it() not in (None, may_ask)]
+        self._loaders = [*others, weakref.WeakMethod(may_ask)]
+        with self._turn:
+            if self._thread is None:
+                self._thread = threading.Thread(target=self._run, name="reshuffle-peeks", daemon=True)
+                self._thread.start()
 
     @contextmanager
     def asking(self, request: Request, *, is_peek: bool) -> Iterator[None]:
         """Surrounds each request of the trainer's own."""
         with self._turn:
-            self._is_trainer_asking = True
+            is_first = self._last_request is None
+            self._is_trainer_asking, self._last_request, self.has_moved = True, request, False
             self._trainers_requests += 1
         try:
             if is_peek:
-                self._open_board().overwrite("request", request)
+                self._own = Note(request, uuid.uuid4().hex, is_first, collectives_begun())
+                self._looked_at = time.monotonic()
+                self._open_board().overwrite("request", self._own)
             yield
         finally:
-            self._is_trainer_asking = False
+            self._is_trainer_asking, self._own = False, None
             if is_peek:
                 with suppress(Error, RuntimeError):
                     self._open_board().overwrite("request", None)
 
-    def stop(self) -> None:
-        self._stopped.set()
+    def check_wait(self) -> None:
+        """Raises if the trainer waits in a peek that can never be answered."""
+        if not (own := self._own) or time.monotonic() < self._looked_at + self._pause_s:
+            return
+        self._looked_at, board = time.monotonic(), self._open_board()
+        if (note := self._note()) and own.excludes(note):
+            board.put(f"differs/{note.id}", True)
+        elif not board.get(f"differs/{own.id}"):
+            if (rank := board.get(f"waits/{own.id}")) is not None:
+                raise Error(
+                    f"this peek needs epoch {own.request.epoch}, but rank {rank} is in another epoch, and "
+                    "waits for this rank in a collective call. Before one rank peeks, make the same calls of "
+                    "set_epoch() and load_state_dict() on every rank"
+                )
+            return
+        raise StateMismatch(
+            f"the ranks peek from different points (this one in epoch {own.request.epoch}); give all ranks "
+            "the same checkpoint and the same epoch"
+        )
 
     def _open_board(self) -> Board:
         self._board = self._board or Board(f"peeks/{self._job}", self._group.size)
         return self._board
 
+    def _note(self) -> Note | None:
+        if (fields := self._open_board().get("request")) == CLOSED:
+            self._stopped.set()
+            return None
+        return Note.parse(fields) if fields else None
+
+    def _loader(self) -> MayAsk | None:
+        return next(filter(None, (it() for it in reversed(self._loaders))), None)
+
     def _run(self) -> None:
-        pause_s = max(LOOK_EVERY_S, self._group.size / LOOKS_PER_S)
         # An error says that the store or the group has gone, which the trainer finds out by itself.
         with suppress(Error, RuntimeError, ValueError):
-            while not self._stopped.wait(pause_s) and self._may_ask() and not self._group.is_gone:
+            while not self._stopped.wait(self._pause_s) and not self._group.is_gone:
+                with self._turn:
+                    if not self._loader():
+                        self._thread = self._board = None
+                        return
                 self._answer()
         self._board = None
 
-    def _is_free(self, epoch: int | None) -> bool:
-        may_ask = self._may_ask()
-        return bool(may_ask and not self._is_trainer_asking and may_ask(epoch))
+    def _is_free(self, epoch: int | None, is_waiting: bool = False) -> bool:
+        may_ask = self._loader()
+        return bool(may_ask and not self._is_trainer_asking and may_ask(epoch, is_waiting))
 
     def _answer(self) -> None:
-        before = self._trainers_requests
-        if not (self._is_free(None) and (note := self._open_board().get("request"))):
+        before, unanswered, self._unanswered = self._trainers_requests, self._unanswered, None
+        if not (self._is_free(None) and (note := self._note())):
             return
-        request = Request(*note)
-        # A request stands after its timeout. The rank that peeks hears of a refusal from its own worker.
-        with self._turn, suppress(Error):
-            if before == self._trainers_requests and self._is_free(request.epoch):
-                self._worker.epoch(**request._asdict(), timeout=0, progress=False)
+        request = note.request
+        is_waiting = any(own > note.collectives.get(it, own) for it, own in collectives_begun().items())
+        with self._turn:
+            if before != self._trainers_requests or self._is_trainer_asking:
+                return
+            is_new = request != self._last_request
+            if self._is_free(request.epoch, is_waiting):
+                self.has_moved |= is_new
+                # A request stands after its timeout. The rank that peeks hears of a refusal from its worker.
+                with suppress(Error):
+                    self._worker.epoch(**request._asdict(), timeout=0, progress=False)
+            elif is_waiting and is_new:
+                self._unanswered = note.id
+        # A call that only queues its work on a GPU does not hold the rank up, so it takes two looks.
+        if unanswered == self._unanswered == note.id:
+            self._open_board().put(f"waits/{note.id}", self._rank)
+
+    def _close_store(self) -> float:
+        """Stops the other ranks' threads, if the store ends with this process. Returns how long that takes.
+
+        PyTorch would print a stack trace at their next look.
+        """
+        if self._rank or os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True" or self._group.is_gone:
+            return 0
+        if not self._open_board()._own_connection:
+            return 0
+        self._open_board().overwrite("request", CLOSED)
+        return 1.5 * self._pause_s
 
 
 @atexit.register
 def _stop_all() -> None:
     """A thread that is inside PyTorch while the interpreter ends would abort the process."""
-    own = [it for it in _running if it._group.pid == os.getpid()]
+    own, wait_s = [it for it in _running if it._group.pid == os.getpid()], 0.0
     for peeks in own:
-        peeks.stop()
-    for peeks in own:
-        peeks._thread.join(STOP_WITHIN_S)
+        peeks._stopped.set()
+        with suppress(Error, RuntimeError, ValueError):
+            wait_s = max(wait_s, peeks._close_store())
+    for thread in filter(None, (it._thread for it in own)):
+        thread.join(STOP_WITHIN_S)
+    time.sleep(wait_s)

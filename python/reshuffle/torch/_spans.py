@@ -66,7 +66,8 @@ class SpanReader:
         return self._generation == self.dataset._generation
 
     def is_at(self, span: Span) -> bool:
-        return span is self._span and self.holds_dataset
+        peeks = self.dataset._peeks
+        return span is self._span and self.holds_dataset and not (peeks and peeks.has_moved)
 
     def is_regrouped(self, start: Position, *, is_own: bool) -> bool:
         """Whether its round of turns was begun by other replicas. Raises if these cannot finish it."""

@@ -1,0 +1,137 @@
+"""Peeks on one rank, while the other ranks do something else."""
+
+import os
+import subprocess
+import sys
+import time
+from functools import partial
+
+import pytest
+import torch.distributed as dist
+from torch.utils.data import DataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, free_port, run_group
+from open_bugs import bug_shows
+from reshuffle.torch import Dataset, EpochLoader
+from test_replicas import goes_on_alone, key_of, sockets_of, split_loader, train
+
+
+def new_loader(socket, elastic=False):
+    return EpochLoader(
+        DataLoader(Dataset(socket, tail="pad", transform=key_of, elastic=elastic, timeout=20), 4)
+    )
+
+
+def peek_alone(loader):
+    assert dist.get_rank() or loader.peek()
+    dist.barrier()
+
+
+def peek_and_go_on(elastic, _rank, socket):
+    loader = new_loader(socket, elastic)
+    start, keys = loader.state_dict(), train(loader)
+    # The peek takes every rank to the next epoch, and they come back by name or by a state.
+    peek_alone(loader)
+    assert train(loader) == keys
+    peek_alone(loader)
+    loader.load_state_dict(start)
+    assert train(loader) == keys
+
+    # A state that owes batches, with the next epoch named on the dataset.
+    loader.set_epoch(0)
+    list(loader)
+    loader.commit(10, ahead=True)
+    loader.set_epoch(1)
+    state, loader = loader.state_dict(), new_loader(socket, elastic)
+    loader.load_state_dict(state)
+    loader.dataset.set_epoch(1)
+    peek_alone(loader)
+    assert next(iter(loader)) == keys[40:44]
+
+    other = EpochLoader(DataLoader(loader.dataset, 4))
+    loader.set_epoch(2)
+    peek_alone(loader)
+    assert (len(train(loader, epoch=2)), other.next_epoch) == (51, 0)
+
+
+@pytest.mark.parametrize("elastic", [False, True])
+def test_every_rank_reads_the_right_epoch_after_a_lone_peek(up, tmp_path, elastic):
+    run_group(tmp_path, partial(peek_and_go_on, elastic), sockets_of(up(2)))
+
+
+def peek_while_the_other_reads_on(rank, socket):
+    keys = train(loader := new_loader(socket))
+    dist.barrier()
+    if rank:
+        time.sleep(1.5)
+        assert loader.dataset[0] == keys[0]
+    peek_alone(loader)
+
+
+def test_a_rank_keeps_its_slice_after_a_pass_until_it_waits_for_the_peek(up, tmp_path):
+    run_group(tmp_path, peek_while_the_other_reads_on, sockets_of(up(2)))
+
+
+def peek_at_another_epoch(rank, socket):
+    keys = train(loader := new_loader(socket))
+    loader.set_epoch(1 - rank)
+    if rank == 0:
+        with pytest.raises(reshuffle.Error, match="rank 1 is in another epoch"):
+            loader.peek()
+    dist.barrier()
+    assert rank == 0 or loader.peek() == [keys[:4]]
+
+
+def test_a_peek_that_a_waiting_rank_will_never_ask_for_raises(up, tmp_path):
+    run_group(tmp_path, peek_at_another_epoch, sockets_of(up(2)))
+
+
+def peek_from_different_checkpoints(states, rank, socket):
+    (loader := new_loader(socket, elastic=True)).load_state_dict(states[rank])
+    with pytest.raises(reshuffle.StateMismatch, match="from different points"):
+        loader.peek()
+
+
+def test_elastic_ranks_that_peek_from_different_checkpoints_raise(up, tmp_path):
+    loader, states = new_loader(socket := up(1).socket("w0")), []
+    for batches in 2, 4:
+        train(loader, batches)
+        states.append(loader.state_dict())
+    run_group(tmp_path, partial(peek_from_different_checkpoints, states), [socket] * 2)
+
+
+ENDS_WITH_NO_WORD = """
+import sys, time, torch.distributed as dist
+from torch.utils.data import DataLoader
+from reshuffle.torch import Dataset, EpochLoader
+dist.init_process_group("gloo")
+list(loader := EpochLoader(DataLoader(Dataset(sys.argv[1], tail="pad"), 4)))
+dist.barrier()
+if dist.get_rank():
+    sys.stdin.read()
+    time.sleep(1.5)
+"""
+
+
+def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up):
+    group = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port()), "WORLD_SIZE": "2"}
+    command = [sys.executable, "-c", ENDS_WITH_NO_WORD, up(1).socket("w0")]
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    ranks = [subprocess.Popen(command, env=group | {"RANK": rank}, **pipes) for rank in "01"]
+    try:
+        logs = [it.communicate(timeout=PATIENCE_S)[1] for it in ranks]
+    finally:
+        for it in ranks:
+            it.kill()
+    assert ([it.returncode for it in ranks], "TCPStore" in logs[1]) == ([0, 0], False), logs
+
+
+def peek_in_a_split_model(folder, rank, socket):
+    goes_on_alone(folder, rank, split_loader(socket).peek)
+
+
+def test_one_rank_of_a_split_model_may_peek_before_the_others_have_come_to_the_epoch(up, tmp_path):
+    run_group(tmp_path, partial(peek_in_a_split_model, tmp_path), [up(1).socket("w0")] * 2)
+    with bug_shows():
+        assert (tmp_path / "alone").exists()
