@@ -34,3 +34,21 @@ On a busy machine, a filter before `pack` took 15.9 to 18.6 µs a sample without
 `pack`, `bucket` and `group` are not checked, and cost what they did.
 
 docs/packing.md lists what cannot be seen. The same check runs behind `EpochLoader.through`.
+
+## What a tester then found
+
+The rule above refused right stages, and kept items for ever:
+
+| program | cause |
+|---|---|
+| A prefetcher, once one object stood for two samples | The second entry overwrote the first |
+| `[*earlier, item]` under the item's own mark | Only a list's first member was looked up, so the item seemed unused |
+| A changed item that refers to itself | Its reference count never fell: 3,000 of 3,000 items stayed in memory |
+| A bucketer that yields tuples lost 15 samples | Only lists were opened |
+
+The first three had one root: the check took "I have not seen it come out" for "it has not been used". Now an output with any unknown part may have used all that has gone in, and those items are never judged.
+An object that is inside twice counts as unknown. A late item is refused only if every output since it went in was made of other known items. Single items must keep their order only under `one_for_one`, where the program has said so.
+Of the items that a mark has passed, the 16 oldest and the 16 newest are followed. The newest alone would miss a long delay line, and the oldest alone could all be dropped ones.
+
+A queue for each `id` was not built, since it must guess which of an object's samples a filter has dropped.
+One doubt remains, and the guide names it: a stage that drops a constant, and later yields it for another sample, looks just like one that held it.

@@ -1,8 +1,10 @@
 """A stage that reorders items is refused, since a resume would lose some. Other stages are not."""
 
+import gc
 import random
-from collections import deque
-from functools import partial
+import weakref
+from collections import defaultdict, deque
+from functools import cache, partial
 from itertools import islice, pairwise
 
 import numpy as np
@@ -11,7 +13,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from reshuffle.torch import Dataset, EpochLoader
-from streams import BUCKET, PACK, decode, open_stream, write_documents
+from streams import BUCKET, PACK, decode, keeping, open_stream, write_documents
 from wrappers import ahead, through_a_queue
 
 
@@ -135,3 +137,92 @@ def test_stages_that_lose_nothing_are_not_refused(socket):
     assert len(list(islice(open_stream(socket, plus_one, transform=lambda _, it: len(it) // 4), 200))) == 200
     loader = EpochLoader(DataLoader(Dataset(socket, tail="pad"), 4))
     assert len(list(loader.through(through_a_queue, with_a_memory_bank))) == 38
+
+
+def by_length(wrap, pairs):
+    buckets = defaultdict(list)
+    for item, mark in pairs:
+        buckets[len(item) % 3].append(item)
+        if len(buckets[len(item) % 3]) == 4:
+            yield wrap(buckets.pop(len(item) % 3)), mark
+
+
+def delayed(pairs):
+    held = deque()
+    for item, mark in pairs:
+        held.append(item)
+        if len(held) > 200:
+            yield held.popleft(), mark
+
+
+def test_held_items_are_seen_in_any_plain_container_and_after_a_long_delay(socket):
+    wraps = list, tuple, lambda it: {"items": it}, lambda it: (it[:2], it[2:])
+    for stage in *(partial(by_length, it) for it in wraps), delayed:
+        with pytest.raises(reshuffle.Error, match="after a mark that had passed it"):
+            list(islice(open_stream(socket, stage), 12))
+
+
+def each(change):
+    return lambda pairs: ((change(item), mark) for item, mark in pairs)
+
+
+def drawn_right_stage(rng):
+    """Reads ahead, drops, changes or merges. Each item's first use comes no later than its own mark."""
+    size, wrap = rng.randint(1, 9), rng.choice([list, tuple, lambda it: dict(enumerate(it))])
+    rates = [rng.choice([0, 1, 5]) for _ in range(6)]
+
+    def stage(pairs):
+        used, coming = deque(maxlen=3), deque(islice(pairs, size))
+        for pair in pairs:
+            coming.append(pair)
+            item, mark = coming.popleft()
+            last = coming[-1][0]
+            forms = [item, [len(item), 0], wrap([*used, item]), wrap([item, last]), last, wrap([item, *used])]
+            if (form := rng.choices([*forms, item, None], [*rates, 1, 1])[0]) is not None:
+                yield form, mark
+                used.extend([item] * (form is not last))
+
+    return stage
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_drawn_stages_that_lose_nothing_are_not_refused(socket, is_shared):
+    shared = cache(np.arange)
+
+    def transform(key, sample):
+        item = decode(key, sample)
+        return shared(len(item)) if is_shared and len(item) % 3 == 0 else item
+
+    for seed in range(40):
+        rng = random.Random(seed)
+        stages = [reshuffle.one_for_one(ahead(rng.randint(1, 30))), drawn_right_stage(rng)]
+        assert len(list(islice(stream := open_stream(socket, *stages, transform=transform), 150))) == 150
+        stream.close()
+
+
+class Fields(dict):
+    def __init__(self, **fields):
+        super().__init__(**fields)
+        self.__dict__ = self
+
+
+@pytest.mark.parametrize(
+    ("make", "stages"),
+    [
+        (lambda it: Fields(tokens=it), [each(lambda it: it.tokens + 1)]),
+        (lambda it: Fields(tokens=it), [keeping(lambda it: len(it.tokens) % 2)]),
+        (np.asarray, [each(lambda it: (it, 1)), each(lambda it: it[0]), each(np.copy)]),
+    ],
+)
+def test_the_check_keeps_few_items_alive(socket, make, stages):
+    made = []
+
+    def transform(key, sample):
+        made.append(weakref.ref(tokens := decode(key, sample).copy()))
+        return make(tokens)
+
+    items = iter(open_stream(socket, *stages, transform=transform))
+    assert sum(1 for _ in islice(items, 600)) == 600
+    gc.collect()
+    assert sum(it() is not None for it in made) < 150
+    next(items)

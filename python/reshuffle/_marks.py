@@ -175,7 +175,7 @@ class Staged:
     def marked(self) -> Iterator[Pair]:
         pairs: Iterator[Pair] = self.loader.marked()
         for stage in self._stages:
-            check = OrderCheck(stage, Mark, "The batches are already shuffled, so leave that stage out")
+            check = order_check(stage, Mark, "The batches are already shuffled, so leave that stage out")
             pairs = check.around(partial(GuardedStage, stage), pairs)
         return pairs
 
@@ -186,6 +186,10 @@ class Staged:
         else:
             self.loader.commit(self.tally.mark(at, ahead=ahead))
             self.loader._is_own &= regroups(self)  # any other count holds for all ranks
+
+
+def order_check(stage: Callable[[Any], Iterable[Any]], kind: type[Any], advice: str) -> OrderCheck:
+    return OrderCheck(stage, kind, advice, is_one_for_one=isinstance(stage, _OneForOne))
 
 
 def regroups(loader: object) -> bool:

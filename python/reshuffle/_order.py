@@ -4,6 +4,7 @@ A mark says that everything read before it is done with. See journal/stages-that
 """
 
 import sys
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -18,8 +19,14 @@ from typing import Any
 from reshuffle.errors import Error
 
 _PAIR_TYPES = tuple, list
-# An item, its mark's progress, and its samples' keys.
-_Entry = tuple[Any, Any, Iterable[str]]
+_CONTAINER_TYPES = list, tuple, dict
+# How deep in containers the members of a merged item are looked for, as in {"images": [...]}.
+_DEPTH = 2
+# Of the items that a mark has passed and that something still refers to, how many of the oldest are followed,
+# and how many of the newest. Reference counts alone would keep each dropped item that refers to itself.
+_FOLLOWED = 16
+# An item, its mark's progress, and its samples' keys. Those are None if one object stands for several samples.
+_Entry = tuple[Any, Any, Iterable[str] | None]
 
 
 @dataclass(frozen=True)
@@ -35,26 +42,36 @@ class _Joined:
 class OrderCheck:
     """Watches the pairs that go into one stage, and those that come out, which may be on another thread.
 
+    It refuses an item that comes out after a mark had passed it, if it cannot have been used before. So
+    each output since the item went in must have been made only of other items that went in.
+
     Since it sees which items a stage merges, it also gives each mark the keys of all of them.
 
     Args:
         kind: The type of the marks. Each has a `_progress()` that rises along an iterator.
         advice: Ends each error's message.
+        is_one_for_one: Whether the program has said that each item comes out in its turn.
     """
 
-    def __init__(self, stage: Callable[[Any], Iterable[Any]], kind: type[Any], advice: str) -> None:
+    def __init__(
+        self, stage: Callable[[Any], Iterable[Any]], kind: type[Any], advice: str, *, is_one_for_one: bool
+    ) -> None:
         self._name = getattr(stage, "__name__", None) or repr(stage)
-        self._kind, self._advice = kind, advice
+        self._kind, self._advice, self._is_one_for_one = kind, advice, is_one_for_one
         # By `id`, the items that have gone in and not come out as they were.
         # Holding an item keeps any other object from taking its `id`.
         self._inside: dict[int, _Entry] = {}
+        self._lock = threading.Lock()  # so that an object is not taken out just as it goes in again
         # The progress, keys, `id` and length of each item that has gone in since the last mark that came out.
         self._uncovered: deque[tuple[Any, Iterable[str], int, int]] = deque()
         self._sweep_at = 0
         # The iterator and the progress of the last mark that came out.
         self._issuer: int | None = None
         self._covered: Any = None
-        # The progress of the last item that came out unchanged, and not in a list.
+        # The progress of the last item that went in, and of the last that an unknown output may have used.
+        self._last_in: Any = None
+        self._maybe_used: Any = None
+        # The progress of the last item that came out unchanged, and not in a container.
         self._last_alone: Any = None
         self._is_given_batches = False
 
@@ -69,8 +86,10 @@ class OrderCheck:
                 self._forget_released_items()
             progress, keys = mark._progress(), mark._lazy_keys
             self._uncovered.append((progress, keys, id(item), length_hint(item)))
+            self._last_in = progress
             if not _may_be_shared(item):
-                self._inside[id(item)] = item, progress, keys
+                with self._lock:
+                    self._inside[id(item)] = item, progress, None if id(item) in self._inside else keys
         return pair
 
     def coming_out(self, pair: Any) -> Any:
@@ -86,38 +105,67 @@ class OrderCheck:
         # A stage may call `pack` or `bucket` itself, whose marks name what is still to come, and their keys.
         if mark._lists_what_is_held and not self._is_given_batches:
             return pair
-        own, members = self._take_out(item)
-        earliest = own[1] if own else min((it[1] for it in members), default=None)
-        if covered is not None and earliest is not None and earliest <= covered:
-            raise self._refusal("has yielded an item after a mark that had passed it")
-        if members:
-            return item, mark._with_keys(_Joined([it[2] for it in members]))
+        is_own = id(item) in self._inside
+        if members := self._take_out(item):
+            self._judge(members, covered, is_own=is_own)
+            if not is_own:
+                return item, mark._with_keys(_Joined([it[2] or () for it in members]))
+        else:
+            self._maybe_used = self._last_in
         # A filter also reads several items for one, but it passes on the last as it is.
         is_as_read = len(read) < 2 or (
-            read[-1][2:] == (id(item), length_hint(item)) and (own or _may_be_shared(item))
+            read[-1][2:] == (id(item), length_hint(item)) and (is_own or _may_be_shared(item))
         )
         return pair if is_as_read else (item, mark._with_keys(_Joined([it[1] for it in read])))
 
-    def _take_out(self, item: Any) -> tuple[_Entry | None, list[_Entry]]:
-        """The item's entry if it has gone in itself; or its members', if it is a list of only such items."""
-        if own := self._inside.pop(id(item), None):
-            if self._last_alone is not None and own[1] < self._last_alone:
+    def _take_out(self, item: Any) -> list[_Entry]:
+        """The entries of all that the item is made of. There are none if any part of it is unknown."""
+        members: dict[int, _Entry] = {}
+        with self._lock:
+            if not self._find(item, members, _DEPTH):
+                return []
+            for name in members:
+                self._inside.pop(name, None)
+        return list(members.values())
+
+    def _find(self, item: Any, members: dict[int, _Entry], depth: int) -> bool:
+        if entry := self._inside.get(id(item)):
+            members[id(item)] = entry
+            return entry[2] is not None
+        if not (depth and isinstance(item, _CONTAINER_TYPES) and len(item)):
+            return False
+        parts = item.values() if isinstance(item, dict) else item
+        return all(self._find(it, members, depth - 1) for it in parts)
+
+    def _judge(self, members: list[_Entry], covered: Any, *, is_own: bool) -> None:
+        if self._is_one_for_one and is_own:
+            if self._last_alone is not None and members[0][1] < self._last_alone:
                 raise self._refusal("has yielded an item after one that it had read later")
-            self._last_alone = own[1]
-        elif isinstance(item, list) and item and id(item[0]) in self._inside:
-            members = [entry for it in item if (entry := self._inside.pop(id(it), None))]
-            return None, members if len(members) == len(item) else []
-        return own, []
+            self._last_alone = members[0][1]
+        for _, progress, _ in members:
+            if covered is not None and progress <= covered and not self._may_have_been_used(progress):
+                raise self._refusal("has yielded an item after a mark that had passed it")
+
+    def _may_have_been_used(self, progress: Any) -> bool:
+        return self._maybe_used is not None and progress <= self._maybe_used
 
     def _is_pair(self, pair: Any) -> bool:
         """The next stage, or the last check of the pairs, judges anything else."""
         return isinstance(pair, _PAIR_TYPES) and len(pair) == 2 and isinstance(pair[1], self._kind)
 
     def _forget_released_items(self) -> None:
-        """The stage cannot yield an item that only this check still holds."""
+        """Bounds the memory. That may hide a reordering, but never refuses a stage."""
+        passed, covered = [], self._covered
         for name, entry in self._inside.copy().items():
-            if sys.getrefcount(entry[0]) <= 2:  # the entry, and the argument
+            if sys.getrefcount(entry[0]) <= 2:  # the entry and the argument, so the stage cannot yield it
                 self._inside.pop(name, None)
+            elif covered is not None and entry[1] <= covered:
+                if entry[2] is not None and self._may_have_been_used(entry[1]):
+                    self._inside.pop(name, None)
+                else:
+                    passed.append(name)
+        for name in passed[_FOLLOWED:-_FOLLOWED]:
+            self._inside.pop(name, None)
         self._sweep_at = max(2 * len(self._inside) - 3, 0)
 
     def _refusal(self, problem: str) -> Error:

@@ -17,8 +17,7 @@ from typing import Any
 from reshuffle._buffer import Buffer, ByKey, ByLength, Index
 from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
 from reshuffle._iterators import Guarded
-from reshuffle._marks import Mark, checked_pair
-from reshuffle._order import OrderCheck
+from reshuffle._marks import Mark, checked_pair, order_check
 from reshuffle._stream_mark import TO_REORDER, StreamMark
 from reshuffle.errors import Error, PositionUnknown
 
@@ -72,7 +71,7 @@ def group(
 def through(pairs: Iterator[Any], stages: Sequence[Callable[[Any], Any]]) -> Iterator[Any]:
     """A stream's pairs behind its stages. Those of the program are checked one by one."""
     checked = [
-        it if isinstance(it, _HoldingStage) else partial(OrderCheck(it, StreamMark, TO_REORDER).around, it)
+        it if isinstance(it, _HoldingStage) else partial(order_check(it, StreamMark, TO_REORDER).around, it)
         for it in stages
     ]
     for stage in _noting_mergers(checked):
