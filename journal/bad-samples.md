@@ -46,4 +46,17 @@ The differences are within the noise. The first version made one more call for e
 - A subclass's `__getitem__` must return an item for each index, so each bad sample looks like a whole bad batch. The read gives it a stand-in and notes that, and the batch then takes the stand-in out. Other wrappers keep it.
 - A stream whose samples all fail would have gone round its epochs for ever under a large `max_errors`. It raises once a whole epoch has had no good sample.
 - The drawn check first judged repeats by the epoch's final slice. That missed bad samples which had been read and replaced, and then dropped.
-- `consumed=` as a sum of lengths [looks like](resumes-that-cannot-be-told-apart.md) steps times the batch size once a whole batch's worth has been skipped. `"skip"` makes that likelier, and the guide says to count batches as full.
+
+## What a tester then found
+
+**A count of samples had two meanings.** With 90 bad samples of 4,096, steps times the global batch lost up to 80 samples at a resume, and a sum of lengths repeated up to 80.
+The guess between the two had been made for files that vanish, which is rare. So the program now tells us: `state_dict(batches=)`.
+After a short batch under `"skip"`, `consumed=` passes only if it ends the epoch, or is the full size of just the batches that the loader has handed out. A sum of lengths can reach those numbers only by meaning the same.
+We did not refuse only the counts that have two readings, since a wrong loop would then fail at a rare save, late in a run.
+
+**Validation repeated a neighbour for a batch with no good sample:** 96 counted of 72 good, at a batch size of 1. It now raises. Moving a good sample over from the next batch would need loader processes to agree, and cannot help at a batch size of 1.
+The Trainer weighed a short batch as planned (a loss of 0.167 for 0.024). The items are now counted as they reach `collate_fn`, and the count travels with the batch.
+
+**`__getitems__` let a DataLoader bypass a wrapper that forwards attributes.** A validation dataset now gives it only to PyTorch's fetcher or `Subset` of that very object. Any other reader goes sample by sample, and raises at a bad one.
+
+**A peek and a pass shared one entry of departures.** Each read now has its own, and a mark takes the last one from before its batch was yielded.

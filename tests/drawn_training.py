@@ -134,8 +134,7 @@ class Program:
         first = state["resume_at"] if state else 0
 
         def save(batches, samples):
-            counts_as_full = self.launch.bad and loader.batch_size
-            return dataset.state_dict(batches * loader.batch_size if counts_as_full else samples)
+            return dataset.state_dict(batches=batches) if self.launch.bad else dataset.state_dict(samples)
 
         self.own_loop(first, lambda it: dataset.set_epoch(it) or loader, save)
 

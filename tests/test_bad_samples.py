@@ -11,13 +11,14 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
-from torch.utils.data import ConcatDataset, DataLoader
+from torch.utils.data import ConcatDataset, DataLoader, Subset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import run_group
 from reshuffle.torch import Dataset, EpochLoader, ImageFolder, Stream, ValidationDataset, ValidationLoader
 from streams import flat, slice_keys
+from wrappers import ahead
 
 # Seats in the first epoch's batches of 8: one and two of a batch, a whole batch, and all of the last.
 BAD = [0, 9, 12, *range(24, 33), *range(96, 101)]
@@ -221,15 +222,130 @@ def test_a_streams_processes_need_not_be_forked(job, keys, method):
     assert rank.exitcode == 0
 
 
-def test_validation_skips(up):
+@pytest.mark.parametrize("how", ["batch_size", "drop_last", "batch_sampler"])
+@pytest.mark.parametrize("depth", [0, 3])
+def test_a_count_after_short_batches_is_exact_or_refused(up, how, depth):
+    def open_loader(bad, state=None):
+        dataset = open_dataset(job, bad, discard=False)
+        options = {"batch_size": 4, "drop_last": how == "drop_last"}
+        options = {"batch_sampler": dataset.batch_sampler(4)} if how == "batch_sampler" else options
+        dataset.load_state_dict(state or {})
+        dataset.set_epoch(0)
+        return dataset, DataLoader(dataset, **options)
+
+    job = up(1, "--readers", 4)
+    bad = flat(clean := list(open_loader([])[1]))[2::3]
+    (dataset, loader), samples, states = open_loader(bad), 0, []
+    list(islice(loader, 3))  # a look, which reads some short batches twice
+    for step, batch in enumerate(ahead(depth)(loader) if depth else loader, 1):
+        samples += len(batch)
+        states.append(dataset.state_dict(batches=step))
+        full = len(flat(clean[:step]))
+        assert depth or dataset.state_dict(full) == states[-1]
+        if step < len(clean) - depth - 1:
+            for count in [samples] + [full] * bool(depth):
+                with pytest.raises(reshuffle.PositionUnknown, match=r"state_dict\(batches=N\)"):
+                    dataset.state_dict(count)
+    assert states[-1]["resume_at"] == 1
+    for step, state in enumerate(states[:-1], 1):
+        assert list(open_loader(bad, state)[1]) == expected(clean, bad, "skip")[step:]
+
+
+def test_a_count_of_batches_needs_a_loader_that_says_what_they_are(job):
+    (dataset := open_dataset(job, [], check_reads=False)).set_epoch(0)
+    assert dataset.state_dict(batches=0) == dataset.state_dict(0)
+    for options in {"batches": -1}, {"batches": 1, "consumed": 8}:
+        with pytest.raises(ValueError, match="batches"):
+            dataset.state_dict(**options)
+    wrapped = DataLoader(ConcatDataset([dataset, dataset]), 8)
+    for loader in [None], wrapped, DataLoader(dataset, batch_sampler=[[0], [1, 2]]):
+        next(iter(loader))
+        with pytest.raises(reshuffle.Error, match="with a batch_size"):
+            dataset.state_dict(batches=1)
+
+
+@pytest.mark.parametrize("kind", [Dataset, Subclass])
+def test_a_mark_names_its_own_read_of_a_sample_that_fails_now_and_then(job, keys, kind):
+    loader = EpochLoader(DataLoader(dataset := open_dataset(job, keys[:1], kind=kind), 8))
+    loader.peek(1)
+    dataset.transform = partial(key_unless, [])
+    batch, mark = next(loader.marked())
+    dataset.transform = partial(key_unless, keys[1:2])
+    dataset.__getitems__(range(8))
+    assert batch == mark.keys == keys[:8]
+
+
+@pytest.fixture
+def split(up):
+    """The keys of a validation split, and a function that opens it with some of them bad."""
     socket = up(1, "--validation", "class1/*").socket("w0")
-    keys = list(ValidationDataset(socket).part.keys)
-    bad = [keys[1], *keys[5:10]]
-    dataset = ValidationDataset(socket, transform=partial(key_unless, bad), on_error="skip", max_errors=6)
-    wanted = expected([keys[:5], keys[5:10], keys[10:]], bad, "skip")
+
+    def open_split(bad, **options):
+        return ValidationDataset(socket, transform=partial(key_unless, bad), on_error="skip", **options)
+
+    return list(ValidationDataset(socket).part.keys), open_split
+
+
+def test_validation_skips(split):
+    keys, open_split = split
+    dataset = open_split(bad := [keys[1], *keys[5:9], keys[14]], max_errors=6)
+    wanted = [[keys[0], *keys[2:5]], keys[9:10], keys[10:14]]
     assert list(DataLoader(dataset, 5, num_workers=1)) == wanted
     assert sorted(dataset.failed_keys) == sorted(bad)
+    assert list(DataLoader(Subset(dataset, range(10)), 5)) == wanted[:2]
     assert list(ValidationLoader(DataLoader(dataset, 5))) == wanted
+    with pytest.raises(reshuffle.TooManyErrors, match="max_errors is 5"):
+        list(DataLoader(open_split(bad, max_errors=5), 5))
+
+
+def test_validation_never_repeats_a_sample(split):
+    keys, open_split = split
+    dataset = open_split(keys[5:10])
+    loaders = DataLoader(dataset, 1), DataLoader(dataset, 5, num_workers=1)
+    for loader in *loaders, ValidationLoader(loaders[1]), DataLoader(ConcatDataset([dataset]), 8):
+        with pytest.raises(reshuffle.TooManyErrors, match=r"(?s)larger batch_size.*cannot decode"):
+            list(loader)
+
+
+class Shouting:
+    def __init__(self, dataset):
+        self.dataset = dataset
+
+    def __len__(self):
+        return len(self.dataset)
+
+    def __getitem__(self, index):
+        return self.dataset[index].upper()
+
+    def __getattr__(self, name):
+        return getattr(self.dataset, name)
+
+
+def test_validation_does_not_bypass_a_wrapper_that_forwards_attributes(split):
+    keys, open_split = split
+    for wrapper in Shouting(open_split([])), Subset(Shouting(open_split([])), range(len(keys))):
+        assert flat(DataLoader(wrapper, 4)) == [it.upper() for it in keys]
+
+
+class MeanLabel(torch.nn.Linear):
+    def forward(self, patches, labels):
+        return {"loss": labels.mean()}
+
+
+def test_the_trainer_weighs_a_short_batch_by_what_it_holds(split, tmp_path):
+    transformers = pytest.importorskip("transformers")
+    from reshuffle.transformers import Trainer
+
+    def collate(items):
+        labels = torch.tensor([float(it == keys[0]) for it in items])
+        return {"patches": torch.zeros(3 * len(items)), "labels": labels}
+
+    keys, open_split = split
+    arguments = transformers.TrainingArguments(
+        tmp_path / "out", use_cpu=True, per_device_eval_batch_size=5, remove_unused_columns=False
+    )
+    trainer = Trainer(MeanLabel(1, 1), arguments, data_collator=collate, eval_dataset=open_split(keys[1:5]))
+    assert trainer.evaluate()["eval_loss"] == pytest.approx(1 / (len(keys) - 4))
 
 
 def pixels(image):

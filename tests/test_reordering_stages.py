@@ -196,7 +196,8 @@ def test_drawn_stages_that_lose_nothing_are_not_refused(socket, is_shared):
     for seed in range(40):
         rng = random.Random(seed)
         stages = [reshuffle.one_for_one(ahead(rng.randint(1, 30))), drawn_right_stage(rng)]
-        assert len(list(islice(stream := open_stream(socket, *stages, transform=transform), 150))) == 150
+        stream = open_stream(socket, *stages, transform=transform)
+        assert len(list(islice(stream, 150))) == 150
         stream.close()
 
 

@@ -103,7 +103,7 @@ def with_replicas():
     by_rank = [None] * RANKS
     dist.all_gather_object(by_rank, [number for batch in loader for number in batch["labels"].tolist()])
     assert by_rank[:2] == by_rank[2:]
-    assert [len(it["labels"]) for it in loader] == list(map(loader._samples_in, range(len(loader))))
+    assert {len(it["labels"]) - loader._latest_samples for it in loader} == {0}
     return {"numbers": by_rank[0] + by_rank[1]}
 
 

@@ -25,7 +25,7 @@ _DEPTH = 2
 # Of the items that a mark has passed and that something still refers to, how many of the oldest are followed,
 # and how many of the newest. Reference counts alone would keep each dropped item that refers to itself.
 _FOLLOWED = 16
-# An item, its mark's progress, and its samples' keys. Those are None if one object stands for several samples.
+# An item, its mark's progress, and its samples' keys, or None if one object stands for several samples.
 _Entry = tuple[Any, Any, Iterable[str] | None]
 
 

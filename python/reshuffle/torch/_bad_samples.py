@@ -68,6 +68,10 @@ class BadSamples:
         # By rank and epoch, the keys that this process has read from the log, in order.
         self._keys: dict[tuple[int, int | None], dict[str, None]] = {}
 
+    @property
+    def are_skipped(self) -> bool:
+        return self.are_allowed and not self._replaces
+
     def any_among(self, items: Sequence[Any]) -> bool:
         return self.are_allowed and Failed in map(type, items)
 

@@ -18,7 +18,16 @@ from typing import Any, TypeVar, get_args
 import torch.distributed as dist
 from torch.utils.data import get_worker_info
 
-from reshuffle import DividedTwice, Error, Progress, Slice, SliceExpired, StateMismatch, Worker
+from reshuffle import (
+    DividedTwice,
+    Error,
+    PositionUnknown,
+    Progress,
+    Slice,
+    SliceExpired,
+    StateMismatch,
+    Worker,
+)
 from reshuffle._changes import ChangeWatch
 from reshuffle._checkpoint import MAX_COUNT, at_step
 from reshuffle._corpus_flags import Corpus
@@ -251,11 +260,16 @@ class Dataset(WorkerDataset[T]):
             items = self._read(indices)
         else:
             cursor, (items, seats) = self._cursor.get(), _mending.read_singly(self, indices)
-            items = self._note_departure(cursor, indices, seats) if seats else items
+            if seats:
+                items = self._note_departure(cursor, indices, seats)
+            else:
+                self._note_as_planned(cursor, indices)
         self._was_read_as_a_batch = True
         return items
 
-    def state_dict(self, consumed: int | None = None, *, alone: bool = False) -> dict[str, Any]:
+    def state_dict(
+        self, consumed: int | None = None, *, batches: int | None = None, alone: bool = False
+    ) -> dict[str, Any]:
         """Where training stands. Call it on all ranks at once, and any rank's state serves for all.
 
         The ranks compare their counts, for which a call may wait some seconds. On one rank alone, a whole
@@ -269,15 +283,22 @@ class Dataset(WorkerDataset[T]):
             consumed: The samples this rank has trained on since `set_epoch`. A DataLoader reads ahead,
                 so only the training loop knows. StatefulDataLoader keeps that count itself. With a
                 `batch_size`, give steps times that, even if bad files have left some batches short.
+            batches: In place of `consumed`, how many of the DataLoader's batches this rank has trained on
+                since `set_epoch`. Use it under `on_error="skip"`, where a count of samples may be refused.
             alone: Says that no other rank is saving, as on rank 0 only or on a signal. It then never waits.
         """
-        if consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
+        if batches is not None:
+            if consumed is not None:
+                raise ValueError("give consumed or batches, not both")
+            if operator.index(batches) < 0:
+                raise ValueError(f"batches is a count, so it cannot be {batches}")
+        elif consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
             warnings.warn(
                 "this state resumes from where set_epoch() began; pass state_dict(consumed=N) "
                 "with the number of samples that this rank has trained on since",
                 stacklevel=2,
             )
-        return _state.to_save(self._state_after(consumed, alone=alone), self._changes.stamp())
+        return _state.to_save(self._state_after(consumed, batches, alone=alone), self._changes.stamp())
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes `set_epoch(state["epoch"])` resume at the saved sample; the two may come in either order.
@@ -312,17 +333,23 @@ class Dataset(WorkerDataset[T]):
 
     # States.
 
-    def _state_after(self, consumed: int | None, *, alone: bool) -> _state.State:
+    def _state_after(self, consumed: int | None, batches: int | None, *, alone: bool) -> _state.State:
         if not self._cursor.get().has_epoch:
             return self._loaded_state or _state.before_any_epoch()
         view = self._view()
+        if batches is not None and (consumed := self._indices_in(view, batches)) is None:
+            raise Error(
+                "state_dict(batches=) needs a DataLoader that has read this dataset since set_epoch(), with "
+                "no wrapper, and with a batch_size or the dataset's batch_sampler. Otherwise pass consumed=, "
+                'with on_error="replace" in place of "skip"'
+            )
         if consumed is None:
             return self._state_for_a_loader(view)
         if consumed < 0:
             raise ValueError(f"consumed counts samples, so it cannot be {consumed}")
         left = len(view.positions) - view.start
         if consumed:
-            indices = self._skips.indices_of(self._generation, consumed)
+            indices = consumed if batches else self._indices_of_samples(view, consumed, left)
             consumed = self._checks.indices_done(consumed, indices, left)
         state = self._state_of_ranks(view, consumed, alone=alone)
         if (
@@ -332,6 +359,31 @@ class Dataset(WorkerDataset[T]):
         ):
             state["resume_at"] += 1
         return state
+
+    def _indices_in(self, view: View, batches: int) -> int | None:
+        """How many indices the pass's first batches have, or None if the loader does not say."""
+        if self._batches:
+            return view.batch_share.samples_before(min(batches, view.batch_share.batches))
+        loader, left = self._checks.latest_loader(), len(view.remaining)
+        if not batches:
+            return 0
+        if loader and (size := loader.batch_size):
+            whole = left // size if loader.drops_last else -(-left // size)
+            return batches * size if loader.planned_batches == whole else None
+        return None
+
+    def _indices_of_samples(self, view: View, consumed: int, left: int) -> int:
+        """Under "skip", the count may be a sum of lengths, or take each batch for full. It never guesses."""
+        if not (self._bad.are_skipped and self._skips.has_any(self._generation)):
+            return self._skips.indices_of(self._generation, consumed)
+        # No sum of lengths is as high as these, unless it means the same.
+        if consumed >= left or consumed == self._indices_in(view, self._checks.batches_taken()):
+            return consumed
+        raise PositionUnknown(
+            f'on_error="skip" has left batches short, so consumed={consumed} does not say how many were '
+            "trained on. To fix it, call state_dict(batches=N), with the number of batches that this rank "
+            'has trained on since set_epoch(); or use on_error="replace", which keeps batches full'
+        )
 
     def _state_of_ranks(self, view: View, consumed: int, *, alone: bool) -> dict[str, Any]:
         length, loader = len(view.positions), self._checks.latest_loader()
@@ -613,6 +665,7 @@ class Dataset(WorkerDataset[T]):
                 self._discards.add(view.part, read, size)
         is_bad = self._bad.any_among(items)
         if len(items) == len(indices) and not is_bad:
+            self._note_as_planned(cursor, indices)
             return items
         # Samples that were dropped while the read waited leave the batch as holes would.
         least = min(1, len(indices)) if self._batches or self._tail == "uneven" else len(indices)
@@ -623,6 +676,11 @@ class Dataset(WorkerDataset[T]):
         if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
             return _mending.items_in(seats)
         return self._note_departure(cursor, indices, seats)
+
+    def _note_as_planned(self, cursor: Cursor, indices: Sequence[int]) -> None:
+        """A transform that fails only now and then may have failed in an earlier read of this batch."""
+        if self._bad.are_allowed and len(indices):
+            self._departures.withdraw(self._ranks.local_rank, cursor, indices)
 
     def _note_departure(self, cursor: Cursor, indices: Sequence[int], seats: list[Seat | None]) -> list[T]:
         """Tells the trainer's process what a batch has in place of its planned samples. Returns its items."""

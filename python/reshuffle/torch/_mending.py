@@ -43,19 +43,19 @@ def neighbours(view: View, index: int, make_item: MakeItem) -> Iterator[Seat]:
     """The rank's items after this index, and then those before it, also from before a resume."""
 
     def positions() -> Iterator[int]:
-        yield from map(view.positions.position, after_and_before(view.remaining, index))
+        yield from map(view.positions.position, _after_and_before(view.remaining, index))
         whole = replace(view, start=0).positions
         yield from map(whole.position, reversed(range(len(whole) - len(view.remaining))))
 
-    return items_at(view.part, positions(), make_item)
+    return _items_at(view.part, positions(), make_item)
 
 
-def after_and_before(places: range, index: int) -> Iterator[int]:
+def _after_and_before(places: range, index: int) -> Iterator[int]:
     index %= len(places)
     return chain(places[index + 1 :], reversed(places[:index]))
 
 
-def items_at(part: Samples, positions: Iterable[int], make_item: MakeItem) -> Iterator[Seat]:
+def _items_at(part: Samples, positions: Iterable[int], make_item: MakeItem) -> Iterator[Seat]:
     """The machine's other samples come last, since the rest of an epoch may leave a rank only bad ones."""
     for key, sample in _samples_at(part, chain(positions, range(len(part)))):
         yield key, make_item(key, sample)

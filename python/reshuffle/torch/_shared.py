@@ -60,8 +60,11 @@ class SharedFile:
             file.write(contents)
             self._own(os.dup(file.fileno()))
 
+    def size(self) -> int:
+        return os.fstat(self.descriptor).st_size
+
     def read(self, start: int = 0) -> bytes:
-        return os.pread(self.descriptor, os.fstat(self.descriptor).st_size - start, start)
+        return os.pread(self.descriptor, self.size() - start, start)
 
     def write(self, contents: bytes) -> None:
         """Overwrites the file's start."""
@@ -145,6 +148,9 @@ class SharedLog:
 
     def __init__(self) -> None:
         self._file, self._followed = SharedFile(), 0
+
+    def size(self) -> int:
+        return self._file.size()
 
     def append(self, entry: list[Any]) -> None:
         self._file.append(f"{json.dumps(entry)}\n".encode())

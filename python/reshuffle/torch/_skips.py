@@ -1,4 +1,4 @@
-"""Which batches were short, since some of their samples were dropped while the read waited for them."""
+"""Which batches were short, since some of their samples were bad, or dropped while the read waited."""
 
 import torch
 from torch.utils.data import get_worker_info
@@ -31,6 +31,9 @@ class Skips:
         own[1, 0] += line[1]
         line[0], line[1] = end, samples
         own[0, 0], own[0, 1] = generation, own[0, 1] + 1
+
+    def has_any(self, generation: int) -> bool:
+        return bool((self._table[:, 0, 0] == generation).any())
 
     def indices_of(self, generation: int, samples: int) -> int:
         """How many indices the batches had that gave so many samples."""

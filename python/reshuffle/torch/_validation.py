@@ -3,19 +3,21 @@
 import logging
 import math
 import os
+import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
-from typing import Any, Literal, TypeVar, cast
+from functools import partial
+from typing import Any, Literal, NamedTuple, TypeVar, cast
 
 import torch.distributed as dist
-from torch.utils.data import DataLoader, SequentialSampler
+from torch.utils.data import DataLoader, SequentialSampler, Subset
+from torch.utils.data._utils.fetch import _MapDatasetFetcher
 
-from reshuffle import Error, MembershipMismatch, Removed, Timeout, ValidationPart
-from reshuffle.torch import _mending
-from reshuffle.torch._bad_samples import BadSamples
+from reshuffle import Error, MembershipMismatch, Removed, Timeout, TooManyErrors, ValidationPart
+from reshuffle.torch._bad_samples import BadSamples, Failed
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._checks.validation import ValidationChecks
-from reshuffle.torch._failures import Batches, attempts
+from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._ranks import POLL_S
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._survivors import training_members
@@ -40,6 +42,10 @@ LOADER_OPTIONS = (
 )
 
 
+class NoGoodSample(TooManyErrors):
+    """A validation read has nothing to return. Another sample in its place would count twice."""
+
+
 class ValidationDataset(WorkerDataset[T]):
     """This rank's samples of the validation split. Over all ranks each comes exactly once, in a fixed order.
 
@@ -51,7 +57,7 @@ class ValidationDataset(WorkerDataset[T]):
         socket: This machine's worker; by default $RESHUFFLE_SOCKET.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
         on_error: "skip" leaves a sample out of its batch if the transform raises on it. A batch with no good
-            sample repeats another, which then counts twice.
+            sample raises `TooManyErrors`, since no sample may count twice.
         max_errors: How many of this rank's samples may fail, before `TooManyErrors` is raised.
         timeout: Seconds to wait for the worker to hold its part, before raising `reshuffle.Timeout`.
         group: The ranks that divide the split, if not the default process group.
@@ -101,23 +107,37 @@ class ValidationDataset(WorkerDataset[T]):
     def __getitem__(self, index: int) -> T:
         self._checks.check_read(index, self._ranks)
         part = self.part
-        position = (positions := self._positions(part))[index]
+        position = self._positions(part)[index]
         item = self._checked_item(part.keys[position], part[position])
         if self._bad.any_among([item]):
-            others = _mending.items_at(part, _mending.after_and_before(positions, index), self._checked_item)
-            seats = self._bad.mended(self._ranks.local_rank, None, [(0, item)], others)
-            _mending.tell_batch(self, [index], seats, is_bad=True)
-            (item,) = _mending.items_in(seats)
+            failed = cast(Failed, item)
+            self._bad.record(self._ranks.local_rank, None, failed)
+            raise NoGoodSample(
+                f"{failed.key} is a bad sample, and this validation read has no good one to return. To fix "
+                "it, use a larger batch_size, and give the DataLoader the dataset or a subclass with no "
+                f"wrapper; or fix the transform or the file. The transform raised:\n{failed.traceback}"
+            )
         return item
 
     @property
     def __getitems__(self) -> Callable[[Sequence[int]], list[T]] | None:
-        """None if not needed, since a loader would then bypass a wrapper that forwards attributes."""
-        return self._read_batch if self._bad.are_allowed else None
+        """Only for PyTorch's own readers of this very object. Others get None, as if it were not there.
+
+        A wrapper that forwards attributes would offer it as its own, and a loader would then bypass that.
+        """
+        asker = sys._getframe(1).f_locals.get("self") if self._bad.are_allowed else None
+        is_ours = isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is self
+        return self._read_batch if is_ours else None
 
     def _read_batch(self, indices: Sequence[int]) -> list[T]:
-        items, seats = _mending.read_singly(self, indices)
-        return _mending.items_in(seats) if seats else items
+        items: list[T] = []
+        for left, index in zip(reversed(range(len(indices))), indices, strict=True):
+            try:
+                items.append(self[index])
+            except NoGoodSample:
+                if not (items or left):
+                    raise
+        return items
 
     def __getstate__(self) -> dict[str, Any]:
         self._lacks_ranks()  # a spawned process has no group to go by
@@ -180,6 +200,16 @@ class ValidationDataset(WorkerDataset[T]):
         return min(math.ceil(most / batch_size), fewest)
 
 
+class _Counted(NamedTuple):
+    batch: Any
+    samples: int
+
+
+def _collate_and_count(collate: Callable[[list[Any]], Any], items: list[Any]) -> _Counted:
+    samples = len(items)  # a collate function may change the list
+    return _Counted(collate(items), samples)
+
+
 class ValidationLoader:
     """Wraps the DataLoader of a `ValidationDataset`, so that all ranks take the same number of steps.
 
@@ -209,10 +239,12 @@ class ValidationLoader:
         samples, steps = len(dataset), dataset._steps(batch_size)
         batches = [range(samples * step // steps, samples * (step + 1) // steps) for step in range(steps)]
         options = {name: getattr(loader, name) for name in LOADER_OPTIONS}
+        options["collate_fn"] = partial(_collate_and_count, loader.collate_fn)
         self._dataset = dataset
         self._loader = DataLoader(dataset, batch_sampler=cast(Any, batches), **options)
-        self._readers_samples = self._replica.of_readers(samples) if self._replica else [samples]
-        self._turns = range(steps * len(self._readers_samples))
+        self._turns = range(steps * (len(self._replica.readers) if self._replica else 1))
+        # How many samples went into the batch that was yielded last.
+        self._latest_samples = 0
 
     def __len__(self) -> int:
         return len(self._turns)
@@ -225,18 +257,15 @@ class ValidationLoader:
         self._dataset._check_group()
         self._early_rank.check()
 
-    def _checked(self, batch: Any) -> Any:
-        """A loader's process cannot see that the process group has gone."""
-        self._dataset._check_group()
+    def _checked(self, attempt: _Counted | Failure) -> Any:
+        self._dataset._check_group()  # a loader's process cannot see that the process group has gone
+        if isinstance(attempt, Failure):
+            return attempt
+        batch, self._latest_samples = attempt
         return batch
-
-    def _samples_in(self, turn: int) -> int:
-        step, reader = divmod(turn, len(self._readers_samples))
-        samples, steps = self._readers_samples[reader], len(self._loader)
-        return samples * (step + 1) // steps - samples * step // steps
 
     def _attempts(self) -> Generator[Any, None, None]:
         self._check_ranks()
-        if self._replica:
-            return self._replica.broadcast(self._loader, self._turns)
-        return (self._checked(it) for it in attempts(self._loader))
+        replica, loader = self._replica, self._loader
+        batches = replica.broadcast(loader, self._turns) if replica else attempts(loader)
+        return (self._checked(it) for it in batches)

@@ -91,8 +91,8 @@ class _CountedBatches:
         return Guarded(self._batches())
 
     def _batches(self) -> Generator[Any, None, None]:
-        for turn, batch in enumerate(self._loader):
-            self.samples = self._loader._samples_in(turn)
+        for batch in self._loader:
+            self.samples = self._loader._latest_samples
             yield batch
 
 

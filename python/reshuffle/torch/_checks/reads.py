@@ -207,6 +207,10 @@ class ReadChecks:
         """The one that last gave the trainer a batch, since `set_epoch`."""
         return reader.loader if (reader := self._turn().latest) else None
 
+    def batches_taken(self) -> int:
+        """How many the latest loader has given the trainer in its pass. A prefetcher may still hold some."""
+        return reader.taken if (reader := self._turn().latest) else 0
+
     def check_loaders_count(self, place: object, *, is_overruled: bool) -> bool:
         """Whether a StatefulDataLoader is saving a stale count. Raises unless just those are overruled."""
         fetcher = stack.fetcher_in_mid_pass()
