@@ -15,6 +15,8 @@ from collections.abc import Callable
 from multiprocessing.reduction import DupFd, ForkingPickler
 from typing import Any, Generic, NamedTuple, TypeVar
 
+import torch
+
 Numbers = TypeVar("Numbers", bound=tuple[int | bytes, ...])
 
 _LENGTH = struct.Struct("<Q")
@@ -111,6 +113,14 @@ class SharedBytes:
     def __setstate__(self, file: SharedFile) -> None:
         self._file, self.memory = file, mmap.mmap(file.descriptor, 0)
 
+    @classmethod
+    def from_tensor(cls, tensor: torch.Tensor) -> "SharedBytes":
+        """Up to 0.4.0 the bytes were a tensor, which checkpoints hold if they hold a whole dataset."""
+        contents = bytes(tensor.flatten().view(torch.uint8).tolist())
+        shared = cls(len(contents))
+        shared.memory[:] = contents
+        return shared
+
 
 class Shared(Generic[Numbers]):
     """A tuple of unsigned integers and bytes, in `SharedBytes`."""
@@ -128,6 +138,15 @@ class Shared(Generic[Numbers]):
     def set(self, numbers: Numbers) -> None:
         self._bytes.memory[:] = struct.pack(self._layout, *numbers)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        if isinstance(state["_bytes"], torch.Tensor):
+            self._bytes = SharedBytes.from_tensor(state["_bytes"])
+
+
+class _Words(NamedTuple):
+    """A `SharedText` that 0.4.0 has pickled names this class."""
+
 
 class SharedText:
     """A text of any length, in a `SharedFile`."""
@@ -141,6 +160,12 @@ class SharedText:
 
     def set(self, text: bytes) -> None:
         self._file.write(_LENGTH.pack(len(text)) + text)
+
+    def __setstate__(self, state: dict[str, Any] | tuple[object, bytes]) -> None:
+        """0.4.0 pickled a pair that ends with the text."""
+        self._file = state["_file"] if isinstance(state, dict) else SharedFile()
+        if not isinstance(state, dict):
+            self.set(state[1])
 
 
 class SharedLog:

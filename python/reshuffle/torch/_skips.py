@@ -1,5 +1,7 @@
 """Which batches were short, since some of their samples were bad, or dropped while the read waited."""
 
+from typing import Any
+
 import torch
 from torch.utils.data import get_worker_info
 
@@ -15,6 +17,9 @@ class Skips:
 
     def __init__(self) -> None:
         self._bytes = SharedBytes(PROCESSES * (2 + LISTED) * 2 * torch.int64.itemsize)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self._bytes = SharedBytes.from_tensor(state["_table"]) if "_table" in state else state["_bytes"]
 
     @property
     def _table(self) -> torch.Tensor:
