@@ -102,6 +102,10 @@ class Course:
     and `saved` changes nothing. `set_epoch` only rebinds fields, so that it can be tried on a shallow copy.
     """
 
+    # A course that 0.4.0 has pickled lacks these.
+    needs_epoch = False
+    _refusal: str | None = None
+
     def __init__(self, job: str) -> None:
         self.is_led = False
         """Whether a framework names every epoch, so that no pass follows another by itself."""
@@ -123,7 +127,7 @@ class Course:
         self._has_left = self._awaits_loop = self._has_handed_out = False
         self._counted: Reading | None = None
         # Why a pass was refused for want of `set_epoch`, until that is called.
-        self._refusal: str | None = None
+        self._refusal = None
 
     @property
     def position(self) -> Position:

@@ -331,6 +331,14 @@ class Dataset(WorkerDataset[T]):
             check_is_only_rank()
         super()._learn_ranks(group)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a dataset that 0.4.0 has pickled lacks, as in a checkpoint's hyperparameters."""
+        self.__dict__.update(state)
+        if "_bad" not in state:
+            self._bad, self._departures = BadSamples("raise", 0), Departures()
+            self._known_group = self._private_job = self._peeks = self._to_compare = None
+            self._is_peeking = False
+
     # States.
 
     def _state_after(self, consumed: int | None, batches: int | None, *, alone: bool) -> _state.State:

@@ -138,11 +138,6 @@ class Replica:
         """Whether all of its ranks give the same. A collective call."""
         return all(it == own for it in from_all_ranks(own, self._live_group()))
 
-    def of_readers(self, number: int) -> list[int]:
-        """Each reader's `number`, in the order of their turns. A collective call."""
-        everyone = from_all_ranks((dist.get_rank(), number), self._live_group())
-        return [dict(everyone)[it] for it in self.readers]
-
     def _live_group(self) -> "dist.ProcessGroup":
         if (group := self.group()) is None:
             raise Error("this loader's process group has been destroyed; make a new dataset and loader")

@@ -60,6 +60,10 @@ class SpanReader:
             | batches
         )
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a reader that 0.4.0 has pickled lacks."""
+        self.__dict__.update({"_own_keys": _no_keys, "_sent_keys": {}} | state)
+
     @property
     def holds_dataset(self) -> bool:
         """Whether nobody else has set the dataset's epoch or state since a span was opened."""

@@ -143,6 +143,12 @@ class ValidationDataset(WorkerDataset[T]):
         self._lacks_ranks()  # a spawned process has no group to go by
         return self.__dict__ | {"_part": None}
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a dataset that 0.4.0 has pickled lacks."""
+        self.__dict__.update(state)
+        if "_bad" not in state:
+            self._bad, self._known_group = BadSamples("raise", 0), None
+
     def _open(self) -> ValidationPart:
         """In an elastic job, waits at first for the members to be the group's, as `set_epoch` does."""
         is_elastic = bool(waits_for_members) or os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"
@@ -252,6 +258,13 @@ class ValidationLoader:
     def __iter__(self) -> Iterator[Any]:
         self._check_ranks()
         return Batches(self._attempts()) if self._replica else map(self._checked, self._loader)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a loader that 0.4.0 has pickled lacks."""
+        self.__dict__.update(state)
+        if "_dataset" not in state:
+            self._dataset = state["_loader"].dataset
+            self._loader.collate_fn = partial(_collate_and_count, self._loader.collate_fn)
 
     def _check_ranks(self) -> None:
         self._dataset._check_group()

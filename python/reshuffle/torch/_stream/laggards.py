@@ -112,18 +112,23 @@ def fell_behind(rank: str, pace: Pace, epoch: int, batch: int) -> FellBehind:
     )
 
 
+class StandIns:
+    """What a stream's meetings have learnt. It belongs to the stream, and so outlasts a load."""
+
+    are_needed = False
+
+
 class Meetings:
     """`laggards="skip"`. Ranks compare epochs after fixed numbers of batches, so timing has no say."""
 
     def __init__(
-        self, board: Board, share_samples: int, timeout_s: float | None, needs_stand_ins: threading.Event
+        self, board: Board, share_samples: int, timeout_s: float | None, stand_ins: StandIns
     ) -> None:
         self._board, self._timeout_s = board, timeout_s
         self._batches_apart = min(max(share_samples // SAMPLES_PER_BATCH_APART, 1), MOST_BATCHES_APART)
         self._told = self._heard = -1
         self._say_at = self._ask_at = 0.0
-        # The event belongs to the stream, and so outlasts a load.
-        self._needs_stand_ins = needs_stand_ins
+        self._stand_ins = stand_ins
         # (batches, epoch) for each rise of the leading epoch, since a new iterator repeats some meetings.
         self._leads = [(-1, 0)]
 
@@ -134,16 +139,16 @@ class Meetings:
 
     def needs_stand_ins(self) -> bool:
         """Whether any rank has been seen to hold up the others from within a collective call."""
-        if not self._needs_stand_ins.is_set() and time.monotonic() > self._ask_at:
+        if not self._stand_ins.are_needed and time.monotonic() > self._ask_at:
             self._ask_at = time.monotonic() + min(100 * self._board.look_every_s, IDLE_S / 4)
             if self._board.get("stand-ins"):
-                self._needs_stand_ins.set()
-        return self._needs_stand_ins.is_set()
+                self._stand_ins.are_needed = True
+        return self._stand_ins.are_needed
 
     def call_for_stand_ins(self) -> None:
         """Tells the other ranks, so that they need not each wait for `IDLE_S` in turn."""
-        if not self._needs_stand_ins.is_set():
-            self._needs_stand_ins.set()
+        if not self._stand_ins.are_needed:
+            self._stand_ins.are_needed = True
             self._board.put("stand-ins", True)
 
     def is_awaited(self) -> bool:

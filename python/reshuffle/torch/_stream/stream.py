@@ -24,7 +24,7 @@ from reshuffle.torch._state import check_job
 from reshuffle.torch._stream.board import Group
 from reshuffle.torch._stream.elastic import Fingerprints, rests_of
 from reshuffle.torch._stream.epochs import Epochs, Start
-from reshuffle.torch._stream.laggards import Meetings
+from reshuffle.torch._stream.laggards import Meetings, StandIns
 from reshuffle.torch._stream.ledger import TO_COMMIT, After, Ledger
 from reshuffle.torch._stream.source import Source, Transforms
 from reshuffle.torch._stream.stand_in import StandIn
@@ -79,11 +79,15 @@ class Stream:
         self._job, self._worker = dataset._await_job(), dataset._await(Worker.name)
         self._rank = rank_name(self._worker, dataset._ranks.local_rank)
         self._group = Group(dataset._group, self._worker, dataset._ranks)
-        self._ledger, self._needs_stand_ins = Ledger(Position(), is_told=False), threading.Event()
+        self._ledger, self._stand_ins = Ledger(Position(), is_told=False), StandIns()
         self._begin_at(Position(), {}, {})
         ranks = dict(self._layout()).values()
         if self._job.corpus_samples < len(ranks) * max(ranks):
             raise Error(f"the corpus has {self._job.corpus_samples} samples, too few to give each rank one")
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a stream that 0.4.0 has pickled lacks."""
+        self.__dict__.update({"_stand_ins": StandIns()} | state)
 
     def __iter__(self) -> Iterator[Any]:
         return Guarded((batch for batch, _ in self._pairs()), AFTER_AN_ERROR)
@@ -237,7 +241,7 @@ class Stream:
         dataset, board, members = self.dataset, self._group.new_board(), list(dict(self._layout()))
         if board and self._skips:
             share_samples = self._job.corpus_samples // self._group.size
-            self._meetings = Meetings(board, share_samples, dataset._timeout, self._needs_stand_ins)
+            self._meetings = Meetings(board, share_samples, dataset._timeout, self._stand_ins)
         is_named = dataset._elastic and bool(self._group.size or members == [self._worker])
         start = Start(
             self._rank,
