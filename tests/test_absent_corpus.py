@@ -57,13 +57,17 @@ def test_a_mount_point_may_hold_files_that_indexing_takes_for_no_data(site, tmp_
     assert "is empty" in machines[0].log.read_text()
 
 
-def test_a_note_that_would_be_a_sample_is_refused_unless_it_is_excluded(site, corpus, tmp_path):
+def test_a_note_that_would_be_a_sample_is_refused_until_it_is_hidden_as_advised(site, corpus, tmp_path):
     finish(index_and_train(site, corpus))
     (tmp_path / "corpus").rename(tmp_path / "unmounted")
     (tmp_path / "corpus").mkdir()
     (tmp_path / "corpus/MOUNT_HERE").write_text("Mount the corpus here.")
-    assert_refused_by_all(site.launch("a", *PINNED, command=["true"]), "went missing")
-    train(site.launch("a", *PINNED, "--exclude", "MOUNT_HERE"), 1, corpus)
+    assert_refused_by_all(refused := site.launch("a", *PINNED, command=["true"]), "went missing")
+    assert "note in its mount point empty or hidden" in refused[0].log.read_text()
+    train(excluding := site.launch("a", *PINNED, "--exclude", "MOUNT_HERE"), 1, corpus)
+    finish(excluding)
+    (tmp_path / "corpus/MOUNT_HERE").rename(tmp_path / "corpus/.MOUNT_HERE")
+    train(site.launch("a", *PINNED), 2, corpus)
 
 
 @pytest.mark.parametrize("source", ["books", "books/books.jsonl"])

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
-    CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
+    Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
     is_a_bare_folder,
 };
 use reshuffle_plan::{JobSpec, SchemeKind};
@@ -42,6 +42,9 @@ use super::{
 };
 
 const INDEX_LATE_WITHIN: Duration = Duration::from_secs(30);
+/// A note cannot be told from a new corpus of one file, so it keeps a mount point from counting as bare.
+const IF_UNMOUNTED: &str =
+    ". If the corpus is only not mounted, make any note in its mount point empty or hidden";
 
 /// What the machines' folders and etcd hold.
 #[derive(Clone, Default, PartialEq)]
@@ -423,9 +426,14 @@ impl Launch {
             return Ok(());
         }
         outcome.map_err(|error| match error {
-            CorpusError::Changed { name, change, .. } => anyhow!(
-                "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is now"
-            ),
+            CorpusError::Changed { name, change, .. } => {
+                let may_be_unmounted = !must_be_there && matches!(change, Change::Removed);
+                anyhow!(
+                    "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is \
+                     now{}",
+                    if may_be_unmounted { IF_UNMOUNTED } else { "" }
+                )
+            }
             error => error.into(),
         })?;
         Ok(indexing::stage_all(&corpus.selecting_as(given), given)?)
