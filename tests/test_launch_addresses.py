@@ -53,6 +53,18 @@ def test_a_cluster_with_only_ipv6_trains(network, corpus, cluster):
     finish(machines)
 
 
+@pytest.mark.parametrize("flags", ["--senders 2", "--transport relay --masters 3 --senders 3"])
+def test_a_machine_with_only_ipv6_trains_beside_others_that_have_both_families(network, corpus, flags):
+    both = ["10.8.0.1", "fd00::a"]
+    use_only_ipv6(network, both, both, "")
+    for number, host in enumerate("ab", 1):
+        network.sh(host, f"ip addr add 10.8.0.{number}/24 dev eth0")
+    machines = network.launch(HOSTS, *flags.split())
+    for epoch in range(3):
+        train(machines, epoch, corpus)
+    finish(machines)
+
+
 @pytest.mark.parametrize("flags", ["--transport relay --masters 3 --senders 3", "--interface eth0"])
 def test_all_nodes_and_status_work_with_only_ipv6(network, corpus, flags):
     use_only_ipv6(network, ["127.0.1.1"], ["192.0.2.7", "fd00::a"], "")

@@ -166,6 +166,8 @@ impl Launch {
                 may_run.push(kind);
             }
         }
+        let of_the_head = self.place.head_addresses().into_iter().map(|it| it.ip());
+        let mut in_ipv6 = of_the_head.filter(|it| it.is_ipv6() && !it.is_loopback());
         Ok(Arrival {
             incarnation: host::random(),
             host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
@@ -174,6 +176,7 @@ impl Launch {
             marks: self.place.marks.clone(),
             address: self.own_address(head_address)?,
             head_address,
+            over_ipv6: in_ipv6.find_map(|head| Some((address_towards(head).ok()?, head))),
             may_run,
             last: self.folder.last_launch().cloned(),
             record: self.folder.job_record().cloned(),

@@ -41,19 +41,26 @@ pub fn roles(
 }
 
 /// The address at which the others reach each machine. The head's host may know its own name as a loopback address,
-/// or as one of a family that the others do not use.
+/// or as one of a family that the others do not use. If any other machine has come over IPv6, which may be all that it
+/// has, then the machines that have both families are reached over IPv6 too.
 pub fn addresses(machines: &[&Arrival]) -> Vec<IpAddr> {
-    let is_on_the_head = |it: &Arrival| it.head_address.is_loopback() || it.head_address == it.address;
-    let outward = machines.iter().filter(|it| !it.head_address.is_loopback());
-    let seen_by_others = outward.min_by_key(|it| is_on_the_head(it)).map(|it| it.head_address);
-    let address_of = |machine: &&Arrival| {
-        let is_better = |seen: &IpAddr| {
-            machine.head_address.is_loopback()
-                || is_on_the_head(machine) && seen.is_ipv4() != machine.address.is_ipv4()
-        };
-        seen_by_others.filter(is_better).unwrap_or(machine.address)
+    let is_on_the_head = |(own, head): (IpAddr, IpAddr)| head.is_loopback() || head == own;
+    let as_it_came = |it: &&Arrival| (it.address, it.head_address);
+    let needs_ipv6 = machines.iter().map(as_it_came).any(|it| it.1.is_ipv6() && !is_on_the_head(it));
+    let route_of = |it: &&Arrival| {
+        it.over_ipv6
+            .filter(|_| needs_ipv6 && it.head_address.is_ipv4() && !is_on_the_head(as_it_came(it)))
+            .unwrap_or(as_it_came(it))
     };
-    machines.iter().map(address_of).collect()
+    let outward = machines.iter().map(route_of).filter(|(_, head)| !head.is_loopback());
+    let seen_by_others = outward.min_by_key(|&it| is_on_the_head(it)).map(|(_, head)| head);
+    let address_of = |(own, head): (IpAddr, IpAddr)| {
+        let is_better = |seen: &IpAddr| {
+            head.is_loopback() || is_on_the_head((own, head)) && seen.is_ipv4() != own.is_ipv4()
+        };
+        seen_by_others.filter(is_better).unwrap_or(own)
+    };
+    machines.iter().map(route_of).map(address_of).collect()
 }
 
 /// Where the senders answer each other, by their numbers. Empty unless there are several, and each has a port.

@@ -113,6 +113,8 @@ pub struct Arrival {
     /// Its own address on the way to the head, and the head's as it has looked that up.
     pub address: IpAddr,
     pub head_address: IpAddr,
+    /// Those two addresses in IPv6, if the head's name has one to which this machine has a route.
+    pub over_ipv6: Option<(IpAddr, IpAddr)>,
     /// The nodes, besides a worker, for which it has credentials. A master takes the operator's as well.
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,

@@ -394,13 +394,19 @@ impl Running {
         {
             self.head_address = Some(arrival.head_address);
         }
+        // A machine that has both families follows a launch that runs over IPv6.
+        let over_ipv6 = arrival
+            .over_ipv6
+            .filter(|_| self.head_address.is_some_and(|it| it.is_ipv6()) && arrival.head_address.is_ipv4());
+        let (address, head_address) = over_ipv6.unwrap_or((arrival.address, arrival.head_address));
+        start.address = address;
         for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
-            master.set_ip(arrival.head_address);
+            master.set_ip(head_address);
         }
         // Workers that have restarted wait for every master that they list, and that list is fixed.
         let number = start.beside_masters.iter().position(|name| *name == start.worker);
         let can_run = |&number: &usize| {
-            start.masters[number].ip() == arrival.address && arrival.may_run.contains(&NodeKind::Master)
+            start.masters[number].ip() == address && arrival.may_run.contains(&NodeKind::Master)
         };
         start.roles.0.extend(number.filter(can_run).map(|number| (NodeKind::Master, number)));
         for (kind, count) in self.wanted.into_iter().filter(|(kind, _)| arrival.may_run.contains(kind)) {

@@ -41,6 +41,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         },
         address: own(number).into(),
         head_address: if number == 0 { own(0) } else { [10, 0, 0, 100] }.into(),
+        over_ipv6: None,
         may_run: NodeKind::ALL.into(),
         last: None,
         wants_a_new_job: false,
