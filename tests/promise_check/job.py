@@ -18,6 +18,7 @@ import threading
 import time
 from pathlib import Path
 
+from bad_rows import write_shards
 from reader_jobs import Curator
 
 SIZE = int(os.environ.get("PROMISE_CHECK_MEMBERS", 5))
@@ -101,8 +102,10 @@ def wire():
 
 
 def write_corpus(folder, settings, rng):
-    """Returns {key: [digest, size]}. One sample may be empty, and two are the same."""
-    corpus, sigma = {}, settings["sigma"]
+    """Returns {key: [digest, size]}, and the flags that indexing needs. One sample may be empty, and two are
+    the same.
+    """
+    samples, sigma = {}, settings["sigma"]
     for i in range(settings["samples"] + 23 * settings["validation"]):
         is_training = i < settings["samples"]
         mean = settings["size"] if is_training else min(settings["size"], 900_000)
@@ -112,11 +115,13 @@ def write_corpus(folder, settings, rng):
         elif i in (8, 9):
             data = b"twin" * (mean // 4)
         source = MIXTURE[i % len(MIXTURE)] if settings["weights"] and i >= 10 else "train"
-        key = f"{source if is_training else 'val'}/{i}"
+        samples[f"{source if is_training else 'val'}/{i}"] = data
+    if settings["bad_rows"]:
+        return write_shards(folder, samples, rng)
+    for key, data in samples.items():
         (folder / key).parent.mkdir(parents=True, exist_ok=True)
         (folder / key).write_bytes(data)
-        corpus[key] = [hashlib.sha256(data).hexdigest()[:12], len(data)]
-    return corpus
+    return {key: [hashlib.sha256(data).hexdigest()[:12], len(data)] for key, data in samples.items()}, []
 
 
 class Disk:
@@ -177,6 +182,8 @@ class Job:
         self.root.mkdir()
         # Those that still run an earlier version: nodes, each with its trainers, and the operator.
         self.outdated = {*HOSTS, "operator"} if settings["upgrade_from"] else set()
+        # A version that has no `init` has no names for jobs either.
+        self.begins_named = command(self.program("operator"), "init", "--help", timeout=60)[0] == 0
         self.record = (self.root / "record.jsonl").open("w")
 
     def use(self, transport):
@@ -229,7 +236,8 @@ class Job:
 
     def __enter__(self):
         settings, rng = self.settings, self.rng
-        corpus = write_corpus(self.root / "corpus", settings, rng)
+        corpus, self.row_flags = write_corpus(self.root / "corpus", settings, rng)
+        self.files = [*dict.fromkeys(self.root / "corpus" / key.partition("#")[0] for key in corpus)]
         self.keys = ["--credentials", self.root / "keys"]
         self.selection = ["--manifest", self.root / "manifest"] + ["--validation", "val"] * settings[
             "validation"
@@ -237,7 +245,8 @@ class Job:
         self.disk = settings["disk"] and int(settings["disk"] * sum(size for _, size in corpus.values()))
         sh(self.program("operator"), "credentials", self.root / "keys")
         self.sources = [f"--source={it}={self.root}/corpus/{it}" for it in settings["weights"] or ()]
-        sh(self.program("operator"), "index", *self.sources or [self.root / "corpus"], *self.selection)
+        index = ["index", *(self.sources or [self.root / "corpus"]), *self.selection, *self.row_flags]
+        sh(self.program("operator"), *index)
         self.curator = Curator(self, corpus) if settings["changes"] else None
         self.note(
             "job",
@@ -254,7 +263,7 @@ class Job:
         self.uncut()
         for host in rng.sample(self.hosts, len(self.hosts)):
             self.start(host)
-        if not self.outdated:
+        if self.begins_named:
             self.init()
         self.start_trainers(WORKERS, 0, early=rng.random() < 0.3)
         self.watchers = [
@@ -293,6 +302,9 @@ class Job:
         if host == "etcd":
             return etcd_argv(folder)
         corpus = [*(self.sources or ["--corpus", self.root / "corpus"]), *self.selection]
+        if s["bad_rows"]:
+            # The manifest records the rows, so a node may start with or without the flag.
+            corpus += self.row_flags * self.rng.randrange(2) + ["--staging", folder] * (host[0] == "s")
         master = ["--master", self.addresses()]
         readers = ["--readers", s["readers"], "--rounds", s["rounds"]] * bool(s["readers"])
         weights = [f"--repeat={source}={weight}" for source, weight in (s["weights"] or {}).items()]
@@ -328,7 +340,7 @@ class Job:
                 *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
             ],
         }[host[0]]
-        job = [] if host in self.outdated else ["--job", name]
+        job = ["--job", name] * (self.begins_named or host not in self.outdated)
         return [self.program(host), *flags, *job, "--name", host, *self.keys]
 
     def init(self):

@@ -70,7 +70,7 @@ class Site:
         self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
 
     def __enter__(self):
-        corpus = write_corpus(self.root / "corpus", self.settings, self.rng)
+        corpus, self.row_flags = write_corpus(self.root / "corpus", self.settings, self.rng)
         self.note("job", settings=self.settings, corpus=corpus)
         sh("reshuffle", "credentials", self.root / "keys")
         self.corpus_bytes = sum(size for _, size in corpus.values())
@@ -114,6 +114,7 @@ class Site:
         flags = [f"--source={name}={corpus / name}" for name in s["weights"] or ()] or ["--corpus", corpus]
         return (
             flags
+            + self.row_flags
             + ["--validation=val"] * s["validation"]
             + [f"--manifest={self.root}/manifest"] * s["changes"]
         )
@@ -451,6 +452,14 @@ def etcd_restarts(site):
     site.start_etcd()
 
 
+def etcd_stays_down(site):
+    """The outage is long enough for `run` to pause every command. They must go on after it."""
+    site.note("fault", what="kill etcd", hosts=["etcd"])
+    site.kill_etcd()
+    time.sleep(site.rng.uniform(13, 20))
+    site.start_etcd()
+
+
 def resumed(site):
     """On as many machines and ranks, perhaps new ones, and from a checkpoint that is some steps back."""
     site.note("fault", what="SIGKILL", hosts=list(site.runs))
@@ -599,6 +608,7 @@ ROUNDS = {
     blackout: 1,
     samples_damaged: 1,
     etcd_restarts: 1,
+    etcd_stays_down: 1,
     resumed: 2,
     requeued: 1,
     standby_missed_the_launch: 2,
@@ -609,6 +619,8 @@ ROUNDS = {
 
 
 def suits(play, settings):
+    if play is etcd_stays_down:
+        return settings["etcd"]
     if play is standby_missed_the_launch:
         return settings["masters"] > 1 and not settings["etcd"]
     if play is second_job:

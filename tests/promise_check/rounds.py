@@ -187,9 +187,7 @@ def one_fault(job):
             subprocess.run(["fallocate", "-l", "1G", disk.path / "filler"], capture_output=True)
     elif kind == "corpus":
         fault(job, "change a corpus file")
-        job.originals.setdefault(
-            (path := (job.root / f"corpus/train/{rng.randrange(7)}")), (data := path.read_bytes())
-        )
+        job.originals.setdefault(path := rng.choice(job.files[:7]), data := path.read_bytes())
         path.write_bytes(data[::-1])
     elif (
         kind == "swap"
@@ -748,9 +746,26 @@ def corpus_grows(job):
     """The new files stay for the rest of the job, whose `--manifest` keeps them out."""
     fault(job, "new files")
     for _ in range(3):
-        (job.root / f"corpus/train/{job.rng.randrange(99)}-new").write_bytes(job.rng.randbytes(999))
+        name = f"{job.rng.randrange(99)}-new" + ".jsonl" * job.settings["bad_rows"]
+        (job.root / "corpus/train" / name).write_bytes(job.rng.randbytes(999))
     for host in job.masters + job.carriers:
         bounce(job, host, job.rng.choice([None, "wiped"]))
+
+
+def staged_again(job):
+    """Senders restart, perhaps without some or all of their staged rows, while wiped workers need them."""
+    for _ in range(job.rng.randint(1, 3)):
+        for name in job.rng.sample(job.members, job.rng.randint(1, 2)):
+            bounce(job, name, "wiped")
+        for sender in job.rng.sample(["s0", "s1"], job.rng.randint(1, 2)):
+            if job.rng.random() < 0.4:
+                fault(job, "delete staged rows", [sender])
+                for file in job.folder(sender).rglob("*.samples"):
+                    if job.rng.random() < 0.5:
+                        file.unlink(missing_ok=True)
+            if job.rng.random() < 0.8:
+                bounce(job, sender, job.rng.choice([None, "wiped", "wiped"]))
+        time.sleep(job.rng.uniform(0, 1.5))
 
 
 def rot(job):
@@ -915,6 +930,7 @@ ROUNDS = {
     no_corpus: 1,
     corpus_grows: 1,
     rot: 2,
+    staged_again: 15,
     corpus_changes: 14,
     corpus_then_die: 10,
     corpus_then_restart: 4,
@@ -927,6 +943,8 @@ MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the
 def suits(play, settings):
     if play in (corpus_changes, corpus_then_die, corpus_then_restart, cut_off_drop, bad_files_dropped):
         return settings["changes"]
+    if play is staged_again:
+        return settings["bad_rows"]
     return play is not alone or settings["rounds"] == 1  # With rounds, no slice is ever whole on its disk.
 
 

@@ -62,6 +62,9 @@ def settings_for(args, rng):
         settings |= reader_jobs.settings_for(args.readers or reader_jobs.KINDS, settings, args.members, rng)
     if args.launches:
         settings |= launches.settings_for(args.frameworks, settings, rng)
+    # A generator of its own leaves a seed's other settings as they are.
+    is_drawn = random.Random(f"bad rows {settings['seed']}").random() < 0.2
+    settings["bad_rows"] = (args.bad_rows or is_drawn) and not (settings["changes"] or args.upgrade_from)
     return settings
 
 
@@ -150,6 +153,9 @@ def main():
         "--readers", nargs="*", choices=reader_jobs.KINDS, help="jobs with readers: of these kinds, or of all"
     )
     parser.add_argument("--large-samples", action="store_true", help="of 4 MB, in every job")
+    parser.add_argument(
+        "--bad-rows", action="store_true", help="malformed JSONL lines, in every job whose corpus is fixed"
+    )
     parser.add_argument(
         "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"
     )
