@@ -38,6 +38,8 @@ WARN_EVERY_S = 30.0
 class Group:
     """The ranks that read one stream. It is empty if there is no process group. Making one is collective."""
 
+    _known: KnownGroup | None = None  # a group that 0.4.0 has pickled lacks it
+
     def __init__(self, group: "dist.ProcessGroup | None", worker: str, ranks: Ranks) -> None:
         self._group, self._boards = group, 0
         self.size = dist.get_world_size(group) if has_process_group() else 0
