@@ -1,4 +1,6 @@
-"""Which batches were short, since some of their samples were dropped while the read waited for them."""
+"""Which batches were short, since some of their samples were bad, or dropped while the read waited."""
+
+from typing import Any
 
 import torch
 from torch.utils.data import get_worker_info
@@ -16,6 +18,9 @@ class Skips:
     def __init__(self) -> None:
         self._bytes = SharedBytes(PROCESSES * (2 + LISTED) * 2 * torch.int64.itemsize)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self._bytes = SharedBytes.from_tensor(state["_table"]) if "_table" in state else state["_bytes"]
+
     @property
     def _table(self) -> torch.Tensor:
         """For each process: the generation and its short batches; the samples that unlisted ones lacked; and
@@ -31,6 +36,9 @@ class Skips:
         own[1, 0] += line[1]
         line[0], line[1] = end, samples
         own[0, 0], own[0, 1] = generation, own[0, 1] + 1
+
+    def has_any(self, generation: int) -> bool:
+        return bool((self._table[:, 0, 0] == generation).any())
 
     def indices_of(self, generation: int, samples: int) -> int:
         """How many indices the batches had that gave so many samples."""
