@@ -9,7 +9,7 @@ use std::{
 use reshuffle_plan::SampleId;
 use reshuffle_samples::{ReadError, Recovery};
 
-use crate::key::printable;
+use crate::{cache::manifest_cache, key::printable};
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
@@ -187,7 +187,7 @@ impl fmt::Display for Change {
 }
 
 fn how_to_choose(path: &Path) -> &'static str {
-    if path.starts_with(crate::manifest::manifest_cache()) { " by setting XDG_CACHE_HOME" } else { "" }
+    if path.starts_with(manifest_cache()) { " by setting XDG_CACHE_HOME" } else { "" }
 }
 
 pub(crate) fn shown(path: &Path) -> String {

@@ -10,7 +10,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `key`, `seal`, `error`, `doubt`, `mount`, `lock`, `progress`, `parallel` | keys, checksummed records, errors, file systems, locks, progress, threads |
+//! | `key`, `seal`, `cache`, `error`, `doubt`, `mount`, `lock`, `progress`, `parallel` | keys, checksummed records, the user's cache, errors, file systems, locks, progress, threads |
 //! | `selection`, `file_kind`, `filter` | the settings that say which samples a corpus holds, and what they make of a file |
 //! | `synthetic`, `object_url`, `location`, `source` | where files are, and how to list and read them |
 //! | `formats` | one module a format, each dividing a file into samples |
@@ -23,6 +23,7 @@
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
 //! | `inspect` | reading samples by key, with no job |
 
+mod cache;
 mod doubt;
 mod error;
 mod file_kind;
@@ -50,6 +51,7 @@ mod source;
 mod staging;
 mod synthetic;
 
+pub use cache::{default_staging_root, keep_cache_under_at_worst};
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
@@ -59,8 +61,8 @@ pub use index::{
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, default_staging_root,
-    earlier_manifest_paths, keep_cache_under_at_worst, key_under, locate, staging_path,
+    MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, earlier_manifest_paths, key_under, locate,
+    staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;

@@ -1,6 +1,9 @@
 //! What Linux's table of mounts says of the file system that holds a file.
 
-use std::{fs, os::fd::AsRawFd};
+use std::{
+    fs,
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+};
 
 pub struct Mount {
     /// Such as `ext4` or `fuse.s3fs`.
@@ -22,4 +25,9 @@ impl Mount {
         let mut fields = row.split_once(" - ")?.1.split(' ').map(String::from);
         Some(Self { kind: fields.next()?, source: fields.next()?, options: fields.next()? })
     }
+}
+
+/// Opens a file for reading. A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
+pub fn without_blocking() -> fs::OpenOptions {
+    fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).clone()
 }

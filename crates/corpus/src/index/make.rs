@@ -17,10 +17,11 @@ use super::{
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
+    cache::read_only_twin,
     default_manifest_path,
     doubt::Doubt,
     error::shown,
-    manifest::{Origin, Part, beside, read_only_twin, write_mixture},
+    manifest::{Origin, Part, beside, write_mixture},
     mixture::staging_of,
     progress::ProgressMeter,
     source::{self, Patience, Storage},

@@ -8,9 +8,7 @@ use std::{
 use reshuffle_folder::{create_anew, refuse_planted};
 
 use crate::{
-    CorpusError, Manifest, SharedManifest,
-    manifest::{beside, manifest_cache},
-    progress::ProgressMeter,
+    CorpusError, Manifest, SharedManifest, cache::manifest_cache, manifest::beside, progress::ProgressMeter,
     source::LoneObject,
 };
 

@@ -1,16 +1,9 @@
 //! The malformed JSONL lines that a manifest leaves out.
 
-use std::collections::BTreeMap;
-
 use super::{format::Origin, parts::key_under, read::Manifest};
 use crate::key::{SampleName, printable};
 
-/// The most that `--max-bad-rows` may be. Every reader of a manifest holds their numbers in memory.
-pub const MAX_BAD_ROWS: u64 = 1_000_000;
 const KEYS_A_LINE: usize = 100;
-
-/// By a file's path, the numbers of its rows that are left out, in order.
-pub type BadRows = BTreeMap<Vec<u8>, Vec<u64>>;
 
 impl Manifest {
     /// The keys that the rows would have had.

@@ -7,19 +7,18 @@
 //! Slots have one width, so a label costs one read and no table. Every part is *sealed*: a checksum, then
 //! postcard. A slot's checksum is keyed by its manifest and id, so a misplaced slot fails like a damaged one.
 //! If indexing has left out bad rows, a sealed list of them follows the summary, and counts towards its length.
-//! Earlier versions differ only in the summary, which [`earlier`] converts.
+//! Earlier versions differ only in the summary, which the module `earlier` converts.
 
-use std::{collections::BTreeSet, num::NonZeroU32};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+    ops::Range,
+};
 
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    bad_rows::{BadRows, MAX_BAD_ROWS},
-    earlier,
-    parts::Mixed,
-    tally::Tally,
-};
+use super::tally::Tally;
 use crate::{
     Selection, Synthetic,
     doubt::Doubt,
@@ -39,6 +38,12 @@ pub const MAX_ENTRY_BYTES: usize = 2 * Label::MAX_KEY_BYTES;
 /// Room for a sealed [`Slot::Spilled`].
 pub const MIN_SLOT_BYTES: usize = 32;
 
+/// The most that `--max-bad-rows` may be. Every reader of a manifest holds their numbers in memory.
+pub const MAX_BAD_ROWS: u64 = 1_000_000;
+
+/// By a file's path, the numbers of its rows that are left out, in order.
+pub type BadRows = BTreeMap<Vec<u8>, Vec<u64>>;
+
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
     pub digest: [u8; 32],
@@ -56,6 +61,13 @@ pub enum Origin {
     Synthetic(Synthetic),
     Files(Files),
     Mixture(Mixed),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mixed {
+    pub selection: Selection,
+    /// Each source's name, and where its manifest lies in the file.
+    pub parts: Vec<(String, Range<u64>)>,
 }
 
 /// What a manifest knows of its corpus's files, beyond what the entries say.
@@ -134,10 +146,7 @@ impl Summary {
         sealed
     }
 
-    pub fn unseal(sealed: &[u8], version: u8) -> Option<Self> {
-        if version != VERSION {
-            return earlier::summary(sealed, version);
-        }
+    pub fn unseal(sealed: &[u8]) -> Option<Self> {
         let (mut summary, rest): (Self, _) = unseal_first(sealed, 0)?;
         if let (Origin::Files(files), [_, ..]) = (&mut summary.origin, rest) {
             files.findings.bad_rows = unseal(rest, summary.salt)?;

@@ -3,6 +3,7 @@
 mod bad_rows;
 mod earlier;
 mod format;
+mod mixed;
 mod parts;
 mod paths;
 mod read;
@@ -14,17 +15,14 @@ mod tally;
 mod tests;
 mod write;
 
-pub use bad_rows::{BadRows, MAX_BAD_ROWS};
+pub use format::{BadRows, MAX_BAD_ROWS};
 pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
-pub(crate) use parts::{Part, write_mixture};
+pub(crate) use mixed::write_mixture;
 pub use parts::{key_under, locate};
-pub use paths::{
-    default_manifest_path, default_staging_root, earlier_manifest_paths, keep_cache_under_at_worst,
-    manifest_cache, read_only_twin, staging_path,
-};
+pub use paths::{beside, default_manifest_path, earlier_manifest_paths, staging_path};
 pub use read::Manifest;
-pub(crate) use read::batches_of_ids;
+pub(crate) use read::{Part, batches_of_ids};
 pub(crate) use scan::scan;
 pub use shared::SharedManifest;
 pub(crate) use tally::Tally;
-pub(crate) use write::{Draft, beside};
+pub(crate) use write::Draft;

@@ -1,20 +1,16 @@
-//! Where a corpus's manifest and staged copies lie by default.
+//! Where a corpus's manifest and staged copies lie by default, and the names of the files beside a manifest.
 
 use std::{
     env,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
-};
-
-use reshuffle_folder::create_folder;
-use rustix::{
-    fs::{Access, AtFlags, CWD, accessat},
-    process::geteuid,
 };
 
 use super::format::{FIRST_VERSION, VERSION};
-use crate::{Location, Selection};
+use crate::{
+    Location, Selection,
+    cache::{manifest_cache, read_only_twin},
+};
 
 /// These choose among stores of one kind.
 const STORE_VARIABLES: [&str; 6] = [
@@ -45,55 +41,10 @@ fn cached_manifest_path(location: &Location, selection: &Selection, version: u8)
     manifest_cache().join(format!("{}.manifest", local_name(location, selection, version)))
 }
 
-pub fn manifest_cache() -> PathBuf {
-    cache().join("manifests")
-}
-
-/// The default of `--staging`.
-pub fn default_staging_root() -> PathBuf {
-    cache().join("staged")
-}
-
 /// The folder under `root` for one corpus's staged files. Staging deletes files there, but nowhere else.
 pub fn staging_path(root: &Path, location: &Location, selection: &Selection) -> PathBuf {
     // Copies are named by their contents, so all versions share one folder.
     root.join(local_name(location, selection, FIRST_VERSION))
-}
-
-static LAST_RESORT: OnceLock<PathBuf> = OnceLock::new();
-
-/// Names a folder for the cache, should neither the usual place nor the temporary folder be writable. The first call counts.
-pub fn keep_cache_under_at_worst(folder: &Path) {
-    if let Ok(folder) = std::path::absolute(folder) {
-        _ = LAST_RESORT.set(folder.join("cache"));
-    }
-}
-
-/// The path of the same manifest in the usual cache, if that cannot be written and so `path` lies in another.
-pub fn read_only_twin(path: &Path) -> Option<PathBuf> {
-    Some(usual_cache().join(path.strip_prefix(cache()).ok()?)).filter(|twin| twin != path)
-}
-
-fn usual_cache() -> PathBuf {
-    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    cache.or_else(|| Some(env::home_dir()?.join(".cache"))).unwrap_or_else(env::temp_dir).join("reshuffle")
-}
-
-/// The first place that this user can write to. If there is none it is the usual one, which errors then name.
-fn cache() -> PathBuf {
-    let usual = usual_cache();
-    if is_writable(&usual.join("manifests")) {
-        return usual;
-    }
-    let temporary = env::temp_dir().join(format!("reshuffle-cache-{}", geteuid().as_raw()));
-    let mut others = [temporary].into_iter().chain(LAST_RESORT.get().cloned());
-    others.find(|folder| create_folder(folder, 0o700).is_ok() && is_writable(folder)).unwrap_or(usual)
-}
-
-/// Whether this user can create files in the folder, which need not exist yet.
-fn is_writable(folder: &Path) -> bool {
-    let nearest = folder.ancestors().find(|it| it.exists()).filter(|it| it.is_dir());
-    nearest.is_some_and(|it| accessat(CWD, it, Access::WRITE_OK | Access::EXEC_OK, AtFlags::empty()).is_ok())
 }
 
 /// Each selection and each version of the format has its own, so that unlike jobs can share a cache.
@@ -110,6 +61,13 @@ fn local_name(location: &Location, selection: &Selection, version: u8) -> String
         }
     }
     hasher.finalize().to_hex()[..32].into()
+}
+
+/// The path of one of the manifest's companion files.
+pub fn beside(manifest: &Path, suffix: &str) -> PathBuf {
+    let mut name = manifest.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
 }
 
 #[cfg(test)]

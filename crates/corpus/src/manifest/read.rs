@@ -13,17 +13,27 @@ use rayon::prelude::*;
 use reshuffle_plan::{Classes, Label, SampleId, SizeProfile};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::format::{
-    Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
-    VERSION, slot_offset, slot_seed,
+use super::{
+    earlier,
+    format::{
+        Entry, FIRST_VERSION, HEADER_BYTES, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary,
+        VERSION, slot_offset, slot_seed,
+    },
+    parts::{key_under, locate},
 };
-use super::parts::{Part, key_under, locate, shared_classes};
 use crate::{
     CorpusError, Selection,
     error::shown,
     key::{evenly_spaced, printable},
-    source::without_blocking,
+    mount::without_blocking,
 };
+
+/// One source of a mixture.
+#[derive(Clone)]
+pub struct Part {
+    pub name: String,
+    pub manifest: Manifest,
+}
 
 /// An open manifest. It stays the same even if the corpus is indexed again meanwhile.
 #[derive(Clone)]
@@ -109,6 +119,18 @@ impl Manifest {
     /// The sources, if it is of a mixture.
     pub fn parts(&self) -> &[Part] {
         &self.0.parts
+    }
+
+    /// Completes "made with ...": the flags, and the names of any sources. It does not note their places.
+    pub fn made_with(&self) -> String {
+        let whole = self.selection();
+        let formats = self.parts().iter().map(|part| (&part.name, part.manifest.selection().format));
+        let formats = formats.filter(|(_, format)| *format != whole.format);
+        let formats = String::from_iter(formats.map(|(name, format)| format!("--format {name}={format} ")));
+        match Vec::from_iter(self.parts().iter().map(|part| &*part.name)).join(", ") {
+            names if names.is_empty() => format!("`{whole}`"),
+            names => format!("`{formats}{whole}` and a --source for each of {names}"),
+        }
     }
 
     pub fn path(&self) -> &Path {
@@ -319,7 +341,9 @@ fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summ
     // The summary grows with the files, so only the manifest's size bounds it.
     let mut sealed = vec![0; length as usize];
     file.read_exact_at(&mut sealed, start).ok()?;
-    Summary::unseal(&sealed, version).filter(|summary| {
+    let summary =
+        if version == VERSION { Summary::unseal(&sealed) } else { earlier::summary(&sealed, version) };
+    summary.filter(|summary| {
         let slots = if summary.origin.computed().is_some() { 0 } else { summary.sizes.all_samples() };
         summary.sizes.is_valid()
             && summary.origin.is_valid()
@@ -338,4 +362,18 @@ impl fmt::Debug for Manifest {
 pub fn batches_of_ids(samples: u64) -> impl Iterator<Item = Range<u64>> {
     const BATCH: u64 = 1 << 16;
     (0..samples).step_by(BATCH as usize).map(move |first| first..samples.min(first + BATCH))
+}
+
+/// The classes of the sources, if all have the same.
+fn shared_classes(parts: &[Part]) -> Classes {
+    let of = |part: &Part| part.manifest.classes();
+    let holds_out = |part: &&Part| !part.manifest.sizes().validation_ids().is_empty();
+    let Classes { names, depth, validation_depth } =
+        parts.iter().find(holds_out).or(parts.first()).map(of).unwrap_or_default();
+    let agree = parts.iter().map(of).all(|it| (&it.names, it.depth) == (&names, depth))
+        && parts.iter().filter(holds_out).all(|it| of(it).validation_depth == validation_depth);
+    match agree && !names.is_empty() {
+        true => Classes { names, depth: depth + 1, validation_depth: validation_depth + 1 },
+        false => Classes::default(),
+    }
 }

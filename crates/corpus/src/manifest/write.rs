@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::atomic::{AtomicU64, Ordering},
 };
 
@@ -15,6 +15,7 @@ use super::{
     format::{
         Entry, MAGIC, MAX_ENTRY_BYTES, MIN_SLOT_BYTES, Origin, Slot, Summary, VERSION, slot_offset, slot_seed,
     },
+    paths::beside,
     read::Manifest,
 };
 use crate::{CorpusError, seal::seal};
@@ -28,13 +29,6 @@ pub struct Draft {
     pub sizes: SizeProfile,
     /// Longer entries cost a second read.
     pub slot_bytes: usize,
-}
-
-/// The path of one of the manifest's companion files.
-pub fn beside(manifest: &Path, suffix: &str) -> PathBuf {
-    let mut name = manifest.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
 }
 
 impl Draft {

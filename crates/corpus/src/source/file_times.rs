@@ -13,8 +13,11 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::{folder::without_blocking, interface::Stamp};
-use crate::{error::shown, mount::Mount};
+use super::interface::Stamp;
+use crate::{
+    error::shown,
+    mount::{Mount, without_blocking},
+};
 
 /// The variable by which the user says that no file changes without its size or times.
 const TRUST_VARIABLE: &str = "RESHUFFLE_TRUST_FILE_TIMES";

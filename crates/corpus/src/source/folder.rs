@@ -7,7 +7,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::{
         ffi::OsStrExt,
-        fs::{FileExt, MetadataExt, OpenOptionsExt},
+        fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,6 +25,7 @@ use crate::{
     error::shown,
     file_kind::{Sidecar, may_be_a_record, may_hold_many_samples},
     filter::Filter,
+    mount::without_blocking,
 };
 
 pub struct Folder {
@@ -57,11 +58,6 @@ impl Visited {
 
 fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
-}
-
-/// Opens a file for reading. A plain open of a FIFO would wait for a writer for ever. The flag does nothing to a regular file.
-pub fn without_blocking() -> fs::OpenOptions {
-    fs::File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).clone()
 }
 
 impl Folder {

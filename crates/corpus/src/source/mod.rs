@@ -6,7 +6,6 @@ mod interface;
 mod objects;
 mod renamed;
 
-pub use folder::without_blocking;
 pub use interface::{Companion, File, FileTime, Patience, Source, Stamp};
 pub use objects::{LoneObject, StoreRequest, awaited_request, store_bytes, store_requests};
 pub use renamed::Renamed;

@@ -2,10 +2,10 @@
 
 use std::{
     ffi::OsString,
-    fs::{self, TryLockError},
+    fs,
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -18,13 +18,11 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     StagingFolder,
     contents::Reading,
-    folder::{entries, is_unfinished},
-    other_copies::OtherCopies,
+    folder::{entries, is_unfinished, open_erasure_lock},
+    other_copies::{OtherCopies, Version, version_of},
 };
 use crate::{CorpusError, Manifest, formats::Partitioning, locate, manifest::Origin, source::File};
 
-/// Whoever keeps samples erased in a folder has a shared lock on this file there.
-const KEPT_ERASED: &str = "erased";
 const PIECE_BYTES: u64 = 1 << 20;
 /// File systems round times, so a folder may change again for so long and show the same one.
 const TIMES_SETTLE_IN: Duration = Duration::from_secs(2);
@@ -40,13 +38,6 @@ pub struct Erasure {
     clean_folders: FxHashMap<PathBuf, SystemTime>,
     clean_copies: FxHashMap<PathBuf, Version>,
     locks: FxHashMap<PathBuf, fs::File>,
-}
-
-/// A file's inode, and the time of its last change.
-pub(super) type Version = (u64, i64, i64);
-
-pub(super) fn version_of(path: &Path) -> io::Result<Version> {
-    fs::metadata(path).map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
 }
 
 impl Erasure {
@@ -146,7 +137,7 @@ impl Erasure {
             let Some(ranges) = self.ranges.get(&name) else { continue };
             // Anew, since the folder may be a new one. Without the lock, other jobs only stage more often.
             if !std::mem::replace(&mut is_locked, true)
-                && let Ok(lock) = open_lock(folder, true)
+                && let Ok(lock) = open_erasure_lock(folder, true)
                 && lock.lock_shared().is_ok()
             {
                 self.locks.insert(folder.into(), lock);
@@ -210,15 +201,6 @@ pub fn erase(
 
 pub fn is_zeros(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
-}
-
-/// Whether a running job keeps samples erased in this folder.
-pub(super) fn is_kept_erased(folder: &Path) -> bool {
-    open_lock(folder, false).is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
-}
-
-fn open_lock(folder: &Path, create: bool) -> io::Result<fs::File> {
-    no_follow().read(true).write(true).create(create).truncate(false).open(folder.join(KEPT_ERASED))
 }
 
 fn unless_gone(outcome: io::Result<()>) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! The files in a staging folder, and the lock under which they change.
 
 use std::{
-    fs,
+    fs::{self, TryLockError},
     io::{self, ErrorKind},
     mem,
     os::{fd::AsRawFd, unix::fs::MetadataExt},
@@ -10,10 +10,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use reshuffle_folder::{belongs_to_another_user, create_folder, create_parents, refuse_planted, withhold};
+use reshuffle_folder::{
+    belongs_to_another_user, create_folder, create_parents, no_follow, refuse_planted, withhold,
+};
 use rustc_hash::FxHashSet;
 
-use super::{LEAST_FREE_CORPORA, contents};
+use super::contents;
 use crate::{
     CorpusError, Location,
     lock::Lock,
@@ -23,6 +25,10 @@ use crate::{
     source::File,
 };
 
+/// Workers may share the disk, and with the usual spare all of them take three times the corpus.
+pub const LEAST_FREE_CORPORA: u64 = 5;
+/// Whoever keeps samples erased in a folder has a shared lock on this file there.
+const KEPT_ERASED: &str = "erased";
 const COPY_EXTENSION: &str = "samples";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
@@ -85,7 +91,8 @@ impl StagingFolder {
 
     /// Whether zeros in its copies may be a running job's dropped samples, rather than damage.
     pub fn is_kept_erased(&self) -> bool {
-        super::erasure::is_kept_erased(&self.path)
+        open_erasure_lock(&self.path, false)
+            .is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
     }
 
     /// Keeps other users from the samples, which earlier versions left open to them.
@@ -237,4 +244,8 @@ fn free_bytes(file: &fs::File) -> Option<u64> {
         (libc::fstatvfs(file.as_raw_fd(), &mut counts) == 0).then_some(counts)?
     };
     Some(counts.f_bavail.saturating_mul(counts.f_frsize))
+}
+
+pub(super) fn open_erasure_lock(folder: &Path, create: bool) -> io::Result<fs::File> {
+    no_follow().read(true).write(true).create(create).truncate(false).open(folder.join(KEPT_ERASED))
 }

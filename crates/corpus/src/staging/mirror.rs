@@ -23,8 +23,6 @@ use crate::{
     source::File,
 };
 
-/// Workers may share the disk, and with the usual spare all of them take three times the corpus.
-pub const LEAST_FREE_CORPORA: u64 = 5;
 /// A file takes at least a block, and ext4 has one inode for so many bytes.
 pub const LEAST_FILE_BYTES: u64 = 16 << 10;
 /// A smaller corpus is read again in no time.

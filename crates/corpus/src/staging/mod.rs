@@ -15,8 +15,6 @@ mod writer;
 pub use aside::Aside;
 pub use erasure::{Erasure, is_zeros};
 pub use folder::{LockedFolder, StagingFolder};
-pub use mirror::{
-    LEAST_FILE_BYTES, LEAST_FREE_CORPORA, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors,
-};
+pub use mirror::{LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
 pub use restore::restore;
 pub use writer::{FILES_AT_ONCE, stage_file};

@@ -6,6 +6,7 @@ use std::{
     fs,
     io::{self, Read, Seek},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -14,12 +15,12 @@ use rustc_hash::FxHashMap;
 use super::{
     StagingFolder,
     contents::{self, Mark, Reading, mark_of},
-    erasure::{Version, version_of},
     folder::{MIRROR_EXTENSION, entries},
 };
 use crate::{
     Manifest,
-    manifest::{Origin, StagedCopy, StagedFile, manifest_cache, scan},
+    cache::manifest_cache,
+    manifest::{Origin, StagedCopy, StagedFile, scan},
     source::File,
 };
 
@@ -146,4 +147,11 @@ fn hash_at(path: &Path, range: &Range<u64>) -> io::Result<blake3::Hash> {
     let mut file = fs::File::open(path)?;
     file.seek(io::SeekFrom::Start(range.start))?;
     Ok(blake3::Hasher::new().update_reader(file.take(range.end - range.start))?.finalize())
+}
+
+/// A file's inode, and the time of its last change.
+pub(super) type Version = (u64, i64, i64);
+
+pub(super) fn version_of(path: &Path) -> io::Result<Version> {
+    fs::metadata(path).map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
 }

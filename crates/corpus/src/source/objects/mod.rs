@@ -7,6 +7,7 @@ mod failure;
 mod login;
 mod lone_object;
 mod markers;
+mod probe;
 mod raw_pages;
 mod redact;
 mod requests;
