@@ -6,6 +6,7 @@ use std::{error::Error, thread, time::Instant};
 
 use reshuffle_corpus::{IndexOptions, Location, index, open};
 use reshuffle_samples::{Corpus, ReadError};
+use reshuffle_vetting::vetter;
 
 const MOST_READS: u32 = 2_000_000;
 
@@ -15,7 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let path = scratch.path().join("manifest");
     let timed_index = |what| {
         let started = Instant::now();
-        let manifest = index(&location, &path, &IndexOptions::default(), &|_| ());
+        let manifest = index(&location, &path, &IndexOptions::vetted_by(vetter), &|_| ());
         println!("{what}: {:.3} s", started.elapsed().as_secs_f64());
         manifest.map_err(|error| error.to_string())
     };

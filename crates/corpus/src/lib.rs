@@ -22,6 +22,7 @@
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
 //! | `inspect` | reading samples by key, with no job |
+//! | [`vet`] | the traits through which indexing has a corpus vetted, and what the vetting may use |
 
 mod cache;
 mod doubt;
@@ -50,12 +51,13 @@ mod sharing;
 mod source;
 mod staging;
 mod synthetic;
+pub mod vet;
 
 pub use cache::{default_staging_root, keep_cache_under_at_worst};
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    Adding, IndexOptions, JobSource, NewFiles, Strays, Verdicts, check_files, globs_for_own_files, index,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, globs_for_own_files, index,
     index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};

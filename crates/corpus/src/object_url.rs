@@ -48,6 +48,10 @@ impl Store {
 }
 
 impl ObjectUrl {
+    pub fn is_on_the_web(&self) -> bool {
+        self.store.is_web()
+    }
+
     pub(crate) fn with_extension(&self, extension: &str) -> Self {
         Self { path: format!("{}.{extension}", self.path), ..self.clone() }
     }

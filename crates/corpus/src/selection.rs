@@ -74,7 +74,7 @@ impl Selection {
     }
 
     /// All that decides the samples of one file. Earlier results for a file hold while this is the same.
-    pub(crate) fn within_a_file(&self) -> Self {
+    pub fn within_a_file(&self) -> Self {
         let (exclude, validation, train_on) = Default::default();
         Self { exclude, validation, train_on, ..self.clone() }
     }

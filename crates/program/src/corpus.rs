@@ -14,10 +14,11 @@ use clap::{
 };
 use reshuffle_corpus::{
     Format, IndexOptions, Location, MAX_BAD_ROWS, Manifest, NamedSource, Selection, Sharing, Sources,
-    TokenWindow, Verdicts, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
+    TokenWindow, Waiver, default_manifest_path, default_staging_root, earlier_manifest_paths,
     keep_cache_under_at_worst, staging_path,
 };
 use reshuffle_plan::SizeProfile;
+use reshuffle_vetting::{Verdicts, vetter};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{flags::CorpusFlags, host::path_text, settings::text, units::show_bytes};
@@ -232,7 +233,7 @@ impl CorpusSpec {
             max_bad_rows: self.max_bad_rows,
             staging,
             sharing,
-            ..Default::default()
+            ..IndexOptions::vetted_by(vetter)
         }
     }
 

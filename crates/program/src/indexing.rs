@@ -12,6 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use reshuffle_corpus::{
     Activity, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience,
 };
+use reshuffle_vetting::vetter;
 
 use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
 
@@ -144,6 +145,7 @@ pub(crate) fn index_the_oldest(
             &corpus.location,
             &path,
             &corpus.selection,
+            vetter,
             samples,
             is_the_jobs,
             progress,
@@ -157,7 +159,7 @@ fn index_if(
     is_wanted: impl Fn(&Manifest) -> bool,
 ) -> Result<Option<Manifest>, CorpusError> {
     with_progress(|progress| {
-        reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, is_wanted, progress)
+        reshuffle_corpus::remake(&corpus.location, path, &corpus.selection, vetter, is_wanted, progress)
     })
 }
 

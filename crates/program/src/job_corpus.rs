@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{
-    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, Verdicts, key_under, locate,
+    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, key_under, locate,
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
+use reshuffle_vetting::Verdicts;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};

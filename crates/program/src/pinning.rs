@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, create_parents, open_input};
+use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
@@ -267,7 +268,7 @@ impl fmt::Display for ManifestPlace {
 /// Holds the corpus to a job's manifest, and says how many files are new. See [`reshuffle_corpus::check_files`].
 pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Result<(), CorpusError> {
     let new = with_progress(|progress| {
-        reshuffle_corpus::check_files(&corpus.location, &corpus.selection, manifest, strays, progress)
+        reshuffle_corpus::check_files(&corpus.location, &corpus.selection, vetter, manifest, strays, progress)
     })?;
     manifest.warn_of_what_it_leaves_out();
     let what = match &new[..] {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, Resettable, TypedValueParser};
-use reshuffle_corpus::{CorpusError, NamedSource, NewFiles, Verdicts};
+use reshuffle_corpus::{CorpusError, NamedSource, NewFiles};
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
@@ -22,6 +22,7 @@ use reshuffle_program::{
     reached::Reached,
     readers::weight_of_source,
 };
+use reshuffle_vetting::Verdicts;
 use reshuffle_wire::{
     control::{LaunchId, ToMaster},
     status::{Presence, Status},

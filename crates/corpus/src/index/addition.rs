@@ -6,16 +6,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
+use reshuffle_plan::SampleId;
+
 use super::{
-    files::Indexing,
-    make::open_or_make,
-    options::IndexOptions,
-    overlap::{JobSource, Offer, Overlap, Pair, Ruling, Verdicts, root_of, shared},
-    ranking::Ranking,
-    recover::newer_files,
+    files::Indexing, make::open_or_make, options::IndexOptions, ranking::Ranking, recover::newer_files,
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, default_manifest_path,
@@ -24,14 +22,44 @@ use crate::{
     hashing::{ByPath, Checkpoint, IndexedFile},
     manifest::{BadRows, Files, Origin, beside},
     progress::ProgressMeter,
-    source::{self, FileTime, Patience, Storage},
+    source::{self, FileTime, Patience, Source, Storage},
 };
+
+/// One of the sources that a job has.
+pub struct JobSource<'a> {
+    pub manifest: &'a Manifest,
+    /// Absent if nobody has said where it is.
+    pub location: Option<Location>,
+    /// Whether an earlier addition has found its files at the place that is being added.
+    pub was_here: bool,
+    /// By the manifest's own ids, sorted.
+    pub dropped: Vec<SampleId>,
+}
+
+/// All files of the place that is being added.
+#[derive(Clone, Copy)]
+pub struct Offer<'a> {
+    pub source: &'a dyn Source,
+    pub manifest: &'a Manifest,
+    pub indexed: &'a Files,
+    pub files: &'a ByPath,
+}
+
+/// Decides which files of an offer are new to a job. The crate `reshuffle-vetting` has the one that the program uses.
+pub trait AdditionVetter {
+    /// Returns the new training files, and the numbers of the sources that share files or a place with the offer.
+    /// Refuses an offer that is in doubt.
+    fn vet(&self, adding: &Adding, offer: Offer) -> Result<(ByPath, Vec<usize>), CorpusError>;
+
+    /// The same files as [`Self::vet`], with no refusal, for an addition that the job has accepted already.
+    fn new_files(&self, adding: &Adding, offer: Offer) -> Result<ByPath, CorpusError>;
+}
 
 /// A place whose new files are to join a job.
 pub struct Adding<'a> {
     pub location: &'a Location,
     pub options: &'a IndexOptions,
-    pub verdicts: &'a Verdicts,
+    pub verdicts: &'a dyn AdditionVetter,
     /// All that the job had before.
     pub sources: &'a [JobSource<'a>],
     /// Where the manifest of all files stays.
@@ -48,47 +76,13 @@ pub struct NewFiles {
     pub extends: Vec<usize>,
 }
 
-/// An offer, held against a job.
-struct Sifted {
-    /// The training files that are neither proven nor said to be the job's.
-    new: ByPath,
-    /// Each with the number of its source.
-    overlaps: Vec<(usize, Overlap)>,
-    ruling: Ruling,
-}
-
 impl Adding<'_> {
-    /// Refuses a place where a file of the job's has changed or gone, since its samples may be in the new ones.
     pub fn index(&self) -> Result<NewFiles, CorpusError> {
         self.with_the_whole(|whole, offer| {
             let Some(offer) = offer else { return self.generated(whole) };
-            let Sifted { new, overlaps, mut ruling } = self.sift(offer)?;
-            if let Some((path, change)) = overlaps.iter().flat_map(|it| &it.1.changed).min_by_key(|it| &it.0)
-            {
-                return Err(CorpusError::unusable(
-                    offer.source.name(path),
-                    format!("{change} after the job took it in, so nothing was added"),
-                    "undo that, or drop all of its samples, and put new samples in new files",
-                ));
-            }
-            self.refuse_other_types(offer)?;
-            self.refuse_other_tokens(offer)?;
-            ruling.refuse_the_unsettled(offer.source)?;
-            if let Some(first) = ruling.taken_unasked.keys().next().map(|it| offer.source.name(it)) {
-                let samples: u64 = ruling.taken_unasked.values().sum();
-                tracing::warn!(
-                    "{samples} of the samples to add have bytes that the job has already, as in {first}"
-                );
-            }
-            say_what_is_left_out(offer, &overlaps, &ruling)?;
+            let (new, extends) = self.verdicts.vet(self, offer)?;
             let draft = self.cut_out(whole, offer.indexed, new)?;
-            let related = overlaps
-                .iter()
-                .filter(|(_, it)| it.shares_a_place || !it.known.is_empty() || !it.copies.is_empty());
-            Ok(NewFiles {
-                manifest: draft.map(|it| self.keep(&it)).transpose()?,
-                extends: related.map(|it| it.0).collect(),
-            })
+            Ok(NewFiles { manifest: draft.map(|it| self.keep(&it)).transpose()?, extends })
         })
     }
 
@@ -103,7 +97,7 @@ impl Adding<'_> {
             let Some(offer) = offer else {
                 return Ok(Some(self.keep(&self.copy_of(whole)?)?).filter(|it| it.digest() == digest));
             };
-            let all_new = self.sift(offer)?.new;
+            let all_new = self.verdicts.new_files(self, offer)?;
             for &by in FileTime::all_in(self.location) {
                 let mut new = all_new.clone();
                 newer_files(offer.source, new.clone(), samples, by)?.for_each(|path| _ = new.remove(&path));
@@ -187,64 +181,9 @@ impl Adding<'_> {
         Ok(NewFiles { manifest, extends })
     }
 
-    fn sift(&self, offer: Offer) -> Result<Sifted, CorpusError> {
-        let (mut new, mut overlaps, mut pairs) = (training_files(offer)?, Vec::new(), Vec::new());
-        for (number, source) in self.sources.iter().enumerate() {
-            let Some(pair) = Pair::of(source, offer)? else { continue };
-            let (mut it, wanted) = (pair.overlap(&pairs)?, self.verdicts.paths_of_new()?);
-            it.copies.retain(|path| !wanted.contains(&path[..]));
-            it.known.iter().chain(&it.copies).chain(&it.held_out).for_each(|path| _ = new.remove(path));
-            overlaps.push((number, it));
-            pairs.push(pair);
-        }
-        // A source of this very place has said for itself what it excludes.
-        let is_excluded = |path: &[u8]| {
-            overlaps.iter().any(|it| it.1.excluded.contains(path)) && self.sources_here().next().is_none()
-        };
-        let ruling = self.verdicts.rule(&new, &shared(offer, &new, &pairs)?, is_excluded)?;
-        ruling.copies.iter().for_each(|path| _ = new.remove(path));
-        Ok(Sifted { new, overlaps, ruling })
-    }
-
-    fn sources_here(&self) -> impl Iterator<Item = &JobSource<'_>> {
+    /// The job's sources that were read from this very place.
+    pub fn sources_here(&self) -> impl Iterator<Item = &JobSource<'_>> {
         self.sources.iter().filter(|it| it.location.as_ref() == Some(self.location))
-    }
-
-    /// A column in folders' names has integers only while all of its values are, and the job's rows cannot change.
-    fn refuse_other_types(&self, offer: Offer) -> Result<(), CorpusError> {
-        let now = offer.indexed.partitioning();
-        for source in self.sources_here() {
-            if let Origin::Files(own) = source.manifest.origin()
-                && own.staged.iter().any(|it| offer.files.contains_key(&it.file.path))
-                && let Some(column) = own.partitioning().column_of_another_type_in(&now)
-            {
-                return Err(CorpusError::unusable(
-                    self.location.to_string(),
-                    format!(
-                        "has folders that give the column {column:?} another type than the job's rows have"
-                    ),
-                    "leave those out with --exclude, or add them from another folder",
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// A trainer gets bare bytes, so tokens of a new width come only if `--token-bytes` asks for them.
-    fn refuse_other_tokens(&self, offer: Offer) -> Result<(), CorpusError> {
-        let widths =
-            Vec::from_iter(self.sources.iter().filter_map(|source| match source.manifest.origin() {
-                Origin::Files(own) => own.selection.window?.token_bytes.or(own.findings.token_bytes),
-                _ => None,
-            }));
-        match (offer.indexed.findings.token_bytes, widths.first()) {
-            (Some(stated), Some(own)) if !widths.contains(&stated) => Err(CorpusError::unusable(
-                self.location.to_string(),
-                format!("holds tokens of {stated} bytes, but the job's have {own}, so nothing was added"),
-                "save them in the job's type, or give --window and --token-bytes if your trainer reads both",
-            )),
-            _ => Ok(()),
-        }
     }
 
     fn cut_out(&self, whole: &Manifest, all: &Files, new: ByPath) -> Result<Option<Manifest>, CorpusError> {
@@ -308,33 +247,7 @@ impl Adding<'_> {
     }
 }
 
-/// Of all files but the job's own.
-fn say_what_is_left_out(
-    offer: Offer,
-    overlaps: &[(usize, Overlap)],
-    ruling: &Ruling,
-) -> Result<(), CorpusError> {
-    let all = |paths: fn(&Overlap) -> &Vec<Vec<u8>>| {
-        BTreeSet::from_iter(overlaps.iter().flat_map(|it| paths(&it.1)))
-    };
-    let validation = Filter::new("--validation", &offer.indexed.selection.validation)?;
-    let (copies, mut held_out) = (all(|it| &it.copies), all(|it| &it.held_out));
-    held_out.extend(offer.files.keys().filter(|it| validation.matches(it)));
-    held_out.retain(|&path| !copies.contains(path) && !overlaps.iter().any(|it| it.1.known.contains(path)));
-    for (reason, paths) in [
-        ("this place holds a copy of a whole source or folder of the job's", copies),
-        ("--as-copy says that the job has their samples", ruling.copies.iter().collect()),
-        ("what replaces a dropped file needs another name", all(|it| &it.replaced)),
-        ("a job's validation split cannot grow", held_out),
-    ] {
-        if let Some(first) = paths.first().map(|it| offer.source.name(it)) {
-            tracing::warn!("{reason}, so files such as {first} are left out ({} in all)", paths.len());
-        }
-    }
-    Ok(())
-}
-
-fn training_files(offer: Offer) -> Result<ByPath, CorpusError> {
+pub fn training_files(offer: Offer) -> Result<ByPath, CorpusError> {
     let (mut files, validation) =
         (offer.files.clone(), Filter::new("--validation", &offer.indexed.selection.validation)?);
     files.retain(|path, _| !validation.matches(path));
@@ -380,4 +293,16 @@ pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String>
         &format!(".{}*", "[0-9a-f]".repeat(16)),
     ];
     inner.iter().flat_map(|inner| endings.map(|ending| format!("/{inner}{ending}"))).collect()
+}
+
+/// The full path or URL to which a corpus's paths are relative. It ends in a slash.
+pub fn root_of(location: &Location) -> Option<Vec<u8>> {
+    match location {
+        Location::Folder(path) => {
+            let folder = if path.is_file() { path.parent()? } else { path };
+            Some(folder.canonicalize().ok()?.join("").as_os_str().as_bytes().into())
+        }
+        Location::Objects(url) => Some((url.base() + &url.root_and_files().0).into()),
+        Location::Synthetic(_) | Location::Mixture(_) => None,
+    }
 }

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use reshuffle_plan::Classes;
 
-use super::held_out;
+use super::split_names;
 use crate::{Selection, file_kind::FileKind, filter::Filter, source::File};
 
 /// The names go to every worker, and into its bookkeeping. So they may take only a little more than a fixed
@@ -28,13 +28,13 @@ pub fn of(files: &[File], selection: &Selection, validation: &Filter) -> Classes
     let is_above_classes = |depth| {
         let names = names_at(depth);
         let deeper = training.iter().filter(|path| folder(path, depth + 1).is_some()).count();
-        let has_training = names.iter().any(|name| held_out::is_training(name));
+        let has_training = names.iter().any(|name| split_names::is_training(name));
         match names.len() {
             1 if !split.is_empty() => deeper > 0,
             _ if 2 * deeper <= training.len() => false,
             1 => has_training || !selection.exclude.is_empty() || !selection.train_on.is_empty(),
-            _ if selection.train_on.is_empty() => names.iter().all(|name| held_out::is_training(name)),
-            _ => names.iter().all(|name| held_out::names_a_split(name)),
+            _ if selection.train_on.is_empty() => names.iter().all(|name| split_names::is_training(name)),
+            _ => names.iter().all(|name| split_names::names_a_split(name)),
         }
     };
     let depth = (0..).find(|&depth| !is_above_classes(depth)).expect("paths end");

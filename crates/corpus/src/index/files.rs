@@ -4,17 +4,17 @@ use std::{collections::BTreeSet, path::Path, time::SystemTime};
 
 use super::{
     bad_rows::BadRowBudget,
-    classes, held_out,
+    classes,
     listing::{Listing, has_todays_checks, names},
     options::IndexOptions,
     ranking::Ranking,
     schemas::{self, SchemaCheck},
     validation,
-    vetting::{MdsIndexes, Vetted, Vetting, find_cut},
+    vetter::{ListedCorpus, ReadCorpus, Vetted},
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
-    doubt::{Doubt, DoubtKind},
+    doubt::Doubt,
     file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
@@ -83,7 +83,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let Listing {
         mut files,
         records,
-        outer_lists,
+        vetter,
         listed,
         mut unmatched,
         skips_metadata,
@@ -93,22 +93,20 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let validation = validation::filter(source.location(), options, &files)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;
-    let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
     let exclude = Filter::new("--exclude", &selection.exclude)?.beside_spent(&options.spent);
-    let vetting = Vetting {
+    let corpus = ListedCorpus {
         source,
         selection,
         files: &files,
         records: &records,
-        outer_lists: &outer_lists,
+        has_mds_index: !listed.is_empty(),
         exclude: &exclude,
         validation: &validation,
         train_on: &train_on,
         accepted: &options.accepted,
         meter,
     };
-    let Vetted { doubt, notices, exclusions, token_bytes, counts, configs } = vetting.run()?;
-    let mds_indexes = if listed.is_empty() { MdsIndexes::read(&vetting)? } else { MdsIndexes::default() };
+    let Vetted { doubt, notices, exclusions, token_bytes, later } = vetter.check_listing(corpus)?;
     findings.notices.extend(notices);
     findings.doubt = Doubt::graver(doubt, source.unanswered());
     // A glob may name a shard that is missing.
@@ -118,7 +116,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     if !has_begun {
         refuse_unmatched(source, &unmatched, selection.exclude.len() > unmatched.len())?;
     }
-    held_out::refuse(source.location(), &files, selection.format, is_decided)?;
+    later.refuse_held_out()?;
     let classes = classes::of(&files, selection, &validation);
     findings.is_relabelled = classes::is_relabelled(&classes, &files, selection, &validation);
     let (mut known, expected) = match old.as_ref().map(|old| earlier_results(old, options)).transpose() {
@@ -133,16 +131,16 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         }
     }
     options.raise(findings.doubt.as_ref())?;
-    let checked = match old.as_ref().map(Manifest::origin) {
-        Some(Origin::Files(it)) if it.fingerprint == fingerprint && it.selection == *selection => Some(it),
+    let earlier_doubt = match old.as_ref().map(Manifest::origin) {
+        Some(Origin::Files(it)) if it.fingerprint == fingerprint && it.selection == *selection => {
+            Some(it.findings.doubt.as_ref())
+        }
         _ => None,
     };
-    let is_unproven = checked.is_none_or(|it| it.findings.doubt.is_some());
-    let mut checksums = vetting.read_checksums()?;
-    findings.notices.append(&mut checksums.notices);
-    options.raise(source.unanswered().as_ref())?;
     // Also for a job that has begun, since a new one would take its manifest for checked.
-    let wrong_checksum = if is_unproven { vetting.find_wrong_checksum(&checksums)? } else { None };
+    let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
+    let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
+    let wrong_checksum = later.check_checksums(&mut findings.notices, &is_wanted)?;
     findings.doubt = wrong_checksum.or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
@@ -167,7 +165,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         max_bad_rows: budget.most_in(&file.path),
     };
     let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
-    let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
+    let (mut indexed, unknown) = reuse(&files, known, |file| context(file).hash(&file.path));
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
     let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
@@ -234,7 +232,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     {
         return Err(source.changed(&changed.file.path, Change::Modified));
     }
-    let contents = |it: &IndexedFile| {
+    let hashes_of = &|it: &IndexedFile| {
         let mut hashes = Vec::new();
         // The old manifest has only the hashes of stored bytes.
         if it.parts.is_empty() {
@@ -249,25 +247,15 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         }
         Ok(hashes)
     };
-    let repeated = match checked {
-        Some(earlier) => earlier.findings.doubt.clone().filter(|doubt| doubt.kind == DoubtKind::Doubled),
-        _ => configs.find_repeated(source, &indexed, contents)?,
+    let read = ReadCorpus {
+        files: &indexed,
+        exclusions: &exclusions,
+        spent: &options.spent,
+        earlier_doubt,
+        hashes_of,
     };
-    let is_waived = |path: &[u8]| train_on.matches(path) || options.accepted.contains(path);
-    let unwaived = indexed.iter().filter(|it| !is_waived(&it.file.path));
-    let contradicted = mds_indexes.find_contradicted(
-        source,
-        unwaived.filter(|it| !options.spent.contains(&it.file.path)),
-        is_unproven,
-        meter,
-    )?;
     // The flag that allows missing shards must hide no other doubt.
-    findings.doubt = counts
-        .find_short(source, &indexed, &exclusions)
-        .or_else(|| find_cut(source, &indexed, is_waived))
-        .or(repeated)
-        .or(contradicted)
-        .or(Doubt::graver(findings.doubt, source.unanswered()));
+    findings.doubt = later.check_samples(read)?.or(Doubt::graver(findings.doubt, source.unanswered()));
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
@@ -388,17 +376,17 @@ pub fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -
 
 /// Splits the files into those whose earlier results still hold and those that must be read.
 pub fn reuse(
-    files: Vec<File>,
+    files: &[File],
     mut known: ByPath,
     context: impl Fn(&File) -> u64,
 ) -> (Vec<IndexedFile>, Vec<File>) {
     let (mut indexed, mut unknown) = (Vec::new(), Vec::new());
     for file in files {
         match known.remove(&file.path).filter(|_| !file.stamp.version.is_empty()) {
-            Some(earlier) if earlier.file == file && earlier.note.context == context(&file) => {
+            Some(earlier) if earlier.file == *file && earlier.note.context == context(file) => {
                 indexed.push(earlier)
             }
-            _ => unknown.push(file),
+            _ => unknown.push(file.clone()),
         }
     }
     (indexed, unknown)

@@ -11,6 +11,7 @@ use super::{
     listing::{self, Survey},
     options::IndexOptions,
     other_flags::OtherFlags,
+    vetter::NewVetter,
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, Selection, default_manifest_path,
@@ -36,12 +37,14 @@ pub enum Strays {
 pub fn check_files(
     location: &Location,
     selection: &Selection,
+    vetter: NewVetter,
     manifest: &Manifest,
     strays: Strays,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    IndexOptions { selection: selection.clone(), ..Default::default() }.check(location)?;
-    match compare(location, selection, manifest, strays, progress) {
+    let options = IndexOptions { selection: selection.clone(), ..IndexOptions::vetted_by(vetter) };
+    options.check(location)?;
+    match compare(location, &options, manifest, strays, progress) {
         // A source whose samples were all dropped may be deleted, or its keys withdrawn.
         Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
             Ok(Vec::new())
@@ -52,11 +55,12 @@ pub fn check_files(
 
 fn compare(
     location: &Location,
-    selection: &Selection,
+    options: &IndexOptions,
     manifest: &Manifest,
     strays: Strays,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
+    let selection = &options.selection;
     let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
@@ -65,7 +69,14 @@ fn compare(
             let mut new = Vec::new();
             for (source, part) in with_manifests(sources, manifest)? {
                 let selection = sources.selection_for(source, selection);
-                new.extend(check_files(&source.location, &selection, part, strays, progress)?);
+                new.extend(check_files(
+                    &source.location,
+                    &selection,
+                    options.vetter,
+                    part,
+                    strays,
+                    progress,
+                )?);
             }
             return Ok(new);
         }
@@ -74,7 +85,7 @@ fn compare(
     let has_other_flags = *selection != indexed.selection;
     // The usual case needs neither the listing nor the samples in memory.
     if !has_other_flags && !manifest.is_of_an_earlier_version() {
-        match listing::is_unchanged(source, indexed, &[], &meter) {
+        match listing::is_unchanged(source, indexed, options, &meter) {
             Ok(true) => return Ok(Vec::new()),
             Err(error) if error.is_transient() => return Err(error),
             _ => {}

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    path::PathBuf,
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -15,7 +14,7 @@ use super::{
     options::IndexOptions,
     records::{self, Listed},
     tar_indexes,
-    vetting::{Clue, OuterLists, unlisted_checksums, unlisted_indexes},
+    vetter::Vetter,
 };
 use crate::{
     CorpusError, Format, IndexStage, Location, Manifest, Selection,
@@ -52,7 +51,8 @@ pub struct Listing {
     pub files: Vec<File>,
     /// The files that may describe them. Some may be excluded.
     pub records: Vec<File>,
-    pub outer_lists: OuterLists,
+    /// The vetter that has seen this listing, and the lists outside it.
+    pub vetter: Box<dyn Vetter>,
     pub listed: Listed,
     /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
     pub unmatched: BTreeSet<String>,
@@ -208,8 +208,10 @@ impl Survey {
             // The corpus's own records may leave them out, as those of an earlier save.
             let mut anew = Sieve::new(selection)?;
             anew.exclude = anew.exclude.beside_spent(spent);
-            match Listing::among(own.clone(), anew, source, &[], meter) {
-                Ok(listing) => new = listing.files.into_iter().filter(|file| !is_own(file)).collect(),
+            let example = anew.learn_the_kind_of(&own);
+            match anew.refuse_table_above(source).and_then(|_| anew.sift(own.clone(), example, source, meter))
+            {
+                Ok(sifted) => new = sifted.files.into_iter().filter(|file| !is_own(file)).collect(),
                 Err(error) if error.is_transient() => return Err(error),
                 Err(_) => {}
             }
@@ -223,21 +225,14 @@ impl Survey {
 pub fn is_unchanged(
     source: &dyn Source,
     indexed: &Files,
-    typed_paths: &[PathBuf],
+    options: &IndexOptions,
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
     let (sieve, sum) = (Sieve::for_indexed(&indexed.selection, indexed)?, Mutex::new(0u128));
     sieve.refuse_table_above(source)?;
-    let (is_in_question, first_shard) = (AtomicBool::new(false), Mutex::new(None::<Vec<u8>>));
-    let clues = Mutex::new(BTreeSet::new());
+    let (is_in_question, mut vetter) = (AtomicBool::new(false), (options.vetter)(&indexed.selection));
     sieve.list(source, meter, &|file| {
-        if let Some(clue) = Clue::of(&file.path, indexed.selection.format) {
-            clues.lock().unwrap().insert(clue);
-        }
-        if FileKind::by_name(&file.path) == FileKind::Tar {
-            let mut first = first_shard.lock().unwrap();
-            *first = first.take().into_iter().chain([file.path.clone()]).min();
-        }
+        vetter.note(&file.path);
         let fingerprint = sieve.fingerprint(&file);
         if fingerprint != 0 && file.stamp.version.is_empty() {
             is_in_question.store(true, Relaxed);
@@ -245,10 +240,8 @@ pub fn is_unchanged(
         let mut sum = sum.lock().unwrap();
         *sum = sum.wrapping_add(fingerprint);
     })?;
-    let outer_lists = OuterLists::find(source, &indexed.selection, typed_paths)?;
-    let sum = sum.into_inner().unwrap().wrapping_add(outer_lists.fingerprint());
-    let sum = sum.wrapping_add(unlisted_checksums(source, first_shard.into_inner().unwrap().as_deref())?);
-    let sum = sum.wrapping_add(unlisted_indexes(source, &clues.into_inner().unwrap(), &sieve.exclude)?);
+    let outside = vetter.look_outside(source, &options.typed_paths, &sieve.exclude)?;
+    let sum = sum.into_inner().unwrap().wrapping_add(outside.fingerprint);
     let is_in_question = is_in_question.into_inner() || source.unanswered().is_some();
     Ok(!is_in_question && with_checks(sum) == with_checks(indexed.fingerprint))
 }
@@ -291,37 +284,64 @@ impl Listing {
         if !options.unlisted.is_empty() {
             files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));
         }
-        Self::among(files, sieve, source, &options.typed_paths, meter)
+        let example = sieve.learn_the_kind_of(&files);
+        let log_above = sieve.refuse_table_above(source)?;
+        let mut vetter = (options.vetter)(&options.selection);
+        files.par_iter().for_each(|file| vetter.note(&file.path));
+        let sum = files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
+        let outside = vetter.look_outside(source, &options.typed_paths, &sieve.exclude)?;
+        let Sifted { files, records, listed, notices } = sieve.sift(files, example, source, meter)?;
+        // Only now, since a glob may match what a record lists and the corpus lacks.
+        let matches_outside = |glob: &str| Some(glob) == log_above || outside.excluded.contains(&glob);
+        let unmatched =
+            sieve.exclude.unmatched().filter(|glob| !matches_outside(glob)).map(String::from).collect();
+        Ok(Self {
+            files,
+            records,
+            vetter,
+            listed,
+            unmatched,
+            skips_metadata: sieve.skips_metadata,
+            fingerprint: with_checks(sum.wrapping_add(outside.fingerprint)),
+            findings: Findings { ending: sieve.ending, notices, ..Findings::default() },
+        })
+    }
+}
+
+/// The parts of a [`Listing`] that need no vetter.
+struct Sifted {
+    files: Vec<File>,
+    records: Vec<File>,
+    listed: Listed,
+    notices: Vec<String>,
+}
+
+impl Sieve<'_> {
+    /// Settles whether the corpus holds rows or tokens, and returns a file that does.
+    fn learn_the_kind_of(&mut self, files: &[File]) -> Option<File> {
+        let format = self.selection.format;
+        let kind = |file: &File| FileKind::of(&file.path, format);
+        let has_metadata = |file: &&File| kind(file).has_rows() || kind(file) == FileKind::Tokens;
+        let candidates = files.iter().filter(has_metadata).filter(|file| self.is_data(file));
+        let example = candidates.min_by_key(|file| self.is_marked(&file.path, true)).cloned();
+        self.skips_metadata = example.is_some() && format != Format::Tar;
+        self.ending = example.as_ref().map_or(&[][..], |file| extension(&file.path)).into();
+        example
     }
 
-    fn among(
+    fn sift(
+        &self,
         mut files: Vec<File>,
-        mut sieve: Sieve,
+        example: Option<File>,
         source: &dyn Source,
-        typed_paths: &[PathBuf],
         meter: &ProgressMeter,
-    ) -> Result<Self, CorpusError> {
-        let selection = sieve.selection;
+    ) -> Result<Sifted, CorpusError> {
+        let selection = self.selection;
         let kind = |file: &File| FileKind::of(&file.path, selection.format);
-        let has_metadata = |file: &&File| kind(file).has_rows() || kind(file) == FileKind::Tokens;
-        let candidates = files.iter().filter(has_metadata).filter(|file| sieve.is_data(file));
-        let example = candidates.min_by_key(|file| sieve.is_marked(&file.path, true)).cloned();
-        sieve.skips_metadata = example.is_some() && selection.format != Format::Tar;
-        sieve.ending = example.as_ref().map_or(&[][..], |file| extension(&file.path)).into();
-        let log_above = sieve.refuse_table_above(source)?;
-        let fingerprint =
-            files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
-        let outer_lists = OuterLists::find(source, selection, typed_paths)?;
-        let first_shard =
-            files.iter().map(|it| &it.path[..]).find(|it| FileKind::by_name(it) == FileKind::Tar);
-        let fingerprint = fingerprint.wrapping_add(unlisted_checksums(source, first_shard)?);
-        let clues = files.par_iter().filter_map(|it| Clue::of(&it.path, selection.format)).collect();
-        let fingerprint = fingerprint.wrapping_add(unlisted_indexes(source, &clues, &sieve.exclude)?);
-        let fingerprint = with_checks(fingerprint.wrapping_add(outer_lists.fingerprint()));
         let describes_others =
             |file: &&File| is_record(file) || tar_indexes::counted_by(&file.path).is_some();
         let found = Vec::from_iter(files.iter().filter(describes_others).cloned());
-        let others: Vec<_> = files.extract_if(.., |file| !sieve.is_data(file)).collect();
+        let others: Vec<_> = files.extract_if(.., |file| !self.is_data(file)).collect();
 
         if !selection.columns.is_empty() && example.as_ref().is_none_or(|file| !kind(file).has_rows()) {
             let problem = "holds no rows of Parquet, Arrow, JSONL or MDS";
@@ -330,12 +350,12 @@ impl Listing {
         refuse_lone_sample(source, &files, selection.format)?;
         let (mut listed, mut notices) = (Listed::default(), Vec::new());
         let passed_over =
-            others.iter().filter(|file| !sieve.is_excluded(&file.path) && !is_folder_marker(&file.path));
-        if let Some(example) = example.filter(|_| sieve.skips_metadata) {
-            let records = records::Records { source, found: &found, exclude: &sieve.exclude, meter };
+            others.iter().filter(|file| !self.is_excluded(&file.path) && !is_folder_marker(&file.path));
+        if let Some(example) = example.filter(|_| self.skips_metadata) {
+            let records = records::Records { source, found: &found, exclude: &self.exclude, meter };
             records.refuse_tables(&files)?;
             refuse_mixture(source, &files, &example, selection.format)?;
-            if let Some(name) = names(others.iter().filter(|file| sieve.is_in_doubt(file))) {
+            if let Some(name) = names(others.iter().filter(|file| self.is_in_doubt(file))) {
                 let problem =
                     format!("has {name}, which looks like data but is named like a file that holds none");
                 let remedy = "name it in --train-on, as in --train-on '_*.json', or in --exclude";
@@ -359,29 +379,15 @@ impl Listing {
         } else {
             notices.extend(names(passed_over).map(|names| format!("leaving out {names}: it is hidden")));
             if matches!(selection.format, Format::Auto | Format::Tar) {
-                let spent = Vec::from_iter(sieve.exclude.spent());
-                let tar_indexes = names(tar_indexes::extract(&mut files, &sieve.train_on, &spent).iter());
+                let spent = Vec::from_iter(self.exclude.spent());
+                let tar_indexes = names(tar_indexes::extract(&mut files, &self.train_on, &spent).iter());
                 notices.extend(
                     tar_indexes.map(|names| format!("leaving out {names}: it only describes tar shards")),
                 );
             }
             notices.extend(check_shards(source, &files, selection.format)?);
         }
-        // Only now, since a glob may match what a record lists and the corpus lacks.
-        let matches_outside = |glob: &str| Some(glob) == log_above || outer_lists.excluded.contains(&glob);
-        let unmatched =
-            sieve.exclude.unmatched().filter(|glob| !matches_outside(glob)).map(String::from).collect();
-        let findings = Findings { ending: sieve.ending, notices, ..Findings::default() };
-        Ok(Self {
-            files,
-            records: found,
-            outer_lists,
-            listed,
-            unmatched,
-            skips_metadata: sieve.skips_metadata,
-            fingerprint,
-            findings,
-        })
+        Ok(Sifted { files, records: found, listed, notices })
     }
 }
 

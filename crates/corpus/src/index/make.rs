@@ -14,6 +14,7 @@ use super::{
     listing,
     options::IndexOptions,
     synthetic,
+    vetter::NewVetter,
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
@@ -86,12 +87,12 @@ pub fn remake(
     location: &Location,
     manifest_path: &Path,
     selection: &Selection,
+    vetter: NewVetter,
     is_wanted: impl Fn(&Manifest) -> bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Option<Manifest>, CorpusError> {
     let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
-    let options =
-        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
+    let options = IndexOptions::for_remaking(selection, vetter);
     let (draft_path, failed) = (beside(manifest_path, ".anew"), CorpusError::writing(manifest_path));
     location.refuse_path_inside("manifest", manifest_path)?;
     refuse_planted(manifest_path).map_err(&failed)?;
@@ -193,20 +194,25 @@ pub fn open_or_make(
     let storage = source::connect(location, Patience::Waits)?;
     options.check(location)?;
     let meter = ProgressMeter::new(progress);
-    let is_current = |manifest: &Manifest, selection: &Selection| {
-        is_current(&storage, manifest, selection, &options.typed_paths, &meter)
-    };
+    let is_current = |manifest: &Manifest| is_current(&storage, manifest, options, &meter);
     refuse_planted(manifest_path).map_err(CorpusError::writing(manifest_path))?;
     // The usual case takes no lock, so that nodes start side by side and a manifest may be read-only.
     if !options.refresh
         && let Some(manifest) = existing(manifest_path)?
     {
-        if is_current(&manifest, &options.selection)? {
+        if is_current(&manifest)? {
             return Ok(manifest);
         }
         if manifest.is_of_an_earlier_version() && options.has_begun || !manifest.parts().is_empty() {
-            return check_files(location, &options.selection, &manifest, Strays::Refuse, progress)
-                .map(|_| manifest);
+            return check_files(
+                location,
+                &options.selection,
+                options.vetter,
+                &manifest,
+                Strays::Refuse,
+                progress,
+            )
+            .map(|_| manifest);
         }
     }
 
@@ -221,7 +227,7 @@ pub fn open_or_make(
     }
     let old = existing(manifest_path)?;
     if let Some(old) = old.as_ref().filter(|_| !options.refresh)
-        && is_current(old, &options.selection)?
+        && is_current(old)?
     {
         return Ok(old.clone());
     }
@@ -303,15 +309,16 @@ fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
 fn is_current(
     storage: &Storage,
     manifest: &Manifest,
-    selection: &Selection,
-    typed_paths: &[PathBuf],
+    options: &IndexOptions,
     meter: &ProgressMeter,
 ) -> Result<bool, CorpusError> {
-    manifest.check_selection(selection)?;
+    manifest.check_selection(&options.selection)?;
     match (storage, manifest.origin()) {
         (Storage::Synthetic(synthetic), Origin::Synthetic(indexed)) if *synthetic == indexed => Ok(true),
-        (Storage::Files(source), Origin::Files(files)) => Ok(!manifest.is_of_an_earlier_version()
-            && listing::is_unchanged(&**source, files, typed_paths, meter)?),
+        (Storage::Files(source), Origin::Files(files)) => {
+            Ok(!manifest.is_of_an_earlier_version()
+                && listing::is_unchanged(&**source, files, options, meter)?)
+        }
         (Storage::Mixture(_), Origin::Mixture(_)) => Ok(false),
         _ => Err(manifest.of_another_corpus()),
     }

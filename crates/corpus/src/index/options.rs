@@ -5,14 +5,16 @@ use std::{
     path::PathBuf,
 };
 
+use super::vetter::NewVetter;
 use crate::{
     CorpusError, Format, Location, Selection, Sharing,
     doubt::{Doubt, Waiver},
     manifest::BadRows,
 };
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct IndexOptions {
+    pub vetter: NewVetter,
     /// Accept changes to the corpus or the selection, hashing only the files concerned.
     pub refresh: bool,
     /// Keep the manifest that is replaced beside the new one, for any job that still runs on it.
@@ -49,6 +51,33 @@ pub struct IndexOptions {
 }
 
 impl IndexOptions {
+    pub fn vetted_by(vetter: NewVetter) -> Self {
+        Self {
+            vetter,
+            refresh: false,
+            sets_aside: false,
+            has_begun: false,
+            waiver: Waiver::Nothing,
+            max_bad_rows: None,
+            excused_rows: None,
+            selection: Selection::default(),
+            inherited: BTreeSet::new(),
+            typed_paths: Vec::new(),
+            left_out: BTreeSet::new(),
+            spent: BTreeSet::new(),
+            accepted: BTreeSet::new(),
+            are_integers: BTreeMap::new(),
+            unlisted: BTreeSet::new(),
+            staging: None,
+            sharing: None,
+        }
+    }
+
+    /// For making the manifest of a job that has begun once more. The job's digest judges the result.
+    pub(super) fn for_remaking(selection: &Selection, vetter: NewVetter) -> Self {
+        Self { refresh: true, has_begun: true, selection: selection.clone(), ..Self::vetted_by(vetter) }
+    }
+
     /// Fails unless these options waive the doubt.
     pub(super) fn raise(&self, doubt: Option<&Doubt>) -> Result<(), CorpusError> {
         doubt

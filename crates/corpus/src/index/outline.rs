@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use super::{
     files::refuse_unmatched, listing::Listing, options::IndexOptions, records::Listed, validation,
-    vetting::Vetting,
+    vetter::ListedCorpus,
 };
 use crate::{
     CorpusError, Selection,
@@ -31,22 +31,22 @@ impl Outline {
     /// Raises no doubts, since a corpus that indexing would refuse is one that users need to look into.
     pub fn of(source: &dyn Source, options: &IndexOptions) -> Result<Self, CorpusError> {
         let (selection, meter) = (&options.selection, &ProgressMeter::new(&|_| ()));
-        let Listing { mut files, records, outer_lists, listed, mut unmatched, .. } =
+        let Listing { mut files, records, vetter, listed, mut unmatched, .. } =
             Listing::of(source, options, meter)?;
         let exclude = &Filter::new("--exclude", &selection.exclude)?;
-        let vetting = Vetting {
+        let corpus = ListedCorpus {
             source,
             selection,
             files: &files,
             records: &records,
-            outer_lists: &outer_lists,
+            has_mds_index: !listed.is_empty(),
             exclude,
             validation: &validation::filter(source.location(), options, &files)?,
             train_on: &Filter::new("--train-on", &selection.train_on)?,
             accepted: &options.accepted,
             meter,
         };
-        let (exclusions, token_bytes) = vetting.exclusions_and_token_bytes()?;
+        let (exclusions, token_bytes) = vetter.exclusions_and_token_bytes(corpus)?;
         unmatched.retain(|glob| exclude.unmatched().any(|it| it == glob));
         refuse_unmatched(source, &unmatched, selection.exclude.len() > unmatched.len())?;
         if files.is_empty() {

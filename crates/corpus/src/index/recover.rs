@@ -7,6 +7,7 @@ use super::{
     listing,
     make::{mix, open_or_make, path_of_part},
     options::IndexOptions,
+    vetter::NewVetter,
 };
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, Selection,
@@ -24,12 +25,20 @@ pub fn index_the_oldest(
     location: &Location,
     manifest_path: &Path,
     selection: &Selection,
+    vetter: NewVetter,
     samples: u64,
     is_the_jobs: &dyn Fn(&Manifest) -> bool,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Option<Manifest>, CorpusError> {
     for &by in FileTime::all_in(location) {
-        match index_by_age(location, manifest_path, selection, samples, by, progress) {
+        match index_by_age(
+            location,
+            manifest_path,
+            IndexOptions::for_remaking(selection, vetter),
+            samples,
+            by,
+            progress,
+        ) {
             Ok(manifest) if is_the_jobs(&manifest) => return Ok(Some(manifest)),
             Err(error) if error.is_transient() => return Err(error),
             _ => {}
@@ -41,13 +50,11 @@ pub fn index_the_oldest(
 fn index_by_age(
     location: &Location,
     manifest_path: &Path,
-    selection: &Selection,
+    mut options: IndexOptions,
     samples: u64,
     by: FileTime,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
-    let mut options =
-        IndexOptions { refresh: true, has_begun: true, selection: selection.clone(), ..Default::default() };
     // Machines that share a cache must not see each other's first pass at `manifest_path`.
     let whole =
         index_what_passes(location, &beside(manifest_path, ".whole"), &mut options, samples, by, progress)?;

@@ -1,14 +1,7 @@
 //! Finds the files of the validation split.
 
 use super::options::IndexOptions;
-use crate::{
-    CorpusError, Location,
-    doubt::{Doubt, DoubtKind},
-    file_kind::folder_of,
-    filter::Filter,
-    key::printable,
-    source::{File, Source},
-};
+use crate::{CorpusError, Location, filter::Filter, key::printable, source::File};
 
 /// Refuses a glob that matches nothing, since a mistyped one would let the split into training.
 pub fn filter(corpus: &Location, options: &IndexOptions, files: &[File]) -> Result<Filter, CorpusError> {
@@ -26,18 +19,4 @@ pub fn filter(corpus: &Location, options: &IndexOptions, files: &[File]) -> Resu
         None => return Ok(filter),
     };
     Err(CorpusError::unusable(corpus.to_string(), problem, remedy))
-}
-
-/// A file of the split that a link to its folder would let into training.
-pub fn find_linked(source: &dyn Source, files: &[File], split: &Filter, train_on: &Filter) -> Option<Doubt> {
-    files.iter().find(|file| split.matches(&file.path))?;
-    files.chunk_by(|a, b| folder_of(&a.path) == folder_of(&b.path)).find_map(|files| {
-        let folder = folder_of(&files[0].path);
-        let real_folder = source.linked_folder(folder)?;
-        files.iter().filter(|it| !split.matches(&it.path) && !train_on.matches(&it.path)).find_map(|file| {
-            let real = [&real_folder, &file.path[folder.len()..]].concat();
-            let problem = format!("is the held-out {}, by a link", source.name(&real));
-            split.matches(&real).then(|| Doubt::new(DoubtKind::HeldOut, source.name(&file.path), problem))
-        })
-    })
 }

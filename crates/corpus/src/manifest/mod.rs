@@ -16,13 +16,13 @@ mod tests;
 mod write;
 
 pub use format::{BadRows, MAX_BAD_ROWS};
-pub(crate) use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
+pub use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use mixed::write_mixture;
 pub use parts::{key_under, locate};
 pub use paths::{beside, default_manifest_path, earlier_manifest_paths, staging_path};
 pub use read::Manifest;
 pub(crate) use read::{Part, batches_of_ids};
-pub(crate) use scan::scan;
+pub use scan::scan;
 pub use shared::SharedManifest;
 pub(crate) use tally::Tally;
 pub(crate) use write::Draft;

@@ -244,7 +244,7 @@ impl Manifest {
         Ok(keys.par_iter().map(|key| found[key].map(SampleId)).collect())
     }
 
-    pub(crate) fn origin(&self) -> &Origin {
+    pub fn origin(&self) -> &Origin {
         &self.0.summary.origin
     }
 

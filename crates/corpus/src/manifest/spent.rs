@@ -54,7 +54,7 @@ impl Manifest {
     }
 
     /// How many of these samples lie in each file.
-    pub(crate) fn count_by_file(&self, samples: &[SampleId]) -> Result<FxHashMap<Vec<u8>, u64>, CorpusError> {
+    pub fn count_by_file(&self, samples: &[SampleId]) -> Result<FxHashMap<Vec<u8>, u64>, CorpusError> {
         let path_of = |&sample: &SampleId| {
             let mut entry = self.entry(sample)?;
             entry.key.truncate(entry.place.ok_or_else(|| self.damaged_at(sample))?.path_bytes);

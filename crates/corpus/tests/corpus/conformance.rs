@@ -3,6 +3,7 @@
 use std::fs;
 
 use reshuffle_corpus::{Format, IndexOptions, Selection, TokenWindow};
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -176,7 +177,7 @@ fn indexing_resumes(corpus: Fixture) {
     let log = fs::read(&checkpoint).unwrap();
     fs::write(&checkpoint, &log[..log.len() - 3]).unwrap();
     corpus.put("last.tar", shard(&[&entries(&[("a.txt", b"")])]));
-    let (manifest, hashed) = corpus.index_with(&IndexOptions::default());
+    let (manifest, hashed) = corpus.index_with(&IndexOptions::vetted_by(vetter));
     assert_eq!(hashed, 2, "only the mended shard and the file whose record was torn");
     assert_eq!(read_all(&corpus.location, &manifest.unwrap()).len(), 41);
     assert!(!checkpoint.exists());
@@ -208,6 +209,7 @@ fn a_manifest_serves_only_the_selection_that_it_was_made_under(corpus: Fixture) 
 
 fn collections_of_samples_are_not_taken_whole_unasked(corpus: Fixture) {
     let in_format = |format| IndexOptions {
+        vetter,
         max_bad_rows: None,
         excused_rows: None,
         spent: Default::default(),

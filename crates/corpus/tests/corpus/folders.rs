@@ -13,6 +13,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, index};
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -98,7 +99,7 @@ fn index_and_replace(corpus: &Fixture, name: &str, bytes: &[u8]) -> Result<Manif
         }),
         _ => {}
     };
-    index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &replace)
+    index(&corpus.location, &corpus.manifest_path(), &IndexOptions::vetted_by(vetter), &replace)
 }
 
 #[test]
@@ -141,7 +142,8 @@ fn a_link_that_led_elsewhere_only_while_it_was_indexed_is_noticed() {
                 link_to("new");
             }
         };
-        index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &once_listed).unwrap();
+        index(&corpus.location, &corpus.manifest_path(), &IndexOptions::vetted_by(vetter), &once_listed)
+            .unwrap();
         link_to("old");
         assert_refused(corpus.index(), &[&corpus.name("a"), "changed"]);
         corpus.refresh().0.unwrap();
@@ -173,7 +175,8 @@ fn a_link_that_is_turned_away_and_back_while_its_file_is_read_gives_no_mixture()
                 thread::sleep(Duration::from_millis(110));
             }
         };
-        let indexed = index(&corpus.location, &corpus.manifest_path(), &IndexOptions::default(), &turn);
+        let indexed =
+            index(&corpus.location, &corpus.manifest_path(), &IndexOptions::vetted_by(vetter), &turn);
         assert_refused(indexed, &[&corpus.name("a"), "changed"]);
     });
 }
@@ -184,7 +187,7 @@ fn bad_places_are_refused_and_nothing_is_overwritten() {
         corpus.put("file", "x");
         corpus.put("../precious", "someone's file, longer than a manifest's magic");
         let index_at = |corpus: &Path, manifest: &Path| {
-            let options = IndexOptions { refresh: true, ..IndexOptions::default() };
+            let options = IndexOptions { refresh: true, ..IndexOptions::vetted_by(vetter) };
             index(&Location::Folder(corpus.into()), manifest, &options, &|_| ())
         };
         assert_refused(
@@ -223,7 +226,7 @@ fn indexers_that_race_hash_each_file_once() {
         (0..200).for_each(|n| corpus.put(n.to_string(), noise(n, 20_000)));
         let results = std::thread::scope(|scope| {
             [(); 8]
-                .map(|()| scope.spawn(|| corpus.index_with(&IndexOptions::default())))
+                .map(|()| scope.spawn(|| corpus.index_with(&IndexOptions::vetted_by(vetter))))
                 .map(|racer| racer.join().unwrap())
         });
         assert_eq!(results.iter().map(|(_, hashed)| hashed).sum::<u64>(), 200);

@@ -3,8 +3,10 @@
 use std::{thread, time::Duration};
 
 use reshuffle_corpus::{
-    Location, NamedSource, Selection, SharedManifest, Sources, Strays, check_files, index, index_the_oldest,
+    IndexOptions, Location, NamedSource, Selection, SharedManifest, Sources, Strays, check_files, index,
+    index_the_oldest,
 };
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -19,9 +21,10 @@ fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
         corpus.put("a", "new");
         corpus.put("c", "newer");
         let (path, all) = (corpus.manifest_path().with_extension("lost"), Selection::default());
-        let made = index_the_oldest(&corpus.location, &path, &all, 2, &|_| true, &|_| ()).unwrap().unwrap();
+        let made =
+            index_the_oldest(&corpus.location, &path, &all, vetter, 2, &|_| true, &|_| ()).unwrap().unwrap();
         assert_eq!(made.digest(), jobs);
-        let new = check_files(&corpus.location, &all, &made, Strays::Ignore, &|_| ()).unwrap();
+        let new = check_files(&corpus.location, &all, vetter, &made, Strays::Ignore, &|_| ()).unwrap();
         assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
     });
 }
@@ -33,12 +36,14 @@ fn a_lost_manifest_of_several_sources_is_made_again_from_the_oldest_files_of_all
         let source = |name| NamedSource::new(name, Location::Folder(corpus.root.join(name))).unwrap();
         let made_up = NamedSource::new("noise", "synthetic:samples=2,size=8".parse().unwrap()).unwrap();
         let location = Location::Mixture(Sources::new(vec![source("web"), source("code"), made_up]).unwrap());
-        let jobs = index(&location, &corpus.manifest_path(), &Default::default(), &|_| ()).unwrap().digest();
+        let jobs = index(&location, &corpus.manifest_path(), &IndexOptions::vetted_by(vetter), &|_| ())
+            .unwrap()
+            .digest();
         // A file system's times may be whole seconds.
         thread::sleep(Duration::from_millis(1100));
         ["web/a", "code/a", "code/d"].into_iter().for_each(|path| corpus.put(path, path));
         let path = corpus.manifest_path().with_extension("lost");
-        let made = index_the_oldest(&location, &path, &Selection::default(), 5, &|_| true, &|_| ())
+        let made = index_the_oldest(&location, &path, &Selection::default(), vetter, 5, &|_| true, &|_| ())
             .unwrap()
             .unwrap();
         assert_eq!(made.digest(), jobs);
@@ -51,7 +56,7 @@ fn the_first_manifest_at_a_url_stays_and_a_large_one_goes_in_parts() {
         let of = |samples: u32| {
             let location = format!("synthetic:samples={samples},size=8").parse().unwrap();
             let path = corpus.manifest_path().with_extension(samples.to_string());
-            index(&location, &path, &Default::default(), &|_| ()).unwrap()
+            index(&location, &path, &IndexOptions::vetted_by(vetter), &|_| ()).unwrap()
         };
         let shared = SharedManifest("s3://bucket/job".parse().unwrap());
         assert!(shared.fetch().unwrap().is_none());

@@ -3,9 +3,10 @@
 use reshuffle_plan::SampleId;
 use std::{fs, sync::mpsc, thread, time::Duration};
 
-use reshuffle_corpus::{IndexProgress, IndexStage, index};
+use reshuffle_corpus::{IndexOptions, IndexProgress, IndexStage, index};
 use reshuffle_samples::{Corpus, Reads};
 use reshuffle_test_s3::{ACCESS_KEY, CROWD, Fault};
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -174,8 +175,12 @@ fn indexing_is_pinned_to_the_etag_whether_or_not_the_store_helps() {
         for fault in [Fault::None, Fault::Unconditional] {
             corpus.put("a", "old");
             corpus.fault(fault);
-            let indexed =
-                index(&corpus.location, &corpus.manifest_path(), &Default::default(), &replace_once_listed);
+            let indexed = index(
+                &corpus.location,
+                &corpus.manifest_path(),
+                &IndexOptions::vetted_by(vetter),
+                &replace_once_listed,
+            );
             assert_refused(indexed, &[&corpus.name("a"), "changed"]);
         }
     });

@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::Mutex};
 
 use reshuffle_corpus::{IndexOptions, IndexProgress, IndexStage, Manifest, Patience, stage};
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -13,7 +14,7 @@ fn put_rows(corpus: &Fixture, files: usize) {
 }
 
 fn staging_as_it_indexes(corpus: &Fixture) -> IndexOptions {
-    IndexOptions { refresh: true, staging: Some(corpus.staging_path()), ..IndexOptions::default() }
+    IndexOptions { refresh: true, staging: Some(corpus.staging_path()), ..IndexOptions::vetted_by(vetter) }
 }
 
 /// Completes the staging folder, and returns how many files that had to read.
@@ -143,7 +144,8 @@ fn copies_of_an_earlier_corpus_are_deleted() {
 fn nothing_is_staged_inside_the_corpus() {
     in_folder(|corpus| {
         put_rows(&corpus, 1);
-        let options = IndexOptions { staging: Some(corpus.root.join("staged")), ..IndexOptions::default() };
+        let options =
+            IndexOptions { staging: Some(corpus.root.join("staged")), ..IndexOptions::vetted_by(vetter) };
         assert_refused(corpus.index_with(&options).0, &["inside the corpus", "--staging"]);
     });
 }

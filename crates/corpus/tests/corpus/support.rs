@@ -13,6 +13,7 @@ use reshuffle_corpus::{CorpusError, IndexOptions, IndexProgress, IndexStage, Loc
 use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError};
 use reshuffle_test_s3::{Fault, S3Server};
+use reshuffle_vetting::vetter;
 
 /// Contents by key.
 pub type Samples = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -86,11 +87,11 @@ impl Fixture {
     }
 
     pub fn index(&self) -> Result<Manifest, CorpusError> {
-        self.index_with(&IndexOptions::default()).0
+        self.index_with(&IndexOptions::vetted_by(vetter)).0
     }
 
     pub fn refresh(&self) -> (Result<Manifest, CorpusError>, u64) {
-        self.index_with(&IndexOptions { refresh: true, ..IndexOptions::default() })
+        self.index_with(&IndexOptions { refresh: true, ..IndexOptions::vetted_by(vetter) })
     }
 
     /// Also returns how many files were hashed.
@@ -200,7 +201,7 @@ pub fn shard(runs: &[&[u8]]) -> Vec<u8> {
 }
 
 pub fn selecting(selection: Selection) -> IndexOptions {
-    IndexOptions { selection, ..IndexOptions::default() }
+    IndexOptions { selection, ..IndexOptions::vetted_by(vetter) }
 }
 
 pub fn gzip(bytes: impl AsRef<[u8]>) -> Vec<u8> {

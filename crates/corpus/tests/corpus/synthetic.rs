@@ -1,5 +1,6 @@
 use reshuffle_corpus::{IndexOptions, Location, Synthetic, index, open};
 use reshuffle_plan::SampleId;
+use reshuffle_vetting::vetter;
 
 use crate::support::*;
 
@@ -10,7 +11,8 @@ fn a_synthetic_corpus_equals_the_folder_that_it_writes() {
             let synthetic = Synthetic::new(samples, mean_bytes, sigma, 9);
             let location = Location::Synthetic(synthetic);
             let manifest =
-                index(&location, &folder.scratch.join("m"), &IndexOptions::default(), &|_| ()).unwrap();
+                index(&location, &folder.scratch.join("m"), &IndexOptions::vetted_by(vetter), &|_| ())
+                    .unwrap();
             assert_eq!(manifest.sizes(), &synthetic.sizes());
             assert!(labels(&manifest).iter().all(|label| label.size == synthetic.size(label.sample)));
 

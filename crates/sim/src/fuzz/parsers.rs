@@ -6,6 +6,7 @@ use postcard::take_from_bytes;
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Synthetic};
 use reshuffle_plan::{JobId, Label, Mask, SampleId, SizeProfile};
 use reshuffle_store::{BlockingStore, MemoryDisk, Snapshot};
+use reshuffle_vetting::vetter;
 use reshuffle_wire::{
     block::Block,
     control::{FromMaster, ToMaster},
@@ -119,7 +120,7 @@ pub fn manifest_examples() -> Vec<Pieces> {
     synthetic.write_folder(&folder).expect("the corpus can be written");
     let cut_up = |(name, location): (&str, Location)| {
         let path = dir.path().join(name);
-        reshuffle_corpus::index(&location, &path, &IndexOptions::default(), &|_| {})
+        reshuffle_corpus::index(&location, &path, &IndexOptions::vetted_by(vetter), &|_| {})
             .expect("it can be indexed");
         let bytes = fs::read(path).expect("it was just written");
         let (rest, length) = bytes.split_last_chunk().expect("it ends in its summary's length");

@@ -8,16 +8,12 @@ use std::{
 
 use rayon::prelude::*;
 use regex::bytes::Regex;
-
-use super::{Verdict, Vetting};
-use crate::{
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, extension, file_name, folder_of, split_compression},
-    filter::Filter,
-    index::records::under,
-    key::printable,
-    source::File,
+use reshuffle_corpus::vet::{
+    Doubt, DoubtKind, File, FileKind, Filter, Verdict, extension, file_name, folder_of, printable,
+    split_compression, under,
 };
+
+use super::Vetting;
 
 /// A larger number is an id or a date.
 const MAX_NUMBER: u32 = 10_000_000;

@@ -3,24 +3,16 @@
 use std::{cmp::Reverse, sync::LazyLock};
 
 use regex::bytes::Regex;
-
-use super::{Verdict, Vetting, if_readable};
-use crate::{
+use reshuffle_corpus::{
     Format,
-    doubt::{Doubt, DoubtKind},
-    file_kind::{
-        FileKind, Sidecar, extension, file_name, has_ending, hash_of_checksums, is_container, is_countable,
-        is_litdata_chunk,
+    vet::{
+        Columns, Contents, Doubt, DoubtKind, File, FileKind, Sidecar, Verdict, extension, file_name,
+        find_orphan, has_ending, hash_of_checksums, is_container, is_countable, is_litdata_chunk,
+        is_training, names_a_split, on_threads, under,
     },
-    formats::{Columns, Contents},
-    index::{
-        held_out::{is_training, names_a_split},
-        records::under,
-        tar_indexes,
-    },
-    parallel::on_threads,
-    source::File,
 };
+
+use super::{Vetting, if_readable};
 
 /// Among more files than this, one named `train` may be about trains.
 const MAX_SPLIT_FILES: usize = 16;
@@ -76,7 +68,7 @@ fn find_chunks(corpus: &Vetting) -> Option<Doubt> {
 
 /// Nothing else shows that the last shard of a set is missing.
 fn find_index_of_no_shard(corpus: &Vetting) -> Option<Doubt> {
-    let index = tar_indexes::find_orphan(corpus.files, |path| corpus.is_waived(path))?;
+    let index = find_orphan(corpus.files, |path| corpus.is_waived(path))?;
     let problem = "describes a tar shard that is missing or left out, and would be a sample itself";
     Some(Doubt::new(DoubtKind::NotData, corpus.source.name(&index.path), problem))
 }

@@ -4,21 +4,17 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
+use reshuffle_corpus::{
+    CorpusError, Manifest, Patience,
+    vet::{
+        ByPath, Extent, File, FileKind, Files, Filter, IndexedFile, Input, Offer, ProgressMeter, Renamed,
+        Source, Stamp, Storage, connect, file_name, folder_of, root_of, scan, seal, split_compression,
+    },
+};
 use reshuffle_plan::SampleId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Offer, Pair, root_of};
-use crate::{
-    CorpusError, Manifest,
-    file_kind::{FileKind, file_name, folder_of, split_compression},
-    filter::Filter,
-    formats::{Extent, Input},
-    hashing::{ByPath, IndexedFile},
-    manifest::{Files, scan},
-    progress::ProgressMeter,
-    seal::seal,
-    source::{self, File, Patience, Renamed, Source, Stamp, Storage},
-};
+use super::Pair;
 
 /// These take 400 MB. More are compared in turns, each of which reads the manifests again.
 const SAMPLES_AT_ONCE: u64 = 1 << 24;
@@ -68,9 +64,8 @@ pub fn shared<'a>(
 ) -> Result<BTreeMap<&'a [u8], Shared>, CorpusError> {
     let Offer { source, manifest, indexed, .. } = offer;
     let offered = Side { manifest, indexed, files, source: Some(source), dropped: &[] };
-    let storages = Vec::from_iter(
-        pairs.iter().map(|it| source::connect(it.own.location.as_ref()?, Patience::Reports).ok()),
-    );
+    let storages =
+        Vec::from_iter(pairs.iter().map(|it| connect(it.own.location.as_ref()?, Patience::Reports).ok()));
     let sides = Vec::from_iter(pairs.iter().zip(&storages).map(|(it, storage)| Side {
         manifest: it.own.manifest,
         indexed: it.indexed,

@@ -3,19 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use reshuffle_corpus::{
+    CorpusError,
+    vet::{
+        Doubt, DoubtKind, Excluded, Exclusions, FileKind, IndexedFile, Source, UsualEnds, counted_by,
+        on_threads,
+    },
+};
 use serde::Deserialize;
 
 use super::{Vetting, if_readable};
-use crate::{
-    CorpusError,
-    doubt::{Doubt, DoubtKind},
-    file_kind::FileKind,
-    formats::{Excluded, Exclusions, UsualEnds},
-    hashing::IndexedFile,
-    index::tar_indexes,
-    parallel::on_threads,
-    source::Source,
-};
 
 /// By a shard's path, its number of samples and the name of the list that gives it.
 pub struct Counts(pub(super) BTreeMap<Vec<u8>, (u64, String)>);
@@ -45,10 +42,8 @@ impl Counts {
         let is_judged = |shard: &Vec<u8>| {
             corpus.file(shard).is_some() && corpus.kind(shard).is_shard() && !corpus.is_waived(shard)
         };
-        let stats = corpus
-            .records
-            .iter()
-            .filter_map(|it| Some((it, tar_indexes::counted_by(&it.path).filter(is_judged)?)));
+        let stats =
+            corpus.records.iter().filter_map(|it| Some((it, counted_by(&it.path).filter(is_judged)?)));
         let counts = on_threads(corpus.source.useful_concurrency(), stats.collect(), |(file, shard)| {
             let json = if_readable(corpus.input(file).read(0..file.stamp.bytes))?;
             let stats = json.and_then(|json| serde_json::from_slice::<Stats>(&json).ok());

@@ -3,14 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use super::{outer_lists::LOOKS_AT_ONCE, saved_states::is_saved_shard};
-use crate::{
+use reshuffle_corpus::{
     CorpusError, Format,
-    file_kind::{FileKind, Sidecar, folder_of},
-    filter::Filter,
-    parallel::on_threads,
-    source::Source,
+    vet::{FileKind, Filter, Sidecar, Source, folder_of, on_threads},
 };
+
+use super::{outer_lists::LOOKS_AT_ONCE, saved_states::is_saved_shard};
 
 /// What a file of the listing shows of its folder.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

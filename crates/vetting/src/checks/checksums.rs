@@ -3,15 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Verdict, Vetting, checksum_list, if_readable, listed_files::has_a_page_for_any_path};
-use crate::{
+use reshuffle_corpus::{
     CorpusError,
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, extension, file_name, folder_of, hash_of_checksums},
-    formats::{Input, NamedHash, read_pieces},
-    parallel::on_threads,
-    source::{File, Source},
+    vet::{
+        Doubt, DoubtKind, File, FileKind, Input, NamedHash, Source, Verdict, extension, file_name, folder_of,
+        hash_of_checksums, on_threads, read_pieces,
+    },
 };
+
+use super::{Vetting, checksum_list, if_readable, listed_files::has_a_page_for_any_path};
 
 /// Enough for half a million shards.
 const MOST_BYTES: u64 = 64 << 20;

@@ -8,42 +8,18 @@ mod verdicts;
 
 use std::{ffi::OsStr, iter, os::unix::ffi::OsStrExt, path::Path};
 
-pub use contents::shared;
 use rayon::prelude::*;
-use reshuffle_plan::SampleId;
-use rustc_hash::{FxHashMap, FxHashSet};
-pub use verdicts::{Ruling, Verdicts};
-
-use crate::{
-    Change, CorpusError, Location, Manifest,
-    file_kind::FileKind,
-    filter::Filter,
-    formats::{Context, Input, Partitioning},
-    hashing::{ByPath, IndexedFile},
-    manifest::{Files, Origin},
-    progress::ProgressMeter,
-    source::{File, Renamed, Source},
+use reshuffle_corpus::{
+    Change, CorpusError, JobSource, Location, MAX_BAD_ROWS,
+    vet::{
+        ByPath, Context, File, FileKind, Files, Filter, IndexedFile, Input, Offer, Origin, Partitioning,
+        ProgressMeter, Renamed, root_of,
+    },
 };
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// One of the sources that a job has.
-pub struct JobSource<'a> {
-    pub manifest: &'a Manifest,
-    /// Absent if nobody has said where it is.
-    pub location: Option<Location>,
-    /// Whether an earlier addition has found its files at the place that is being added.
-    pub was_here: bool,
-    /// By the manifest's own ids, sorted.
-    pub dropped: Vec<SampleId>,
-}
-
-/// All files of the place that is being added.
-#[derive(Clone, Copy)]
-pub struct Offer<'a> {
-    pub source: &'a dyn Source,
-    pub manifest: &'a Manifest,
-    pub indexed: &'a Files,
-    pub files: &'a ByPath,
-}
+pub use contents::shared;
+pub use verdicts::{Ruling, Verdicts};
 
 /// What one of the job's sources has to do with an offer. The paths are the offer's.
 #[derive(Default)]
@@ -247,7 +223,7 @@ impl<'a> Pair<'a> {
             token_bytes: None,
             encoding: *encoding,
             is_indexed: true,
-            max_bad_rows: crate::MAX_BAD_ROWS,
+            max_bad_rows: MAX_BAD_ROWS,
         };
         let meter = ProgressMeter::new(&|_| ());
         IndexedFile::read(
@@ -256,18 +232,6 @@ impl<'a> Pair<'a> {
             None,
             &mut |_| Ok(()),
         )
-    }
-}
-
-/// The full path or URL to which a corpus's paths are relative. It ends in a slash.
-pub fn root_of(location: &Location) -> Option<Vec<u8>> {
-    match location {
-        Location::Folder(path) => {
-            let folder = if path.is_file() { path.parent()? } else { path };
-            Some(folder.canonicalize().ok()?.join("").as_os_str().as_bytes().into())
-        }
-        Location::Objects(url) => Some((url.base() + &url.root_and_files().0).into()),
-        Location::Synthetic(_) | Location::Mixture(_) => None,
     }
 }
 

@@ -3,11 +3,9 @@
 
 use std::path::PathBuf;
 
-use crate::{
+use reshuffle_corpus::{
     CorpusError, Selection,
-    file_kind::Sidecar,
-    parallel::on_threads,
-    source::{File, Source},
+    vet::{File, Sidecar, Source, on_threads},
 };
 
 const PATHS: [&str; 6] = [

@@ -3,17 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Verdict, Vetting, heeded, if_readable, unlisted_indexes::holders};
-use crate::{
+use reshuffle_corpus::{
     CorpusError,
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, folder_of, split_compression},
-    formats::{FormatError, Input, ListedFile, MdsIndex},
-    hashing::IndexedFile,
-    parallel::on_threads,
-    progress::ProgressMeter,
-    source::Source,
+    vet::{
+        Doubt, DoubtKind, FileKind, FormatError, IndexedFile, Input, ListedFile, MdsIndex, ProgressMeter,
+        Source, Verdict, folder_of, on_threads, split_compression,
+    },
 };
+
+use super::{Vetting, heeded, if_readable, unlisted_indexes::holders};
 
 /// By path.
 type Listed = BTreeMap<Vec<u8>, ListedFile>;

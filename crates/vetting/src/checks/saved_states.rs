@@ -7,14 +7,11 @@ use std::{
 };
 
 use regex::bytes::Regex;
-
-use super::{Verdict, Vetting, heeded, if_readable};
-use crate::{
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, file_name, folder_of, split_compression},
-    formats::Input,
-    index::records::Saved,
+use reshuffle_corpus::vet::{
+    Doubt, DoubtKind, FileKind, Input, Saved, Verdict, file_name, folder_of, split_compression,
 };
+
+use super::{Vetting, heeded, if_readable};
 
 /// A file of any other name was never a part of the saved dataset, and whoever names it means it.
 pub fn is_saved_shard(path: &[u8]) -> bool {

@@ -3,17 +3,16 @@
 
 use std::num::NonZeroU32;
 
+use reshuffle_corpus::{
+    CorpusError,
+    vet::{
+        Doubt, DoubtKind, File, FileKind, FormatError, Input, TOKEN_INDEXES, TokenHeader, TokenIndex,
+        TokenType, no_width, on_threads,
+    },
+};
 use rustc_hash::FxHashMap;
 
 use super::{Vetting, if_readable};
-use crate::{
-    CorpusError,
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, TOKEN_INDEXES},
-    formats::{FormatError, Input, TokenHeader, TokenIndex, TokenType, no_width},
-    parallel::on_threads,
-    source::File,
-};
 
 /// NumPy reads no longer header than 10,000 bytes, and the others are shorter.
 const HEADER_BYTES: u64 = 16 << 10;

@@ -2,8 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use reshuffle_corpus::{
+    CorpusError,
+    vet::{ByPath, Filter, Source, printable},
+};
+
 use super::contents::Shared;
-use crate::{CorpusError, filter::Filter, hashing::ByPath, key::printable, source::Source};
 
 const NEW: &str = "--as-new";
 const COPY: &str = "--as-copy";

@@ -2,6 +2,13 @@
 
 use std::{collections::BTreeMap, mem};
 
+use reshuffle_corpus::{
+    CorpusError, Location,
+    vet::{
+        Doubt, DoubtKind, Excluded, Exclusions, File, FileKind, Input, Sidecar, Source, file_name, folder_of,
+        is_countable, names, on_threads, under,
+    },
+};
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -12,15 +19,6 @@ use super::{
     if_readable,
     other_configs::{Config, Configs},
     outer_lists::OuterList,
-};
-use crate::{
-    CorpusError, Location,
-    doubt::{Doubt, DoubtKind},
-    file_kind::{FileKind, Sidecar, file_name, folder_of, is_countable},
-    formats::{Excluded, Exclusions, Input},
-    index::{listing::names, records::under},
-    parallel::on_threads,
-    source::{File, Source},
 };
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -197,7 +195,7 @@ pub fn has_a_page_for_any_path(source: &dyn Source) -> Result<bool, CorpusError>
 }
 
 fn is_web(source: &dyn Source) -> bool {
-    matches!(source.location(), Location::Objects(url) if url.store.is_web())
+    matches!(source.location(), Location::Objects(url) if url.is_on_the_web())
 }
 
 /// For a text that cannot be parsed. Unrelated files have some of the lists' names too, and some web servers answer any

@@ -3,16 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use percent_encoding::percent_decode_str;
+use reshuffle_corpus::vet::{Excluded, FileKind, is_held_out, names_training, parquet_summary};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::yaml;
-use crate::{
-    file_kind::FileKind,
-    formats::{Excluded, parquet_summary},
-    index::held_out,
-};
 
 /// The most names that the braces of one list may stand for.
 const MAX_NAMES: usize = 10_000_000;
@@ -32,9 +28,8 @@ pub enum Role {
 impl Role {
     /// Beside a split that is named for training, any other is held out, whatever its name.
     pub fn in_split<'a>(name: &str, mut all_splits: impl Iterator<Item = &'a str>) -> Self {
-        let is_training = |name: &str| held_out::names_training(name.as_bytes());
-        let is_held_out =
-            held_out::is_held_out(name.as_bytes()) || !is_training(name) && all_splits.any(is_training);
+        let is_training = |name: &str| names_training(name.as_bytes());
+        let is_held_out = is_held_out(name.as_bytes()) || !is_training(name) && all_splits.any(is_training);
         if is_held_out { Self::HeldOut(name.into()) } else { Self::Training }
     }
 }

@@ -6,8 +6,7 @@ use std::{
 };
 
 use regex::bytes::Regex;
-
-use crate::{file_kind::file_name, source::File};
+use reshuffle_corpus::vet::{File, file_name};
 
 pub struct Line<'t> {
     /// Empty if the line has only a checksum.

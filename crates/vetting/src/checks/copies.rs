@@ -3,13 +3,9 @@
 use std::{collections::BTreeMap, io::Read, sync::LazyLock};
 
 use regex::bytes::Regex;
+use reshuffle_corpus::vet::{Doubt, DoubtKind, FormatError, Input, Verdict, split_compression};
 
-use super::{Verdict, Vetting, if_readable};
-use crate::{
-    doubt::{Doubt, DoubtKind},
-    file_kind::split_compression,
-    formats::{FormatError, Input},
-};
+use super::{Vetting, if_readable};
 
 /// Two files with such names are copies if they agree so far. Names alone prove nothing.
 const COMPARED_BYTES: u64 = 1 << 20;

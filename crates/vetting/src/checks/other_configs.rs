@@ -2,18 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
-
-use super::Verdict;
-use crate::{
+use reshuffle_corpus::{
     CorpusError,
-    doubt::{Doubt, DoubtKind},
-    hashing::IndexedFile,
-    key::printable,
-    parallel::on_threads,
-    source::Source,
-    staging::FILES_AT_ONCE,
+    vet::{Doubt, DoubtKind, FILES_AT_ONCE, IndexedFile, Source, Verdict, on_threads, printable},
 };
+use rustc_hash::FxHashMap;
 
 /// About so many rows are looked for in other configurations, in all and for one file at least.
 const PROBES: usize = 1 << 20;
