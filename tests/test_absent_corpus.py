@@ -57,6 +57,25 @@ def test_a_mount_point_may_hold_files_that_indexing_takes_for_no_data(site, tmp_
     assert "is empty" in machines[0].log.read_text()
 
 
+def test_a_mount_point_may_hold_one_note_in_place_of_shards_but_no_other_corpus(site, tmp_path):
+    finish(index_and_train(site, samples := write_rows(tmp_path / "corpus/rows.jsonl", "old")))
+    (tmp_path / "corpus/rows.jsonl").unlink()
+    for names in (["rows.csv"], ["0.jpg", "1.jpg"]):
+        for name in names:
+            (tmp_path / "corpus" / name).write_text("new")
+        assert_refused_by_all(site.launch("a", *PINNED, command=["true"]), "went missing")
+        for name in names:
+            (tmp_path / "corpus" / name).unlink()
+    (tmp_path / "corpus/NOT_MOUNTED.txt").write_text("Mount the corpus here.")
+    train(site.launch("a", *PINNED), 1, samples)
+
+
+def test_a_staging_folder_that_is_not_utf8_is_named(site, tmp_path):
+    write_rows(tmp_path / "corpus/rows.jsonl", "old")
+    machines = site.launch("a", "--staging", tmp_path / "staged\udcff", command=["true"])
+    assert_refused_by_all(machines, r'staged\xFF" is not UTF-8')
+
+
 def test_a_note_that_would_be_a_sample_is_refused_until_it_is_hidden_as_advised(site, corpus, tmp_path):
     finish(index_and_train(site, corpus))
     (tmp_path / "corpus").rename(tmp_path / "unmounted")

@@ -252,8 +252,12 @@ impl CorpusSpec {
             columns: Vec::from_iter(columns),
             window: window.map(|it| it.tokens),
             token_bytes: window.and_then(|it| it.token_bytes),
-            staging: self.staging_root.as_ref().map(std::path::absolute).transpose()?,
+            staging: self.staging_text()?.map(PathBuf::from),
         })
+    }
+
+    fn staging_text(&self) -> Result<Option<String>> {
+        self.staging_root.as_ref().map(|root| path_text(&std::path::absolute(root)?)).transpose()
     }
 
     /// The form in which a job's record keeps the corpus of an addition.
@@ -263,9 +267,7 @@ impl CorpusSpec {
         args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
         args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
         args.extend((self.max_bad_rows > 0).then(|| format!("--max-bad-rows={}", self.max_bad_rows)));
-        if let Some(root) = &self.staging_root {
-            args.extend(["--staging".into(), path_text(&std::path::absolute(root)?)?]);
-        }
+        args.extend(self.staging_text()?.into_iter().flat_map(|root| ["--staging".into(), root]));
         Ok(args)
     }
 

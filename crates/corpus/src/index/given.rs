@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, IndexProgress, IndexStage, Location, Manifest, Selection, default_manifest_path,
-    file_kind::FileKind,
+    file_kind::{FileKind, is_container, may_hold_many_samples},
     formats::{Extent, FormatError, Input, read_pieces},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
     manifest::{Files, Origin, Tally, beside, scan},
@@ -105,7 +105,8 @@ fn compare(
 }
 
 /// Whether this is a folder with no data in it, as a mount point is while nothing is mounted there. It has none of
-/// the manifest's files, and no other bytes that indexing would take for samples.
+/// the manifest's files, and no other bytes that indexing would take for samples. In place of shards it may have one
+/// plain file, such as a note, since a single sample is no corpus that has replaced them.
 pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &Manifest) -> bool {
     let look = || {
         let (Location::Folder(_), Storage::Files(source), Origin::Files(indexed)) =
@@ -115,9 +116,15 @@ pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &M
         };
         let (expected, meter) = (IndexedFile::all_in(manifest, indexed)?, ProgressMeter::new(&|_| ()));
         let is_own = |file: &File| expected.contains_key(&file.path);
-        let Survey { mut own, new } = Survey::of(&*source, selection, indexed, is_own, &[].into(), &meter)?;
+        let Survey { mut own, mut new } =
+            Survey::of(&*source, selection, indexed, is_own, &[].into(), &meter)?;
         add_unlisted(&mut own, location, &expected);
-        Ok::<_, CorpusError>(own.is_empty() && new.iter().all(|file| file.stamp.bytes == 0))
+        new.retain(|file| file.stamp.bytes > 0);
+        let is_plain = |path: &[u8]| FileKind::of(path, selection.format) == FileKind::Whole;
+        let is_a_note = |path: &[u8]| is_plain(path) && !may_hold_many_samples(path) && !is_container(path);
+        let has_only_a_note =
+            matches!(&new[..], [only] if is_a_note(&only.path)) && !expected.keys().all(|it| is_plain(it));
+        Ok::<_, CorpusError>(own.is_empty() && (new.is_empty() || has_only_a_note))
     };
     look().unwrap_or(false)
 }
