@@ -84,6 +84,8 @@ def check_a_drawn_training(up, tmp_path, seed, on_error):
     has_sampler = has_readers and program not in ("shuffled", "transformers") and rng.random() < 0.4
     may_be_uneven = has_sampler or program in PROGRAMS[:3]
     tail = rng.choice(["drop", "drop", "pad", *["uneven"] * may_be_uneven])
+    if (program, tail) == ("shuffled", "uneven"):  # its sampler asks for a length that no epoch has fixed yet
+        tail = "pad"
     web = range(rng.randint(130, 150))
     flags, weights, keys = ["--source", write_source(tmp_path / "web", web)], [], tmp_path / "keys"
     if rng.random() < 0.5:

@@ -227,3 +227,13 @@ def test_the_check_keeps_few_items_alive(socket, make, stages):
     gc.collect()
     assert sum(it() is not None for it in made) < 150
     next(items)
+
+
+def test_a_refusal_stands_if_the_loop_catches_it(socket):
+    (loader := EpochLoader(DataLoader(Dataset(socket, tail="pad"), 4))).set_epoch(0)
+    pairs = loader.through(shuffled_under_the_newest_mark).marked()
+    for _ in range(15):
+        with pytest.raises(reshuffle.Error, match="not split or reorder"):
+            list(pairs)
+        with pytest.raises(reshuffle.Error, match="not split or reorder"):
+            next(pairs)

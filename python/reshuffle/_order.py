@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum
 from functools import lru_cache
-from itertools import chain
+from itertools import chain, repeat
 from numbers import Number
 from operator import length_hint
 from types import NoneType
@@ -61,7 +61,11 @@ class OrderCheck:
         # By `id`, the items that have gone in and not come out as they were.
         # Holding an item keeps any other object from taking its `id`.
         self._inside: dict[int, _Entry] = {}
-        self._lock = threading.Lock()  # so that an object is not taken out just as it goes in again
+        # The last item that went in, its mark and its length, until those are entered above and below. Most
+        # stages answer each item at once, and then they never are.
+        self._newest: tuple[Any, Any, int] | None = None
+        self._lock = threading.Lock()
+        self._problem: str | None = None
         # The progress, keys, `id` and length of each item that has gone in since the last mark that came out.
         self._uncovered: deque[tuple[Any, Iterable[str], int, int]] = deque()
         self._sweep_at = 0
@@ -76,25 +80,46 @@ class OrderCheck:
         self._is_given_batches = False
 
     def around(self, stage: Callable[[Any], Iterable[Any]], pairs: Iterator[Any]) -> Iterator[Any]:
-        return map(self.coming_out, stage(map(self.going_in, pairs)))
+        return map(self._next_of, repeat(iter(stage(map(self._going_in, pairs)))))
 
-    def going_in(self, pair: Any) -> Any:
+    def _going_in(self, pair: Any) -> Any:
         if self._is_pair(pair):
-            item, mark = pair
-            self._is_given_batches = mark._lists_what_is_held
-            if len(self._inside) > self._sweep_at:
-                self._forget_released_items()
-            progress, keys = mark._progress(), mark._lazy_keys
-            self._uncovered.append((progress, keys, id(item), length_hint(item)))
-            self._last_in = progress
-            if not _may_be_shared(item):
-                with self._lock:
-                    self._inside[id(item)] = item, progress, None if id(item) in self._inside else keys
+            with self._lock:
+                if self._newest:
+                    self._enter_newest()
+                self._newest = pair[0], pair[1], length_hint(pair[0])
         return pair
 
-    def coming_out(self, pair: Any) -> Any:
-        if not self._is_pair(pair):
+    def _enter_newest(self) -> None:
+        assert self._newest, "the caller has looked"
+        if len(self._inside) > self._sweep_at:
+            self._forget_released_items()
+        (item, mark, length), self._newest = self._newest, None
+        self._is_given_batches = mark._lists_what_is_held
+        self._last_in, keys = mark._progress(), mark._lazy_keys
+        self._uncovered.append((self._last_in, keys, id(item), length))
+        if not _may_be_shared(item):
+            self._inside[id(item)] = item, self._last_in, None if id(item) in self._inside else keys
+
+    def _next_of(self, outputs: Iterator[Any]) -> Any:
+        """A refusal stands, since a loop may catch it and go on."""
+        if self._problem:
+            raise self._refusal(self._problem)
+        if not self._is_pair(pair := next(outputs)):
             return pair
+        with self._lock:
+            if newest := self._newest:
+                item, mark = pair
+                # The stage has answered just its last item, and with no other that is known.
+                if mark is newest[1] and not self._uncovered:
+                    inside = self._inside
+                    if not inside or (item is newest[0] and id(item) not in inside):
+                        self._newest, self._issuer, self._covered = None, mark._issuer, mark._progress()
+                        return pair
+                self._enter_newest()
+            return self._coming_out(pair)
+
+    def _coming_out(self, pair: Any) -> Any:
         item, mark = pair
         progress, covered = mark._progress(), self._covered if mark._issuer == self._issuer else None
         if covered is not None and progress <= covered:
@@ -112,6 +137,8 @@ class OrderCheck:
                 return item, mark._with_keys(_Joined([it[2] or () for it in members]))
         else:
             self._maybe_used = self._last_in
+            if not self._uncovered:  # which lets the next item take the short way
+                self._inside.clear()
         # A filter also reads several items for one, but it passes on the last as it is.
         is_as_read = len(read) < 2 or (
             read[-1][2:] == (id(item), length_hint(item)) and (is_own or _may_be_shared(item))
@@ -121,11 +148,10 @@ class OrderCheck:
     def _take_out(self, item: Any) -> list[_Entry]:
         """The entries of all that the item is made of. There are none if any part of it is unknown."""
         members: dict[int, _Entry] = {}
-        with self._lock:
-            if not self._find(item, members, _DEPTH):
-                return []
-            for name in members:
-                self._inside.pop(name, None)
+        if not self._find(item, members, _DEPTH):
+            return []
+        for name in members:
+            del self._inside[name]
         return list(members.values())
 
     def _find(self, item: Any, members: dict[int, _Entry], depth: int) -> bool:
@@ -169,6 +195,7 @@ class OrderCheck:
         self._sweep_at = max(2 * len(self._inside) - 3, 0)
 
     def _refusal(self, problem: str) -> Error:
+        self._problem = problem
         return Error(
             f"the stage {self._name} {problem}, so a commit would cover samples that are still to come, and "
             "a resume would lose them. A stage may change, drop or merge items, but not split or reorder "
