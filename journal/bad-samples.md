@@ -60,3 +60,6 @@ The Trainer weighed a short batch as planned (a loss of 0.167 for 0.024). The it
 **`__getitems__` let a DataLoader bypass a wrapper that forwards attributes.** A validation dataset now gives it only to PyTorch's fetcher or `Subset` of that very object. Any other reader goes sample by sample, and raises at a bad one.
 
 **A peek and a pass shared one entry of departures.** Each read now has its own, and a mark takes the last one from before its batch was yielded.
+
+**Short batches had a second record,** a table of each process's last 62, which counted a batch twice if a look had read it too. The log of departures now serves for both.
+That also took a dataset's shared files from six back to four, so a fork server can again pass on 60 datasets.

@@ -52,3 +52,6 @@ Of the items that a mark has passed, the 16 oldest and the 16 newest are followe
 
 A queue for each `id` was not built, since it must guess which of an object's samples a filter has dropped.
 One doubt remains, and the guide names it: a stage that drops a constant, and later yields it for another sample, looks just like one that held it.
+
+The tester also measured four stages before `pack` at 44 to 59 µs a sample, against 20 to 31 in 0.4.0. A stage that answers its last item at once, and holds no other, now enters nothing in the tables.
+With a filter that drops a tenth, another that drops none and two that change each item, a busy machine then took 35 to 45 µs, against 27 to 33 in 0.4.0 (three alternate runs, each timed three times).

@@ -8,11 +8,10 @@ from multiprocessing.reduction import ForkingPickler
 
 import pytest
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import ConcatDataset, DataLoader
 
 from reshuffle.torch import Dataset, EpochLoader
-from reshuffle.torch._shared import Cursor, Shared, SharedText
-from reshuffle.torch._skips import Skips
+from reshuffle.torch._shared import Cursor, Shared, SharedLog, SharedText
 
 METHODS = ["fork", "spawn", "forkserver"]
 
@@ -50,17 +49,17 @@ def test_persistent_processes_follow_a_load_and_an_epoch_under_file_system(up, s
     assert list(loader) == second
 
 
-def answer(pipe, cursor, text, skips):
+def answer(pipe, cursor, text, log):
     pipe.send("started")
     pipe.recv()
-    skips.add(1, 8, 3)
+    log.append([3])
     pipe.send((cursor.get(), text.get()))
 
 
 @pytest.mark.parametrize("method", METHODS)
 def test_a_process_keeps_in_touch_when_a_later_one_starts_under_another_strategy(set_strategy, method):
-    context, shared = multiprocessing.get_context(method), (Shared(Cursor()), SharedText(), Skips())
-    (cursor, text, skips), (pipe, other_end) = shared, context.Pipe()
+    context, shared = multiprocessing.get_context(method), (Shared(Cursor()), SharedText(), SharedLog())
+    (cursor, text, log), (pipe, other_end) = shared, context.Pipe()
     process = context.Process(target=answer, args=(other_end, *shared), daemon=True)
     process.start()
     other_end.close()
@@ -72,7 +71,17 @@ def test_a_process_keeps_in_touch_when_a_later_one_starts_under_another_strategy
     pipe.send("written")
     assert pipe.recv() == (Cursor(start=5), b"x" * 50_000)
     process.join()
-    assert skips.indices_of(1, 5) == 8
+    log.follow((entries := []).append)
+    assert entries == [3]
+
+
+def test_a_fork_server_can_pass_on_sixty_datasets(up):
+    socket = up(1).socket("w0")
+    datasets = [Dataset(socket, tail="pad", transform=key_of, discard=False) for _ in range(60)]
+    for dataset in datasets:
+        dataset.set_epoch(0)
+    loader = DataLoader(ConcatDataset(datasets), 8, num_workers=1, multiprocessing_context="forkserver")
+    assert len(next(iter(loader))) == 8
 
 
 @pytest.mark.parametrize("duplicate", [copy.deepcopy, lambda it: pickle.loads(pickle.dumps(it))])

@@ -25,6 +25,7 @@ from reshuffle._position import Span
 from reshuffle.lightning._loader import TrainerLoader
 from reshuffle.lightning._steps import epochs_done
 from reshuffle.torch import Dataset
+from reshuffle.torch._batch_keys import Departures
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.stack import fetching_trainer
 from reshuffle.torch._dataset import last_leases
@@ -33,7 +34,6 @@ from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._group import has_process_group
 from reshuffle.torch._lightning_length import limited
 from reshuffle.torch._shared import Shared
-from reshuffle.torch._skips import Skips
 from reshuffle.torch._spans import SpanReader
 from reshuffle.torch._view import GlobalBatchSampler
 
@@ -199,7 +199,7 @@ def _from_the_start(loader: DataLoader[Any]) -> DataLoader[Any]:
     """A copy that reads the same slice through a cursor of its own, so that training's indices stay."""
     assert isinstance(loader.dataset, Dataset), "a SpanReader has checked it"
     twin, dataset = copy.copy(loader), copy.copy(loader.dataset)
-    dataset._cursor, dataset._skips = Shared(dataset._cursor.get()._replace(start=0)), Skips()
+    dataset._cursor, dataset._departures = Shared(dataset._cursor.get()._replace(start=0)), Departures()
     dataset._checks = ReadChecks(dataset._cursor, is_on=False)
     # Training may yet need these samples. But only discards make room for the next round.
     dataset._discards = Discards() if dataset._discards and dataset._has_rounds else None

@@ -64,7 +64,8 @@ class BadSamples:
         if not hasattr(max_errors, "__index__") or operator.index(max_errors) < 0:
             raise ValueError(f"max_errors is a whole number from 0 up, not {max_errors!r}")
         self.are_allowed, self._replaces = on_error != "raise", on_error == "replace"
-        self._max_errors, self._log = operator.index(max_errors), SharedLog()
+        # A fork server can pass on only about 250 files, so none is made without need.
+        self._max_errors, self._log = operator.index(max_errors), SharedLog() if self.are_allowed else None
         # By rank and epoch, the keys that this process has read from the log, in order.
         self._keys: dict[tuple[int, int | None], dict[str, None]] = {}
 
@@ -82,7 +83,7 @@ class BadSamples:
     def record(self, rank: int, epoch: int | None, failed: Failed) -> None:
         """Raises if there are too many."""
         when = "validation" if epoch is None else f"epoch {epoch}"
-        if failed.key not in self._all().get((rank, epoch), ()):
+        if self._log and failed.key not in self._all().get((rank, epoch), ()):
             self._log.append([rank, epoch, failed.key])
             log.warning("reshuffle: %s: passing over the bad sample %s: %s", when, failed.key, failed.summary)
         if (count := len(self._all()[rank, epoch])) > self._max_errors:
@@ -119,7 +120,8 @@ class BadSamples:
         return seats
 
     def _all(self) -> dict[tuple[int, int | None], dict[str, None]]:
-        self._log.follow(lambda rank, epoch, key: self._keys.setdefault((rank, epoch), {}).setdefault(key))
+        if self._log:
+            self._log.follow(lambda rank, at, key: self._keys.setdefault((rank, at), {}).setdefault(key))
         return self._keys
 
 

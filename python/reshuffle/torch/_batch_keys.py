@@ -17,25 +17,39 @@ class Departures:
         self._log = SharedLog()
         # For each read of a batch: when it was logged, and its sources. A peek and a pass may differ.
         self._by_batch: dict[tuple[int, ...], dict[int, list[tuple[int, int | str | None]]]] = {}
+        # By cursor, for each batch that any read has left short: the index after it, and what it lacked.
+        self._short: dict[tuple[int, ...], dict[int, int]] = {}
 
     def now(self) -> int:
         """A number that rises with each entry."""
         return self._log.size()
 
     def add(self, rank: int, cursor: Cursor, indices: Sequence[int], seats: Sequence[Seat | None]) -> None:
-        sources = enumerate(it and it[0] for it in seats)
-        self._log.append([_name(rank, cursor, indices), self.now(), [it for it in sources if it[0] != it[1]]])
+        sources = [it for it in enumerate(seat and seat[0] for seat in seats) if it[0] != it[1]]
+        short = cursor, int(indices[-1]) + 1, len(indices) - sum(it is not None for it in seats)
+        self._log.append([_name(rank, cursor, indices), self.now(), sources, short])
 
     def withdraw(self, rank: int, cursor: Cursor, indices: Sequence[int]) -> None:
         """Notes a read that went as planned, if the last one of that batch did not."""
         if (now := self.now()) and self.of(rank, cursor, indices, now):
-            self.add(rank, cursor, indices, ())
+            self._log.append([_name(rank, cursor, indices), now, [], (cursor, 0, 0)])
 
     def of(self, rank: int, cursor: Cursor, indices: Sequence[int], when: int) -> dict[int, int | str | None]:
         """By seat, the source of its item in the last read before `when`, if that is not the planned one."""
-        self._log.follow(lambda name, at, it: self._by_batch.setdefault(tuple(name), {}).update({at: it}))
+        self._log.follow(self._take)
         reads = self._by_batch.get(_name(rank, cursor, indices), {}).copy()
         return dict(reads.get(max((at for at in reads if at < when), default=-1), ()))
+
+    def short_batches(self, cursor: Cursor) -> list[tuple[int, int]]:
+        """In order, the index after each short batch, and how many samples it lacked."""
+        self._log.follow(self._take)
+        return sorted(self._short.get(cursor, {}).copy().items())
+
+    def _take(self, name: list[int], at: int, sources: list[Any], short: list[Any]) -> None:
+        self._by_batch.setdefault(tuple(name), {})[at] = sources
+        cursor, end, lacked = short
+        if lacked > 0:
+            self._short.setdefault(tuple(cursor), {})[end] = lacked
 
 
 def _name(rank: int, cursor: Cursor, indices: Sequence[int]) -> tuple[int, ...]:

@@ -49,7 +49,6 @@ from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, che
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._rest_or_whole import AskAgain, RestOrWhole
 from reshuffle.torch._shared import Cursor, Shared, SharedText
-from reshuffle.torch._skips import Skips
 from reshuffle.torch._view import GlobalBatchSampler, View, counted_in
 
 T = TypeVar("T")
@@ -132,8 +131,7 @@ class Dataset(WorkerDataset[T]):
         self._cursor = Shared(Cursor())
         # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
         self._layout = SharedText()
-        self._changes, self._skips = ChangeWatch(), Skips()
-        self._departures = Departures()
+        self._changes, self._departures = ChangeWatch(), Departures()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
@@ -338,6 +336,7 @@ class Dataset(WorkerDataset[T]):
             self._bad, self._departures = BadSamples("raise", 0), Departures()
             self._known_group = self._private_job = self._peeks = self._to_compare = None
             self._is_peeking = False
+            self.__dict__.pop("_skips", None)
 
     # States.
 
@@ -382,8 +381,11 @@ class Dataset(WorkerDataset[T]):
 
     def _indices_of_samples(self, view: View, consumed: int, left: int) -> int:
         """Under "skip", the count may be a sum of lengths, or take each batch for full. It never guesses."""
-        if not (self._bad.are_skipped and self._skips.has_any(self._generation)):
-            return self._skips.indices_of(self._generation, consumed)
+        short = self._departures.short_batches(self._cursor.get())
+        if not (self._bad.are_skipped and short):
+            for end, lacked in short:
+                consumed += lacked * (end <= consumed + lacked)
+            return consumed
         # No sum of lengths is as high as these, unless it means the same.
         if consumed >= left or consumed == self._indices_in(view, self._checks.batches_taken()):
             return consumed
@@ -619,7 +621,7 @@ class Dataset(WorkerDataset[T]):
     def _part_from_other_ranks(self) -> None:
         """Ranks that are spawned with one dataset inherit memory that is meant for one rank's loaders."""
         if self._trainer_pid != os.getpid() and get_worker_info() is None:
-            self._trainer_pid, self._skips = os.getpid(), Skips()
+            self._trainer_pid, self._departures = os.getpid(), Departures()
             self._cursor, self._layout, self._checks = copy.deepcopy(
                 (self._cursor, self._layout, self._checks)
             )
@@ -695,9 +697,7 @@ class Dataset(WorkerDataset[T]):
     def _note_departure(self, cursor: Cursor, indices: Sequence[int], seats: list[Seat | None]) -> list[T]:
         """Tells the trainer's process what a batch has in place of its planned samples. Returns its items."""
         self._departures.add(self._ranks.local_rank, cursor, indices, seats)
-        if len(items := _mending.items_in(seats)) < len(indices):
-            self._skips.add(cursor.generation, int(indices[-1]) + 1, len(indices) - len(items))
-        return items
+        return _mending.items_in(seats)
 
     def _whole_length(self, epochs_on: int | None = None) -> int:
         """This rank's samples in an epoch that is not resumed, or with a batch sampler its steps.
