@@ -106,7 +106,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         accepted: &options.accepted,
         meter,
     };
-    let Vetted { doubt, notices, exclusions, token_bytes, later } = vetter.check_listing(corpus)?;
+    let Vetted { doubt, notices, exclusions, token_bytes, later, check_samples } =
+        vetter.check_listing(corpus)?;
     findings.notices.extend(notices);
     findings.doubt = Doubt::graver(doubt, source.unanswered());
     // A glob may name a shard that is missing.
@@ -141,6 +142,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
     let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
     let wrong_checksum = later.check_checksums(&mut findings.notices, &is_wanted)?;
+    drop(later);
     findings.doubt = wrong_checksum.or(findings.doubt);
     options.raise(findings.doubt.as_ref())?;
     let checkpoint =
@@ -165,7 +167,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         max_bad_rows: budget.most_in(&file.path),
     };
     let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
-    let (mut indexed, unknown) = reuse(&files, known, |file| context(file).hash(&file.path));
+    let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
     let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
@@ -248,14 +250,17 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         Ok(hashes)
     };
     let read = ReadCorpus {
+        source,
         files: &indexed,
         exclusions: &exclusions,
         spent: &options.spent,
         earlier_doubt,
+        is_waived: &|path| train_on.matches(path) || options.accepted.contains(path),
         hashes_of,
+        meter,
     };
     // The flag that allows missing shards must hide no other doubt.
-    findings.doubt = later.check_samples(read)?.or(Doubt::graver(findings.doubt, source.unanswered()));
+    findings.doubt = check_samples(read)?.or(Doubt::graver(findings.doubt, source.unanswered()));
     options.raise(findings.doubt.as_ref())?;
     meter.begin(IndexStage::Writing, 0, 0);
     let schemas = schemas::number(&mut indexed);
@@ -376,17 +381,17 @@ pub fn compare_listing(source: &dyn Source, files: &[File], expected: &ByPath) -
 
 /// Splits the files into those whose earlier results still hold and those that must be read.
 pub fn reuse(
-    files: &[File],
+    files: Vec<File>,
     mut known: ByPath,
     context: impl Fn(&File) -> u64,
 ) -> (Vec<IndexedFile>, Vec<File>) {
     let (mut indexed, mut unknown) = (Vec::new(), Vec::new());
     for file in files {
         match known.remove(&file.path).filter(|_| !file.stamp.version.is_empty()) {
-            Some(earlier) if earlier.file == *file && earlier.note.context == context(file) => {
+            Some(earlier) if earlier.file == file && earlier.note.context == context(&file) => {
                 indexed.push(earlier)
             }
-            _ => unknown.push(file.clone()),
+            _ => unknown.push(file),
         }
     }
     (indexed, unknown)

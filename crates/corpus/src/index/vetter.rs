@@ -41,7 +41,7 @@ pub trait Vetter: Sync {
     fn check_listing<'a>(&'a self, corpus: ListedCorpus<'a>) -> Result<Vetted<'a>, CorpusError>;
 }
 
-/// The checks that follow that of the listing, in this order.
+/// The checks that follow that of the listing, before any sample is read.
 pub trait LaterChecks {
     /// Refuses files that are named like held-out data, whatever is waived.
     fn refuse_held_out(&self) -> Result<(), CorpusError>;
@@ -53,8 +53,6 @@ pub trait LaterChecks {
         notices: &mut Vec<String>,
         is_wanted: &dyn Fn() -> Result<bool, CorpusError>,
     ) -> Verdict;
-
-    fn check_samples(&self, read: ReadCorpus) -> Verdict;
 }
 
 /// What was found outside a listing.
@@ -93,6 +91,8 @@ pub struct Vetted<'a> {
     /// What the token files say of their width, if `--token-bytes` is not given.
     pub token_bytes: Option<NonZeroU32>,
     pub later: Box<dyn LaterChecks + 'a>,
+    /// The last check. It does not borrow the listing, which may be large.
+    pub check_samples: Box<dyn FnOnce(ReadCorpus) -> Verdict>,
 }
 
 /// Gives a hash of each of a file's samples.
@@ -100,6 +100,7 @@ pub type HashesOf<'a> = &'a (dyn Fn(&IndexedFile) -> Result<Vec<u64>, CorpusErro
 
 /// A corpus whose samples have been read.
 pub struct ReadCorpus<'a> {
+    pub source: &'a dyn Source,
     /// Sorted by path.
     pub files: &'a [IndexedFile],
     pub exclusions: &'a Exclusions,
@@ -107,5 +108,8 @@ pub struct ReadCorpus<'a> {
     pub spent: &'a BTreeSet<Vec<u8>>,
     /// The doubt, if any, of an earlier manifest of the very same listing. Absent if there is no such manifest.
     pub earlier_doubt: Option<Option<&'a Doubt>>,
+    /// Whether the user or the job has accepted this file as it is.
+    pub is_waived: &'a dyn Fn(&[u8]) -> bool,
     pub hashes_of: HashesOf<'a>,
+    pub meter: &'a ProgressMeter<'a>,
 }

@@ -99,22 +99,15 @@ impl Vetter for Checks {
         let counts = listed_files::counts(corpus, &lists).with_stats(corpus)?;
         let mds_indexes =
             if corpus.has_mds_index { MdsIndexes::default() } else { MdsIndexes::read(corpus)? };
-        let later = Box::new(Later { corpus: *corpus, counts, configs, mds_indexes });
-        Ok(Vetted { doubt, notices, exclusions, token_bytes, later })
+        let check_samples =
+            Box::new(move |read: ReadCorpus| check_samples(read, &counts, &configs, &mds_indexes));
+        Ok(Vetted { doubt, notices, exclusions, token_bytes, later: Box::new(*corpus), check_samples })
     }
 }
 
-/// What the lists say that can be checked only once the samples have been read.
-struct Later<'a> {
-    corpus: Vetting<'a>,
-    counts: Counts,
-    configs: Configs,
-    mds_indexes: MdsIndexes,
-}
-
-impl LaterChecks for Later<'_> {
+impl LaterChecks for Vetting<'_> {
     fn refuse_held_out(&self) -> Result<(), CorpusError> {
-        let ListedCorpus { source, files, selection, validation, train_on, .. } = *self.corpus;
+        let ListedCorpus { source, files, selection, validation, train_on, .. } = self.corpus;
         let is_decided = |path: &[u8]| validation.matches(path) || train_on.matches(path);
         held_out::refuse(source.location(), files, selection.format, is_decided)
     }
@@ -124,23 +117,21 @@ impl LaterChecks for Later<'_> {
         notices: &mut Vec<String>,
         is_wanted: &dyn Fn() -> Result<bool, CorpusError>,
     ) -> Verdict {
-        let mut checksums = self.corpus.read_checksums()?;
+        let mut checksums = self.read_checksums()?;
         notices.append(&mut checksums.notices);
-        if is_wanted()? { self.corpus.find_wrong_checksum(&checksums) } else { Ok(None) }
+        if is_wanted()? { self.find_wrong_checksum(&checksums) } else { Ok(None) }
     }
+}
 
-    fn check_samples(&self, read: ReadCorpus) -> Verdict {
-        let ReadCorpus { files, exclusions, spent, earlier_doubt, hashes_of } = read;
-        let ListedCorpus { source, train_on, accepted, meter, .. } = *self.corpus;
-        let repeated = match earlier_doubt {
-            Some(doubt) => doubt.filter(|it| it.kind == DoubtKind::Doubled).cloned(),
-            None => self.configs.find_repeated(source, files, hashes_of)?,
-        };
-        let is_waived = |path: &[u8]| train_on.matches(path) || accepted.contains(path);
-        let shards = files.iter().filter(|it| !is_waived(&it.file.path) && !spent.contains(&it.file.path));
-        let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
-        let contradicted = self.mds_indexes.find_contradicted(source, shards, is_unproven, meter)?;
-        let short = self.counts.find_short(source, files, exclusions);
-        Ok(short.or_else(|| find_cut(source, files, is_waived)).or(repeated).or(contradicted))
-    }
+fn check_samples(read: ReadCorpus, counts: &Counts, configs: &Configs, mds_indexes: &MdsIndexes) -> Verdict {
+    let ReadCorpus { source, files, exclusions, spent, earlier_doubt, is_waived, hashes_of, meter } = read;
+    let repeated = match earlier_doubt {
+        Some(doubt) => doubt.filter(|it| it.kind == DoubtKind::Doubled).cloned(),
+        None => configs.find_repeated(source, files, hashes_of)?,
+    };
+    let shards = files.iter().filter(|it| !is_waived(&it.file.path) && !spent.contains(&it.file.path));
+    let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
+    let contradicted = mds_indexes.find_contradicted(source, shards, is_unproven, meter)?;
+    let short = counts.find_short(source, files, exclusions);
+    Ok(short.or_else(|| find_cut(source, files, is_waived)).or(repeated).or(contradicted))
 }
