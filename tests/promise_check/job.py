@@ -503,6 +503,7 @@ class Job:
                 "ranks": RANKS[who[0]],
                 "socket": str(self.folder(who[0]) / "worker.sock"),
                 "orders": str(self.root / "orders"),
+                "job_id": next((it["job_id"] for it in list(self.last_got.values())), None),
                 "parent": os.getpid(),
                 "seed": self.rng.random(),
                 "request": request,

@@ -6,6 +6,7 @@ Its one argument is JSON: see `Job.start_trainers`. A request is {epoch, checkpo
 import contextlib
 import ctypes
 import hashlib
+import inspect
 import json
 import os
 import pickle
@@ -21,6 +22,7 @@ import reshuffle
 
 PR_SET_PDEATHSIG = 1
 SAMPLE_DROPPED = getattr(reshuffle, "SampleDropped", ())  # 0.1.0 and 0.2.0 run this program too
+NAMES_EPOCHS = "epoch" in inspect.signature(reshuffle.checkpoint).parameters
 
 me = json.loads(sys.argv[1])
 rng, last_request = random.Random(me["seed"]), None
@@ -52,8 +54,16 @@ def timed(call, timeout):
             say("overran", call=call, timeout=timeout, took=took)
 
 
-# The record names a checkpoint as `reshuffle status` does, with no job or epoch. Each request has its epoch.
-os.environ["RESHUFFLE_AS_SAVED"] = "1"
+def bare(checkpoint):
+    """The record names a checkpoint as `reshuffle status` does, with no job or epoch."""
+    return checkpoint and checkpoint.partition("@")[0]
+
+
+def as_saved(request):
+    """The text that `reshuffle.checkpoint` gives with job= and epoch=, in versions that take both."""
+    if request["checkpoint"] and NAMES_EPOCHS:
+        return f"{request['checkpoint']}@{me['job_id']}@{request['epoch']}"
+    return request["checkpoint"]
 
 
 def orders():
@@ -75,7 +85,7 @@ def ask(request, timeout):
             part = worker.epoch(
                 request["epoch"],
                 timeout,
-                checkpoint=request["checkpoint"],
+                checkpoint=as_saved(request),
                 members=request["members"],
                 early_start=request["early"],
                 progress=False,
@@ -85,10 +95,12 @@ def ask(request, timeout):
             failed("ask", error)
             time.sleep(0.3)
         return type(error).__name__
+    me["job_id"] = getattr(part, "job", None)
     say(
         "got",
         epoch=part.epoch,
-        checkpoint=part.checkpoint and part.checkpoint.partition("@")[0],
+        checkpoint=bare(part.checkpoint),
+        job_id=me["job_id"],
         members=part.members,
         lease=part.lease,
         length=len(part),
@@ -157,7 +169,7 @@ def read_again(part):
 
 def ask_and_read_again(part):
     """A trainer that runs on asks for the slice that it is reading."""
-    again = ask(plain(part.epoch) | {"checkpoint": part.checkpoint}, 5)
+    again = ask(plain(part.epoch) | {"checkpoint": bare(part.checkpoint)}, 5)
     if not isinstance(again, str) and read(again, range(len(again))):
         say("done", lease=again.lease)
 
@@ -236,7 +248,7 @@ while os.getppid() == me["parent"]:
         and rng.random() < orders()["take_back"]
         and isinstance(ask(request, rng.uniform(0.001, 0.1)), str)
     ):
-        again = ask(plain(part.epoch) | {"checkpoint": part.checkpoint}, 0.2)
+        again = ask(plain(part.epoch) | {"checkpoint": bare(part.checkpoint)}, 0.2)
         if not isinstance(again, str) and read_again(again):
             time.sleep(rng.uniform(0, 0.1))
             read_again(again)
