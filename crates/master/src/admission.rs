@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -29,6 +30,7 @@ impl Master {
                 match *role {
                     // It would refuse every order. But it lives, and will call again.
                     RoleInfo::Worker(_) if !self.council.hear_claimed_term(Some(&name), term_seen) => {
+                        mark!("a master hangs up on a worker whose term it has yet to reach");
                         self.director.forgive_silence(now, &name);
                         out.close(link)
                     }

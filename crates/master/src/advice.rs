@@ -23,7 +23,7 @@ impl Master {
     /// Whether only a late quorum is left to hope for, and the time for it has come.
     fn is_late(&self, now: Time) -> bool {
         !self.council.has_warm_quorum()
-            && self.director.are_the_absent_overdue(now, &self.latest_roster().members)
+            && self.director.are_the_absent_overdue(now, &self.latest_roster().members, &self.council)
     }
 
     pub(crate) fn work_out_standing(&self, now: Time) -> Standing {
@@ -167,8 +167,7 @@ impl Master {
     /// What to do if this master has only a founding that was cut short, and a listed master has another run. The
     /// founding has nothing to lose, and forcing it could cost the run that the job really has.
     pub(crate) fn advice_on_a_lost_founding(&self) -> Option<String> {
-        let address = self.council.foreign_master()?;
-        self.council.latest().filter(|it| !it.is_committed && it.payload.are_the_first())?;
+        let address = self.council.foreign_master().filter(|_| self.council.has_only_a_founding())?;
         Some(format!(
             "{} is the master of another job, or of another run of this one, and this master's run was never fully \
              founded; give this master an empty --dir, and any worker that the other master turns away",

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Time, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -199,6 +200,7 @@ impl Master {
         if info.launch.unwrap_or_default().max(info.holder.promised.launch) <= own? {
             return None;
         }
+        mark!("a master turns away a worker of a later launch");
         // It is not silent, and to evict it would let this launch go on beside the later one.
         self.director.forgive_silence(now, name);
         Some(Order::WrongJob(format!(

@@ -155,7 +155,7 @@ impl Master {
             false => roster::catching_up(decided, complete),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
-            let is_late = self.director.are_the_absent_overdue(now, &decisions.roster.members);
+            let is_late = self.director.are_the_absent_overdue(now, &decisions.roster.members, &self.council);
             let quorum = self.council.quorum_for(&decisions.roster.members, is_late, word.as_ref())?;
             Some((purpose, Motion { decisions, word, quorum, needs_every_member: false }))
         };

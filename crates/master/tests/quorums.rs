@@ -205,3 +205,19 @@ fn a_release_waits_only_seconds_for_a_standby_whose_disk_hangs() {
     assert!(job.status(0).next.unwrap().waiting_for.contains("the master at 1 to save the job record"));
     assert!(job.releases(1) && job.releases(2));
 }
+
+#[test]
+fn a_pause_of_the_master_lets_no_late_quorum_pass_without_a_worker_that_is_not_overdue() {
+    let mut job = Job::under_etcd(4);
+    job.route(&[0], None);
+    job.wipe(&[0, 1, 2, 3]);
+    job.run_for(1);
+    (job.paused_master, job.workers[3].is_paused) = (Some(0), true);
+    job.route(&[0], Some(0));
+    job.run_for(2);
+    job.paused_master = None;
+    job.run_for(2);
+    assert!(!job.workers[0].has_vote());
+    job.workers[3].is_paused = false;
+    assert!(job.leads(0));
+}

@@ -6,6 +6,7 @@
 //! ```text
 //! cargo run --profile sim -p reshuffle-sim -- sweep --seeds 100000
 //! cargo run --profile sim -p reshuffle-sim -- replay 1234
+//! cargo run --profile sim -p reshuffle-sim -- find --from 1234 "members differ over an early start"
 //! ```
 //!
 //! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
@@ -28,6 +29,7 @@ mod judge;
 mod launcher;
 mod launches;
 mod ledger;
+pub mod limits;
 mod lists;
 mod masters;
 mod network;
@@ -53,7 +55,7 @@ pub use self::{
         FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,
         FIRST_ROUNDS_SEED,
     },
-    run::{Outcome, Sweep, replay, run, sweep},
+    run::{Outcome, Sweep, find, replay, run, sweep},
     scenario::{
         FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
         FIRST_LEDGER_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,

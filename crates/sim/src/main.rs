@@ -18,6 +18,15 @@ enum Command {
     },
     /// Runs one seed, and prints every message and fault
     Replay { seed: u64 },
+    /// Finds the first seed in which all of these marks are hit
+    Find {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 100_000)]
+        seeds: u64,
+        #[arg(required = true)]
+        marks: Vec<String>,
+    },
     /// Writes the inputs that a fuzz target starts from
     Examples { target: Target, dir: PathBuf },
 }
@@ -40,6 +49,15 @@ fn main() -> ExitCode {
                 total.fingerprint,
             );
             failures.is_empty()
+        }
+        Command::Find { from, seeds, marks } => {
+            let found = reshuffle_sim::find(from..from + seeds, &marks);
+            match &found {
+                Some((seed, Ok(_))) => println!("seed {seed}"),
+                Some((seed, Err(breach))) => println!("seed {seed} fails first: {breach}"),
+                None => println!("none of {seeds} seeds hits those marks; check that the code has them"),
+            }
+            matches!(found, Some((_, Ok(_))))
         }
         Command::Examples { target, dir } => {
             let write = |(number, input)| fs::write(dir.join(format!("example-{number}")), input);

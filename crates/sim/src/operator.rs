@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Follower, Vitals};
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
@@ -41,7 +42,7 @@ impl World {
         self.processes.get(&host)?.machine.as_ref()?.vitals(self.now)
     }
 
-    fn statuses(&self) -> impl Iterator<Item = (Host, Box<Status>)> {
+    pub fn statuses(&self) -> impl Iterator<Item = (Host, Box<Status>)> {
         (0..self.scenario.masters).map(Host::Master).filter_map(|master| match self.vitals(master)? {
             Vitals::Leader(status) => Some((master, status)),
             _ => None,
@@ -97,6 +98,7 @@ impl World {
                 Some(line)
                     if line.contains("may be left from another run") && self.looks_left_over(status.run) =>
                 {
+                    mark!("an operator vouches for an unnamed run that few folders have");
                     true
                 }
                 Some(_) => {
@@ -124,6 +126,7 @@ impl World {
         };
         let Some((master, _)) = self.statuses().find(|(_, status)| asks(status)) else { return };
         if self.ledger_store(master).record().is_none_or(|it| RecordLabel::of(it).is_unfinished_founding()) {
+            mark!("an operator empties a master whose founding lost a race");
             self.note(format_args!("{master} is given an empty folder"));
             self.lose_record(master, false, RESTART_AFTER);
         }
@@ -192,6 +195,7 @@ impl World {
                     && (self.is_at_odds_with_a_backup(host) || self.is_back_without_a_seal(worker))
         };
         if self.injection.is_over && is_left_over() {
+            mark!("an operator empties a worker's folder that is of another run", if says("another run"));
             self.note(format_args!("{host} is given an empty folder"));
             self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use rayon::prelude::*;
+use reshuffle_marks::{Marks, mark};
 use reshuffle_node::Time;
 
 use crate::{
@@ -35,6 +36,9 @@ const RESENT_BYTES_A_CRASH: u64 = 96 << 10;
 /// Under half of what it would take if the slow owner were waited for.
 const PERIOD_WITH_A_SLOW_OWNER_S: f64 = 50.0;
 
+/// The most seeds that a search runs side by side.
+const LONGEST_BATCH: u64 = 256;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     /// Of every message and the time that it arrived.
@@ -42,6 +46,8 @@ pub struct Outcome {
     pub releases: u64,
     pub simulated: Duration,
     pub faults: BTreeMap<Fault, u64>,
+    /// The situations that arose.
+    pub marks: Marks,
 }
 
 #[derive(Debug, Default)]
@@ -78,11 +84,30 @@ pub fn sweep(seeds: Range<u64>) -> Sweep {
     sweep
 }
 
+/// The first of these seeds that fails, or in which all of these marks are hit, with its outcome.
+pub fn find(seeds: Range<u64>, marks: &[impl AsRef<str> + Sync]) -> Option<(u64, Result<Outcome, String>)> {
+    let ends_the_search = |(_, outcome): &(u64, Result<Outcome, String>)| {
+        outcome.as_ref().ok().is_none_or(|it| marks.iter().all(|mark| it.marks.contains(mark.as_ref())))
+    };
+    // Each batch is as long as all before it, so the first seed runs alone.
+    let mut start = seeds.start;
+    while start < seeds.end {
+        let end = seeds.end.min(start + (start - seeds.start).clamp(1, LONGEST_BATCH));
+        let found = (start..end).into_par_iter().map(|seed| (seed, run(seed))).find_first(ends_the_search);
+        if found.is_some() {
+            return found;
+        }
+        start = end;
+    }
+    None
+}
+
 impl Outcome {
     fn add(&mut self, other: Self) {
         self.fingerprint ^= other.fingerprint;
         self.releases += other.releases;
         self.simulated += other.simulated;
+        self.marks.extend(other.marks);
         for (fault, count) in other.faults {
             *self.faults.entry(fault).or_default() += count;
         }
@@ -90,6 +115,7 @@ impl Outcome {
 }
 
 fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
+    reshuffle_marks::take();
     let mut world = World::new(Scenario::draw(seed), seed, trace);
     let began = world.now;
     world.run_until_faults_have_ended()?;
@@ -97,6 +123,8 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     if world.scenario.fault_mix != FaultMix::Random {
         world.await_the_figures()?;
     }
+    mark!("the job has no faults", if world.scenario.fault_mix == FaultMix::None);
+    mark!("only the master crashes", if world.scenario.fault_mix == FaultMix::MasterCrashes);
     match world.scenario.fault_mix {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
@@ -104,7 +132,13 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
-    Ok(Outcome { fingerprint, releases, simulated: world.now - began, faults: world.injection.counts })
+    Ok(Outcome {
+        fingerprint,
+        releases,
+        simulated: world.now - began,
+        faults: world.injection.counts,
+        marks: reshuffle_marks::take(),
+    })
 }
 
 /// Each packet counts once, towards the release that it was sent for. The last one's count may be on its way.
@@ -175,12 +209,12 @@ fn check_nothing_was_resent(faulty: &World, seed: u64) -> Verdict {
 }
 
 impl World {
-    fn releases(&self) -> u64 {
+    pub fn releases(&self) -> u64 {
         self.launcher.borrow().releases
     }
 
     /// Whether `done` came true before the deadline.
-    fn run_until(&mut self, deadline: Time, done: impl Fn(&Self) -> bool) -> Result<bool, String> {
+    pub fn run_until(&mut self, deadline: Time, done: impl Fn(&Self) -> bool) -> Result<bool, String> {
         while !done(self) && self.now < deadline {
             self.step()?;
         }
@@ -284,6 +318,7 @@ impl World {
         let (most_bytes, mut last_bytes) = (workers.len() as u64 * pass_bytes, None);
         loop {
             let bytes = (self.judge.link.resent_bytes - resent_bytes).min(most_bytes);
+            mark!("resent datagrams take an epoch past its usual deadline", if !done(self));
             let deadline = began + Duration::from_secs(CAP_PER_RESENT_BYTE * 8 * bytes / cap);
             if self.now >= deadline
                 || last_bytes.replace(bytes) == Some(bytes)
@@ -294,7 +329,7 @@ impl World {
         }
     }
 
-    fn all_have_read(&self) -> bool {
+    pub fn all_have_read(&self) -> bool {
         let launcher = self.launcher.borrow();
         (0..self.folders.len()).all(|worker| {
             let name = Host::Worker(worker).to_string();

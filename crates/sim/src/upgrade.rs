@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reshuffle_marks::mark;
 use reshuffle_master::Saved;
 use reshuffle_plan::Membership;
 use reshuffle_store::{Header, MemoryDisk, Snapshot};
@@ -28,6 +29,7 @@ impl World {
         if self.injection.was_upgraded || self.launcher.borrow().releases == 0 {
             return Ok(());
         }
+        mark!("a job whose history has forked is upgraded", if self.judge.history.is_lost());
         self.black_out(lasts)?;
         (self.injection.was_upgraded, self.has_given_init) = (true, false);
         for store in &mut self.ledger_stores {

@@ -3,6 +3,7 @@
 
 use std::{borrow::Cow, io};
 
+use reshuffle_marks::mark;
 use reshuffle_plan::JobId;
 use rustc_hash::FxHashMap;
 
@@ -142,6 +143,7 @@ impl Store {
     fn write_repairs(&self, disk: &dyn Disk, torn: &[Slot]) -> io::Result<()> {
         // These go first. Without its older record, a torn one would pass for sound at the next opening.
         if !torn.is_empty() {
+            mark!("a store opens with the record of a move that was torn");
             index_file::erase(disk, torn.iter().map(|slot| (slot.offset(), slot.len())))?;
             disk.sync(File::Index)?;
         }

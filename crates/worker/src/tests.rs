@@ -1,5 +1,6 @@
 //! A whole worker, with the test as its master, its trainer and its pool.
 
+mod histories;
 mod long_slices;
 mod votes;
 

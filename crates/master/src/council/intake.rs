@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_wire::{
     ballot::{LedgerReport, ToHolder},
@@ -264,6 +265,7 @@ impl Council {
             tracing::warn!("{line}");
             return self.dismiss(link, None, out);
         }
+        mark!("a master takes a record that was shown to another");
         self.take_changes_of(&record);
         self.adopt(record, true);
     }

@@ -168,6 +168,13 @@ impl Council {
         self.ledger.record().is_some()
     }
 
+    /// Whether the latest record is a founding that was cut short, and the ledger has no other run.
+    pub fn has_only_a_founding(&self) -> bool {
+        self.records.latest_label().is_some_and(|latest| {
+            latest.is_unfinished_founding() && self.ledger.record().is_none_or(|own| own.run == latest.run)
+        })
+    }
+
     pub fn has_saved_a_record(&self) -> bool {
         self.ledger.durable().record().is_some()
     }

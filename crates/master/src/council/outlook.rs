@@ -67,6 +67,11 @@ impl Council {
         }
     }
 
+    /// Whether the worker has been examined, and heard lately.
+    pub fn is_present(&self, worker: &str) -> bool {
+        self.attendance.has(worker)
+    }
+
     pub fn has_warm_quorum(&self) -> bool {
         self.attendance.quorum(Grounds::default()).is_some()
     }

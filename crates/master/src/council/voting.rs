@@ -5,6 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use reshuffle_agreement::{Ballot, Circumstances, Quorum, Record, Refused, Word};
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
@@ -203,7 +204,8 @@ impl Council {
         let needs_every_ledger = self.may_repeat_the_launch();
         !remotes.any(|(&link, it)| {
             let is_expected = it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR;
-            (is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
+            mark!("a repeated launch waits for a slow ledger", if !is_expected && needs_every_ledger && it.is_ledger() && self.awaits(link));
+(is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
         })
     }
 

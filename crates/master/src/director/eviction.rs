@@ -12,7 +12,7 @@ use super::{
     Director,
     callers::{NODE_GONE_AFTER, WorkerSlot},
 };
-use crate::advice::removal_command;
+use crate::{advice::removal_command, council::Council};
 
 /// A lull lasts until a worker has surely dialled anew, and so much longer for a queue to drain and a handshake.
 const LULL_OUTLASTS_A_CALL_BY: Duration = Duration::from_secs(4);
@@ -108,10 +108,13 @@ impl Director {
         start..start + lasts
     }
 
-    /// Whether each member that is to stay among these is heard, or overdue.
-    pub fn are_the_absent_overdue(&self, now: Time, staying: &Membership) -> bool {
+    /// Whether each member that is to stay among these is present, or overdue. After this master's own pause a member
+    /// may count as live though ballots find it silent, so the council says who is present.
+    pub fn are_the_absent_overdue(&self, now: Time, staying: &Membership, council: &Council) -> bool {
         self.members().all(|(name, slot)| {
-            slot.is_live(now) || self.eviction.is_due(now, slot) || !staying.contains(name)
+            slot.is_live(now) && council.is_present(name)
+                || self.eviction.is_due(now, slot)
+                || !staying.contains(name)
         })
     }
 

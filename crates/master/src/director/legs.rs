@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::{Itinerary, Leg, Portion, Stream};
 use reshuffle_wire::control::Order;
@@ -94,6 +95,7 @@ impl Director {
         let Some(delivery) = self.delivery.as_mut().filter(|_| is_being_read) else { return };
         let have_work = delivery.segments.senders().any(|link| delivery.segments.has_work_for(link));
         if delivery.busy.announce_if_due(now, have_work && delivery.over_at.is_none()) {
+            mark!("workers are told that senders are busy");
             let welcomed = self.members().filter_map(|(_, slot)| slot.link.filter(|_| slot.told.welcome));
             self.send_orders(Vec::from_iter(welcomed.map(|link| (link, Order::SendersAreBusy))), out);
         }
@@ -107,6 +109,7 @@ impl Director {
         let moved_by = |slot: &WorkerSlot| {
             let progress = slot.progress(goal.id)?;
             let still_has_it = self.state.is_filling && progress.held_samples == progress.slice_samples;
+            mark!("a worker that reads have made unready does not hold the next round back", if progress.ready.is_none() && still_has_it && slot.told.was_ready.is_some_and(|it| it.0 == goal.id));
             progress
                 .ready
                 .or_else(|| Some(slot.told.was_ready.filter(|it| it.0 == goal.id && still_has_it)?.1))

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc};
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Outbox, Time, names::some_of};
 use reshuffle_plan::{Itinerary, JobSpec, Membership};
 use reshuffle_wire::{
@@ -142,6 +143,7 @@ impl Director {
             }
             _ => latest.and_then(|course| course.leg),
         };
+        mark!("a master goes on with steps after another's release", if latest.is_none() && leg.is_some());
         (self.state.is_filling, self.state.jump) = match latest {
             None | Some(Course { is_filling: true, .. }) if is_early => {
                 (true, self.state.release.as_ref().map(Release::portion))

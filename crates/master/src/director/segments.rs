@@ -468,6 +468,22 @@ mod tests {
     }
 
     #[test]
+    fn a_chunk_gets_a_third_try_only_if_its_second_sender_has_stopped_to_plan() {
+        let (senders, mut scheduler) =
+            ([LinkId(1), LinkId(2)], SegmentScheduler::in_reading_order(1 << 40, 5000, 0));
+        scheduler.hand_out(&senders, SEGMENTS);
+        scheduler.retried.insert(0);
+        for _ in 0..3 {
+            scheduler.count_bytes(senders[1], 1000);
+            scheduler.sent(senders[1], scheduler.out[&senders[1]][0].segments.clone());
+            scheduler.hand_out(&senders, SEGMENTS);
+        }
+        assert_eq!(scheduler.late_with(&[0]), []);
+        scheduler.set_planning(senders[0], true);
+        assert_eq!(scheduler.late_with(&[0]), [senders[0]]);
+    }
+
+    #[test]
     fn a_chunk_is_taken_from_a_fast_sender_that_has_stopped() {
         let (senders, mut scheduler) =
             ([LinkId(1), LinkId(2)], SegmentScheduler::in_reading_order(1 << 40, 5000, 0));

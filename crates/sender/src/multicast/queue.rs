@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_multicast::datagram::{MAX_BURST_DATAGRAMS, overhead_bytes};
 use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_wire::{
@@ -232,9 +233,9 @@ impl LinkQueue {
 
     /// The frames that were to go over one worker's connection would still take their time on the link.
     pub fn withdraw_repairs_for(&mut self, worker: Address) {
-        self.repairs.remove(
-            |content| matches!(content, Content::Unicast { burst, .. } if is_only_for(burst, worker)),
-        );
+        let is_theirs = |content: &Content| matches!(content, Content::Unicast { burst, .. } if is_only_for(burst, worker));
+        mark!("a sender drops the repairs of a worker that has left", if self.repairs.entries.iter().any(is_theirs));
+        self.repairs.remove(is_theirs);
     }
 
     /// Makes what is queued wait for bytes that did not queue. It waits at most as long again as it takes itself,

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use reshuffle_marks::mark;
 use reshuffle_node::Time;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
@@ -163,6 +164,7 @@ impl BallotWatch {
 
     pub fn closed(&mut self, at: End) {
         if let Some((_, refused)) = self.offered.take_if(|(end, _)| *end == at) {
+            mark!("a master refuses another's proposal");
             self.known.remove(&refused);
         }
         self.silence.closed(at);

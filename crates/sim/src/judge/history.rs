@@ -6,6 +6,7 @@
 //! must have forgotten a ballot of that time. Each launch has a history of its own, which goes on from the release that
 //! it found.
 
+use reshuffle_marks::mark;
 use reshuffle_wire::{
     control::{BallotNumber, LaunchId, Term},
     record::JobRecord,
@@ -60,6 +61,7 @@ impl History {
                     "promise 4: {new:?} undoes the committed {head:?}, after {:?}",
                     Vec::from_iter(ballots.iter().map(|entry| (entry.basis, &entry.losses)))
                 );
+                mark!("a forced fork shows only after an upgrade", if ballots.iter().any(|it| it.record.number.term == Term(0)) && ballots.iter().any(|it| matches!(it.basis, Basis::Force { .. })));
                 self.is_lost = true;
             }
             if gained.is_empty() {

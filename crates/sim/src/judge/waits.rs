@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use reshuffle_marks::mark;
 use reshuffle_node::Time;
 use reshuffle_plan::Stream;
 use reshuffle_wire::{
@@ -79,6 +80,7 @@ impl WaitWatch {
                 since => since.unwrap_or((now, payload_bytes)),
             };
             self.reads.insert(from, (position, Some((since, bytes_then))));
+            mark!("a read waits while a long stream goes by", if now > since);
             let (waited, passed_bytes) = (now - since, payload_bytes - bytes_then);
             ensure!(
                 waited <= longest && passed_bytes <= most_bytes,

@@ -432,6 +432,18 @@ fn with_rounds_what_trainers_read_last_makes_way_for_a_budget_that_has_fallen() 
 }
 
 #[test]
+fn a_worker_that_awaits_only_lasting_copies_has_not_missed_much_of_the_stream() {
+    for (due, awaits_much) in [(None, false), (Some(0), true)] {
+        let mut rig = Rig::new(disk_with(0..10, 100), 20, 100);
+        let mut share = Share { stream: Stream::Everything, ..slice_of(10) };
+        share.holdings.extend((10..20).map(|sample| Holding::of(SampleId(sample), due)));
+        rig.follow(share, 2000, &[]);
+        rig.settle();
+        assert_eq!((rig.cache.plan().awaits_stream(), rig.cache.plan().awaits_much()), (true, awaits_much));
+    }
+}
+
+#[test]
 fn side_information_makes_way_for_the_slice_on_a_full_disk() {
     let mut rig = Rig::new(disk_with([1], MIB), 2, MIB);
     rig.disk.set_capacity(Some(3 << 19));

@@ -48,6 +48,7 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time, names::some_of};
 use reshuffle_plan::{Portion, SampleId};
 use reshuffle_store::PREFETCHED;
@@ -466,6 +467,8 @@ impl TrainerSessions {
             self.barrier.holders.iter().all(|it| *it == ranks)
                 && self.holdings.have_all_moved_on(ranks, state)
         };
+        mark!("a removed worker's ranks have asked for another slice", if self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of)));
+        mark!("a removed worker's ranks ask for the epoch that they have", if self.is_removed(state) && state.leased().is_some() && asking.iter().any(|rank| !have_left(rank.of)));
         if self.barrier.all_have_asked()
             || self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of))
         {

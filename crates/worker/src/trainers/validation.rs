@@ -5,6 +5,7 @@
 
 use std::{mem, path::PathBuf, time::Duration};
 
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time, machine::ms, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::local::{NO_LEASE, Progress, Refusal, Response, SliceHeader, ValidationRequest};
@@ -85,11 +86,14 @@ impl ValidationSessions {
     /// With rounds, so does what trainers will read last: while they wait here, they discard nothing.
     fn make_room(&self, rounds: &Rounds, state: &EpochState, cache: &mut SampleCache) {
         let (job, plan) = (&state.job, cache.plan());
+        mark!("trainers wait for their validation part before an early release", if !self.waiters.is_empty() && state.early_start() == Some(reshuffle_wire::control::EarlyStart::Asked));
         let is_short = !self.waiters.is_empty() && !plan.validation_fits() && plan.pinned_bytes() > 0;
         if is_short && job.release.as_ref().is_some_and(|release| job.roster.launch.overrules(release)) {
+            mark!("an earlier launch's slice makes way for the validation part");
             tracing::debug!("an earlier launch's slice makes way for the validation part");
             cache.policy.unpin_all();
         } else if let Some(slice) = state.arriving_slice().filter(|_| is_short) {
+            mark!("a round makes way for the validation part");
             rounds.unpin_until_all_fits(slice.samples.iter().rev(), cache);
         }
     }

@@ -9,6 +9,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Time, machine::ms};
 
 const FAR_SLOWER_BY: f64 = 8.0;
@@ -75,6 +76,7 @@ impl Speed {
 
     /// An owner at its cap divides that among its callers, so a healthy one with many would look slow to each.
     pub fn judge_afresh(&mut self) {
+        mark!("an owner says that its cap holds it back");
         (self.judged_from, self.ticks) = ((self.awaited, self.bytes), 0);
     }
 

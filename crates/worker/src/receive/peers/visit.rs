@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_wire::{
     block::{Header, MAX_PAYLOAD_BYTES},
@@ -131,6 +132,7 @@ impl Visit {
     }
 
     pub fn is_left_to_senders(&self, now: Time) -> bool {
+        mark!("senders get no second head start on a slow owner", if self.is_known_slow && self.owner.senders_had_a_head_start);
         self.is_known_slow && !self.owner.senders_had_a_head_start && now < self.began_at + SENDERS_HEAD_START
     }
 

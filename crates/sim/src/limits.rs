@@ -1,0 +1,128 @@
+//! Scripted jobs that go past the fault model's limits, where no rule can keep a promise. Each takes the one step that
+//! passes the limit only if it is told to, so that a test can show that the breach comes from that step.
+
+use std::time::Duration;
+
+use reshuffle_plan::{SampleId, SchemeKind, grid::CorpusChange};
+use reshuffle_wire::control::ToMaster;
+use reshuffle_worker::WorkerRecord;
+
+use crate::{
+    corpus::MemoryCorpus,
+    judge::{Verdict, ensure},
+    network::Host,
+    processes::RESTART_AFTER,
+    random::Random,
+    scenario::{FaultMix, Scenario},
+    trace::Trace,
+    world::World,
+};
+
+/// Time enough for nodes to find a master, and for that to decide.
+const A_WHILE: Duration = Duration::from_secs(15);
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+/// A partition leaves the standby with one worker of three, and an operator drops a sample there. The leader and the
+/// other two hear nothing of that, and a trainer of theirs restarts.
+///
+/// Only `--force` lets the standby confirm the drop. The majority has the same disks and messages either way.
+pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
+    let mut scenario = Scenario { masters: 2, shares_a_ledger: false, ..job_of_three() };
+    scenario.spec = scenario.spec.with_readers(3);
+    scenario.spec.scheme = SchemeKind::Grid;
+    let mut world = World::resting_after_a_release(scenario)?;
+    let leader = world.statuses().find(|(_, status)| status.leads).ok_or("script: no master leads")?.0;
+    let standby = if leader == Host::Master(0) { Host::Master(1) } else { Host::Master(0) };
+
+    world.cut_off(&[standby, Host::Worker(1)], FOR_GOOD);
+    world.run_for(A_WHILE)?;
+    if is_forced {
+        world.force(standby);
+    }
+    world.run_for(A_WHILE)?;
+    world.request(
+        standby,
+        ToMaster::ChangeCorpus(CorpusChange::Drop([SampleId(0)].into_iter().collect()).into()),
+    );
+    world.run_for(A_WHILE)?;
+    world.stop(Host::Trainer(0, 0), RESTART_AFTER, true);
+    world.run_for(A_WHILE)
+}
+
+/// Trainers get epoch 1. Then the ledger is wiped, and the only worker that still knows of that epoch is cut off. A
+/// trainer asks for epoch 0 again, and that worker returns while the slice is being fetched.
+///
+/// Only if the other two disks are put back does nobody know better. A job that had never got further has the same
+/// disks and messages, and must serve that slice, since trainers elsewhere may have theirs.
+pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
+    let mut scenario = job_of_three();
+    scenario.spec.spare = 0.0;
+    let mut world = World::resting_after_a_release(scenario)?;
+    let first_release = world.launcher.borrow().release.clone();
+
+    // The last copies from before the second release have given up the first slice to make room.
+    world.launcher.borrow_mut().resting = false;
+    let mut copies = [1, 2].map(|worker| (worker, world.folders[worker].disk.snapshot()));
+    while world.releases() < 2 || !world.all_have_read() {
+        world.step()?;
+        world.launcher.borrow_mut().resting = false;
+        for (worker, copy) in &mut copies {
+            let disk = &world.folders[*worker].disk;
+            let saved = WorkerRecord::read(disk).ok().flatten();
+            if saved.is_some_and(|it| it.holder.record().is_some_and(|record| record.payload.serial() == 1)) {
+                *copy = disk.snapshot();
+            }
+        }
+        let has_second_release = world.releases() == 2;
+        world.launcher.borrow_mut().resting = has_second_release;
+    }
+
+    world.cut_off(&[Host::Worker(0)], 2 * A_WHILE);
+    world.cut_off(&[Host::Sender(0)], 3 * A_WHILE);
+    world.lose_record(Host::Master(0), false, RESTART_AFTER);
+    for (worker, copy) in copies.iter().filter(|_| are_disks_put_back) {
+        world.swap_disk(*worker, copy, RESTART_AFTER)?;
+    }
+    world.stop(Host::Trainer(1, 0), A_WHILE, true);
+    world.run_for(A_WHILE - RESTART_AFTER)?;
+    world.launcher.borrow_mut().release = first_release;
+    world.run_for(A_WHILE / 2)?;
+    // The trainer would otherwise follow the launcher to epoch 1, and take its request back.
+    world.pause(Host::Trainer(1, 0), world.now + FOR_GOOD);
+    world.run_for(4 * A_WHILE)
+}
+
+/// A named job with one rank on each worker, and no fault but those of the script.
+fn job_of_three() -> Scenario {
+    let mut scenario =
+        Scenario::plain(MemoryCorpus::new(vec![100; 30], u32::MAX), 3, &mut Random::new(0, "limits"));
+    scenario.workers.iter_mut().for_each(|worker| (worker.ranks, worker.discards_as_read) = (1, false));
+    let job = Some("job".parse().expect("that is a name"));
+    Scenario { fault_mix: FaultMix::Random, job, senders: 1, relays: 1, first_epoch: 0, ..scenario }
+}
+
+impl World {
+    /// Trainers have read the first epoch, and ask for no other.
+    fn resting_after_a_release(scenario: Scenario) -> Result<Self, String> {
+        let mut world = Self::new(scenario, 0, Trace::default());
+        world.launcher.borrow_mut().restless = false;
+        let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 1)?;
+        world.launcher.borrow_mut().resting = true;
+        let is_read = world.run_until(world.now + A_WHILE, Self::all_have_read)?;
+        ensure!(is_released && is_read, "script: the first epoch was not read");
+        Ok(world)
+    }
+
+    fn run_for(&mut self, time: Duration) -> Verdict {
+        self.run_until(self.now + time, |_| false).map(drop)
+    }
+
+    fn cut_off(&mut self, nodes: &[Host], lasts: Duration) {
+        for outer in self.scenario.nodes().into_iter().filter(|node| !nodes.contains(node)) {
+            for &inner in nodes {
+                self.network.cut(inner, outer, self.now + lasts);
+                self.network.cut(outer, inner, self.now + lasts);
+            }
+        }
+    }
+}
