@@ -18,7 +18,7 @@ use clap::{
 };
 use commands::{credentials, demo, index, master, members, plan, relay, sender, slice, status, up, worker};
 use reshuffle_launch as launch;
-use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, settings};
+use reshuffle_program::{REFUSED, host, huge_pages::HugePages, logging, nodes, settings};
 
 #[global_allocator]
 static ALLOCATOR: HugePages = HugePages;
@@ -59,6 +59,11 @@ enum Command {
     Corpus(Box<commands::corpus::Args>),
     /// Print a slice's keys in training order, with no node running
     Slice(slice::Args),
+    /// Print the samples of some steps of a job with readers, from its flags, with no node running
+    Show(Box<commands::show::Args>),
+    /// Serve samples by key to Python's `reshuffle.open`
+    #[command(hide = true)]
+    Open(commands::open::Args),
     /// Build a corpus's manifest ahead of time, or bring it up to date
     Index(index::Args),
     /// Forecast a job's bytes, disk and period, by running the real planner with no payload
@@ -72,11 +77,11 @@ enum Command {
     /// Run one master
     Master(master::Args),
     /// Run one sender
-    Sender(sender::Args),
+    Sender(nodes::SenderSettings),
     /// Run one relay
-    Relay(relay::Args),
+    Relay(nodes::RelaySettings),
     /// Run one worker
-    Worker(worker::Args),
+    Worker(nodes::WorkerSettings),
     #[command(name = launch::keeper::SUBCOMMAND, hide = true)]
     Keeper(launch::keeper::Args),
 }
@@ -149,6 +154,8 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Members(args) => members::run(args),
         Command::Corpus(args) => commands::corpus::run(*args),
         Command::Slice(args) => slice::run(args),
+        Command::Show(args) => commands::show::run(*args),
+        Command::Open(args) => commands::open::run(args),
         Command::Index(args) => index::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Credentials(args) => credentials::run(args),

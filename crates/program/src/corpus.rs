@@ -20,18 +20,21 @@ use reshuffle_corpus::{
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::{flags::CorpusFlags, host::path_text, units::show_bytes};
+use crate::{flags::CorpusFlags, host::path_text, settings::text, units::show_bytes};
 
 /// These go wherever `--corpus` goes.
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, serde::Serialize, Clone, Debug, Default)]
 pub struct SelectionFlags {
     /// With --readers, in place of the corpus: one of several sources, whose keys begin with NAME/; may be repeated
     #[arg(long, value_name = "NAME=PATH_OR_URL", conflicts_with = "corpus")]
     #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
+    // A node gets its sources within --corpus.
+    #[serde(skip)]
     source: Vec<NamedSource>,
     /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
     /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source [default: auto]
     #[arg(long, value_parser = format_of_source)]
+    #[serde(serialize_with = "text")]
     format: Vec<(Option<String>, Format)>,
     /// Leave out files and folders that match; may be repeated
     #[arg(long, value_name = "GLOB")]
@@ -60,11 +63,11 @@ pub struct SelectionFlags {
     #[arg(long)]
     trust_corpus: bool,
     /// Leave out up to N malformed JSONL lines in all, and print their keys. Other rows keep their numbers, and
-    /// commands that find the manifest need no flag
+    /// commands that find the manifest need no flag [default: 0]
     // Spares rewriting shards for a few bad lines; nothing else is gained. Off, since a cut download would lose its
     // rows unnoticed. Give it where the lines are known to be bad at their origin. See journal/bad-rows.md.
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=MAX_BAD_ROWS))]
-    max_bad_rows: u64,
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_BAD_ROWS))]
+    max_bad_rows: Option<u64>,
     /// The columns that rows keep, separated by commas [default: all]
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
@@ -141,7 +144,7 @@ impl SelectionFlags {
                 (false, true) => Waiver::MissingShards,
                 (false, false) => Waiver::Nothing,
             },
-            max_bad_rows: self.max_bad_rows,
+            max_bad_rows: self.max_bad_rows.unwrap_or(0),
             staging_root: self.staging.clone(),
             sharing: None,
         }
@@ -234,7 +237,26 @@ impl CorpusSpec {
         }
     }
 
-    /// The same flags again, for a node's command line.
+    /// The inverse of [`SelectionFlags::of`], for a node that may run in another folder.
+    pub fn selection_flags(&self) -> Result<SelectionFlags> {
+        let Selection { format, exclude, validation, columns, window, train_on } = self.selection.clone();
+        Ok(SelectionFlags {
+            source: Vec::new(),
+            format: vec![(None, format)],
+            exclude: Vec::from_iter(exclude),
+            validation: Vec::from_iter(validation),
+            train_on: Vec::from_iter(train_on),
+            allow_missing_shards: self.waiver == Waiver::MissingShards,
+            trust_corpus: self.waiver == Waiver::Everything,
+            max_bad_rows: Some(self.max_bad_rows).filter(|&most| most > 0),
+            columns: Vec::from_iter(columns),
+            window: window.map(|it| it.tokens),
+            token_bytes: window.and_then(|it| it.token_bytes),
+            staging: self.staging_root.as_ref().map(std::path::absolute).transpose()?,
+        })
+    }
+
+    /// The form in which a job's record keeps the corpus of an addition.
     pub fn to_args(&self) -> Result<Vec<String>> {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();

@@ -19,7 +19,7 @@ use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
     corpus::CorpusSpec,
-    host::{self, path_text},
+    host,
     indexing::{index_the_oldest, outlasting_outages, with_progress},
 };
 
@@ -51,7 +51,7 @@ impl ManifestPlace {
         make: impl FnOnce() -> Result<Manifest, E>,
     ) -> Result<Manifest, E> {
         match self {
-            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Path(path) => Ok(open_named(path)?),
             Self::Url(shared) => match with_progress(|_| shared.fetch_before_writing())? {
                 Some(manifest) => Ok(manifest),
                 None => {
@@ -90,9 +90,17 @@ impl ManifestPlace {
         }
     }
 
+    /// As [`Self::open_existing`], but leaves alone the copy of a URL that jobs on this machine use, and its lock.
+    pub fn open_privately(&self) -> Result<Manifest, CorpusError> {
+        match self {
+            Self::Path(path) => Manifest::open(path),
+            Self::Url(shared) => reshuffle_corpus::private_copy(shared),
+        }
+    }
+
     pub fn open_existing(&self) -> Result<Manifest> {
         match self {
-            Self::Path(path) => Ok(Manifest::open(path)?),
+            Self::Path(path) => Ok(open_named(path)?),
             Self::Url(shared) => {
                 shared.fetch()?.with_context(|| format!("manifest {self} does not exist; check the URL"))
             }
@@ -119,16 +127,6 @@ impl ManifestPlace {
 
     pub fn absolute(&self) -> io::Result<Self> {
         Ok(if let Self::Path(path) = self { Self::Path(path::absolute(path)?) } else { self.clone() })
-    }
-
-    /// The flags by which a node reads a copy of the manifest, and knows of the one that the user has `given`.
-    pub fn to_args(copy: &Path, given: Option<&Self>) -> Result<Vec<String>> {
-        let original = match given.map(Self::absolute).transpose()? {
-            Some(Self::Path(path)) => format!("={}", path_text(&path)?),
-            Some(url) => format!("={url}"),
-            None => String::new(),
-        };
-        Ok(vec![format!("--copy-of{original}"), "--manifest".into(), path_text(copy)?])
     }
 
     pub fn beside(&self, extension: &str) -> Self {
@@ -226,6 +224,19 @@ impl ManifestPlace {
         _ = fs::remove_file(&draft);
         outcome
     }
+}
+
+/// A manifest that is made anew in a mount point has none of the job's changes, so the error does not just advise that.
+fn open_named(path: &Path) -> Result<Manifest, CorpusError> {
+    if matches!(path.try_exists(), Ok(false)) {
+        return Err(CorpusError::unusable(
+            format!("manifest {}", path.display()),
+            "does not exist",
+            "mount its share, or give the right --manifest. Only for a new job, or one that has never added or \
+             dropped samples, run `reshuffle index` on the corpus",
+        ));
+    }
+    Manifest::open(path)
 }
 
 fn read_start(path: &Path) -> io::Result<Vec<u8>> {
