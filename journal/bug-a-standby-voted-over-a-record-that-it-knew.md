@@ -32,6 +32,9 @@ To mend the ranking would have left the other master waiting for a second `init`
 The exhaustive model got a guest, which shows every committed record to the second master. A ballot that asks that master's ledger must build on that record, as it must on a standby's copy of etcd.
 Without the report the model finds both forks with two workers and two ballots: the second founding, and the ballot on an old base.
 
+We first claimed that a guest saves a job whatever is put back. With three ballots the model refuted that. A proposal is forgotten, as a ledger and workers are put back; a lower ballot is committed; and the old proposal turns up again, and outranks it.
+A guest holds no promise, so that is still the first limit, and is now among the cases that must fork. The deep search has the guest with wipes and with faults of the ledgers. With put-back disks it is safe for two ballots.
+
 ## The wait for guests
 
 A master [waits 2 s in all](bug-a-ballot-overtook-a-guests-record.md) for guests with later records. It counted that time also while no ballot could pass, so a guest that stalled early used it up for the next.
@@ -41,6 +44,7 @@ The time now counts only while a ballot is held back, at the one place where tha
 
 In seed 2947000732 a master kept a founding that was cut short, while another master's run went on. Once the only worker was wiped, it advised `keep --force`, which gave up the real run.
 [Making the founding give way by itself](a-sweep-after-the-new-evictions.md#the-last-sweeps) had stopped other jobs. Now only the advice changes: a master that has nothing but such a founding, beside a master of another run, says to empty its own `--dir`. That loses nothing.
+A first version also said so to a master whose ledger had another run, in seed 513460002168.
 The simulated operator follows that advice, if the master's ledger really holds no more than that.
 
 **Tests.** `tests/test_shown_records.py`, `crates/master/tests/shown_records.rs`, and `a_master_whose_founding_lost_a_race_advises_emptying_its_folder_and_never_force`.

@@ -29,7 +29,7 @@ use crate::{
 const WORKER_FAULTS: [(Fault, u8); 4] = [(Restart, ANY), (Wipe, ANY), (OldDisk, ANY), (Replacement, ANY)];
 const LEDGER_FAULTS: [(Fault, u8); 3] = [(Restart, ANY), (LedgerWipe, ANY), (OldLedger, ANY)];
 const WIPES: [(Fault, u8); 3] = [(Restart, ANY), (Wipe, ANY), (LedgerWipe, ANY)];
-/// Beyond the stated limits, but not while both masters keep their copies of etcd, or a guest shows the record to one.
+/// Beyond the stated limits, but not while both masters keep their copies of etcd.
 const ALL_PUT_BACK: [(Fault, u8); 4] = [(OldDisk, ANY), (Wipe, ANY), (OldLedger, ANY), (LedgerWipe, ANY)];
 
 fn with_copies(faults: &[(Fault, u8)]) -> Case {
@@ -77,7 +77,7 @@ fn survivable() -> Vec<(Case, bool)> {
         (with_copies(&WIPES), false),
         (with_copies(&ALL_PUT_BACK), false),
         (Case { has_old_inits: false, ..with_a_guest(&LEDGER_FAULTS) }, true),
-        (with_a_guest(&ALL_PUT_BACK), false),
+        (with_a_guest(&WIPES), false),
         (one_machine(One, Wipe), false),
         (one_machine(One, OldDisk), false),
         (one_machine(One, Replacement), false),
@@ -158,6 +158,8 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
         with_two_voters(&[(Replacement, 2), (LedgerWipe, 1)]),
         with_two_voters(&[(Wipe, 2), (OldLedger, 1)]),
         Case { least_voters: 2, ..with_copies(&[(Replacement, 2), (OldLedger, 1)]) },
+        // A guest keeps no promise, so a proposal that was forgotten can come back and outrank its record.
+        Case { has_old_inits: false, ..with_a_guest(&[(OldDisk, 2), (OldLedger, 1)]) },
         Case { is_forced: true, ..Case::new(Two, &[]) },
     ]);
 }

@@ -1,0 +1,45 @@
+# Seeds name their situations
+
+**The problem.** 97 tests replayed fixed seeds of the simulation. Any change of timing gives a seed another course, and its test then passes while showing nothing. A rebuilt worker would empty them all in silence.
+
+**How bad it was.** We gave 60 of those situations a mark, and ran one old seed for each. 34 no longer reached it.
+
+| option | outcome |
+|---|---|
+| Pin each seed's fingerprint | Not built. Every change of a message would fail all of them, and say nothing of the situation. |
+| Script every case | Too long for races of timing, and a script misses what the judges see. Done where no seed could be found. |
+| **Marks, as in TigerBeetle** | Chosen. `mark!("text", if condition)` sits at the branch of a fix, and the test demands it. Release builds have none. |
+
+A test in `crates/sim/tests/situations.rs` runs its seed, and then up to 99 more until one hits its marks. Each must keep the promises. So a common situation survives a change of course by itself. For a rare one the test fails, and prints the `reshuffle-sim find` command that gives a new seed.
+A mark shows that the branch was taken, and not that the job would have failed without it. The marks of waits and of early starts are the broadest.
+
+## What became of the tests
+
+48 tests have marks. Six cases that no seed of 39,000 reached, or none without faults, got scripts: four in `crates/worker/src/tests/histories.rs`, `a_worker_that_awaits_only_lasting_copies_has_not_missed_much_of_the_stream` and `a_chunk_gets_a_third_try_only_if_its_second_sender_has_stopped_to_plan`.
+The two limits that seeds showed, a forced split and a worker that is put back with the ledger, are scripted in `crates/sim/src/limits.rs`. Each runs with and without the step that passes the limit.
+
+The other tests are gone as such. Their seeds still run, in `seeds_that_once_failed_pass`, which claims no situation.
+
+| what the test was about | what covers it |
+|---|---|
+| waits and fetches at relays, senders and announcers | the scripted tests that [their page](bug-long-waits-in-the-simulation.md) names. The three longest tails share one marked test |
+| foundings, forged terms, removals of a majority, united drops, guests | `crates/master/tests`: `founding.rs`, `forgeries.rs`, `removing_a_majority.rs`, `united_changes.rs`, `former_members.rs` |
+| handovers, requests that are taken back, late stores, budgets with rounds | the tests of the worker and its cache |
+| late bytes from peers; a takeover's relays; a worker's latest process | unit tests in `accounts.rs`, `relay_transport.rs` and `judge/eviction.rs` |
+| five rules of the simulation itself: time for repeats, a disk that only the validation part exceeds, an old disk with no seal, force after an unseen wipe, converted records of two sides | nothing. No seed reached them. Each only keeps the simulation from a false alarm |
+| a plan that waited for syncs (87079), an owner that trickled, a forced split beside a master that once had another run, and forgeries from before ballots | no test was identified |
+
+## The sweeps
+
+The first sweep, of 58,000 new seeds at the offset 210000000, ran beside these changes. The second, at 220000000, has all of them.
+
+| seed | fails in 0.4.0 too | cause |
+|---|---|---|
+| 14210005398 | no | The simulated operator did not follow the new advice at a master whose ledger was blank. |
+| 513460002168 | no | [That advice was wrong](bug-a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race) for a ledger with another run. Fixed. |
+| 10210005510 | yes | After a master's own pause, a silent worker counted as live, and so not as awaited, while the ballot went without it. A late quorum passed before `--evict-after`. Fixed: `a_pause_of_the_master_lets_no_late_quorum_pass_without_a_worker_that_is_not_overdue`. |
+| 513460000976 | yes | The first limit. The ledger is wiped, one disk put back, and the job forced. Its history has the same release with other drops, so the worker rightly refuses the lease. The judge compares only releases. |
+| 14220004392 | yes | The first limit. The job is founded twice, and the ledger and two disks go back. A worker gives up the second founding, and the judge compares the numbers of two runs. |
+| 13470005009 | yes | The second limit: `--force` during a partition. The judge counts the other master as heard, since that once had another run, as in seed 13442009424. |
+
+No judge was changed for the last three, so those seeds still fail.
