@@ -8,7 +8,7 @@
 |---|---|
 | Pin each seed's fingerprint | Not built. Every change of a message would fail all of them, and say nothing of the situation. |
 | Script every case | Too long for races of timing, and a script misses what the judges see. Done where no seed could be found. |
-| **Marks, as in TigerBeetle** | Chosen. `mark!("text", if condition)` sits at the branch of a fix, and the test demands it. Release builds have none. |
+| **Marks, as in TigerBeetle** | Chosen. `mark!("text", condition)` sits at the branch of a fix, and the test demands it. Release builds have none. |
 
 A test in `crates/sim/tests/situations.rs` runs its seed, and then up to 99 more until one hits its marks. Each must keep the promises. So a common situation survives a change of course by itself. For a rare one the test fails, and prints the `reshuffle-sim find` command that gives a new seed.
 A mark shows that the branch was taken, and not that the job would have failed without it. The marks of waits and of early starts are the broadest.
@@ -31,7 +31,7 @@ The other tests are gone as such. Their seeds still run, in `seeds_that_once_fai
 
 ## The sweeps
 
-The first sweep, of 58,000 new seeds at the offset 210000000, ran beside these changes. The second, at 220000000, has all of them.
+The first sweep, of 62,000 new seeds at the offset 210000000, ran beside these changes. The second, at 220000000, has all of them.
 
 | seed | fails in 0.4.0 too | cause |
 |---|---|---|

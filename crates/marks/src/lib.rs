@@ -12,12 +12,12 @@ thread_local! {
     static HIT: RefCell<Marks> = const { RefCell::new(Marks::new()) };
 }
 
-/// Notes that this thread has met a situation: `mark!("text")`, or `mark!("text", if condition)`.
+/// Notes that this thread has met a situation: `mark!("text")`, or `mark!("text", condition)`.
 ///
 /// A build without debug assertions does nothing here, so the condition must have no effect of its own.
 #[macro_export]
 macro_rules! mark {
-    ($situation:literal $(, if $condition:expr)?) => {
+    ($situation:literal $(, $condition:expr)?) => {
         if cfg!(debug_assertions) $(&& $condition)? {
             $crate::hit($situation);
         }

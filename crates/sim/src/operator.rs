@@ -195,7 +195,7 @@ impl World {
                     && (self.is_at_odds_with_a_backup(host) || self.is_back_without_a_seal(worker))
         };
         if self.injection.is_over && is_left_over() {
-            mark!("an operator empties a worker's folder that is of another run", if says("another run"));
+            mark!("an operator empties a worker's folder that is of another run", says("another run"));
             self.note(format_args!("{host} is given an empty folder"));
             self.swap_disk(worker, &Snapshot::default(), RESTART_AFTER)?;
         }

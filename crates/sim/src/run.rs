@@ -123,8 +123,8 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     if world.scenario.fault_mix != FaultMix::Random {
         world.await_the_figures()?;
     }
-    mark!("the job has no faults", if world.scenario.fault_mix == FaultMix::None);
-    mark!("only the master crashes", if world.scenario.fault_mix == FaultMix::MasterCrashes);
+    mark!("the job has no faults", world.scenario.fault_mix == FaultMix::None);
+    mark!("only the master crashes", world.scenario.fault_mix == FaultMix::MasterCrashes);
     match world.scenario.fault_mix {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
@@ -318,7 +318,7 @@ impl World {
         let (most_bytes, mut last_bytes) = (workers.len() as u64 * pass_bytes, None);
         loop {
             let bytes = (self.judge.link.resent_bytes - resent_bytes).min(most_bytes);
-            mark!("resent datagrams take an epoch past its usual deadline", if !done(self));
+            mark!("resent datagrams take an epoch past its usual deadline", !done(self));
             let deadline = began + Duration::from_secs(CAP_PER_RESENT_BYTE * 8 * bytes / cap);
             if self.now >= deadline
                 || last_bytes.replace(bytes) == Some(bytes)

@@ -29,7 +29,7 @@ impl World {
         if self.injection.was_upgraded || self.launcher.borrow().releases == 0 {
             return Ok(());
         }
-        mark!("a job whose history has forked is upgraded", if self.judge.history.is_lost());
+        mark!("a job whose history has forked is upgraded", self.judge.history.is_lost());
         self.black_out(lasts)?;
         (self.injection.was_upgraded, self.has_given_init) = (true, false);
         for store in &mut self.ledger_stores {

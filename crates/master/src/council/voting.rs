@@ -204,8 +204,11 @@ impl Council {
         let needs_every_ledger = self.may_repeat_the_launch();
         !remotes.any(|(&link, it)| {
             let is_expected = it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR;
-            mark!("a repeated launch waits for a slow ledger", if !is_expected && needs_every_ledger && it.is_ledger() && self.awaits(link));
-(is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
+            mark!(
+                "a repeated launch waits for a slow ledger",
+                !is_expected && needs_every_ledger && it.is_ledger() && self.awaits(link)
+            );
+            (is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
         })
     }
 

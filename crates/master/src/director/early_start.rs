@@ -37,7 +37,7 @@ impl Director {
         let coming = self.state.coming()?;
         let askers = self.members().filter(|(_, slot)| self.asks_for_the_goal(slot));
         let wishes: Vec<_> = askers.map(|(_, slot)| slot.asks_early()).collect();
-        mark!("members differ over an early start", if wishes.contains(&true) && wishes.contains(&false));
+        mark!("members differ over an early start", wishes.contains(&true) && wishes.contains(&false));
         let is_asked = match (wishes.contains(&true), wishes.contains(&false)) {
             (true, false) => true,
             (false, true) => false,

@@ -109,7 +109,12 @@ impl Director {
         let moved_by = |slot: &WorkerSlot| {
             let progress = slot.progress(goal.id)?;
             let still_has_it = self.state.is_filling && progress.held_samples == progress.slice_samples;
-            mark!("a worker that reads have made unready does not hold the next round back", if progress.ready.is_none() && still_has_it && slot.told.was_ready.is_some_and(|it| it.0 == goal.id));
+            mark!(
+                "a worker that reads have made unready does not hold the next round back",
+                progress.ready.is_none()
+                    && still_has_it
+                    && slot.told.was_ready.is_some_and(|it| it.0 == goal.id)
+            );
             progress
                 .ready
                 .or_else(|| Some(slot.told.was_ready.filter(|it| it.0 == goal.id && still_has_it)?.1))

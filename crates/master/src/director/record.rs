@@ -143,7 +143,7 @@ impl Director {
             }
             _ => latest.and_then(|course| course.leg),
         };
-        mark!("a master goes on with steps after another's release", if latest.is_none() && leg.is_some());
+        mark!("a master goes on with steps after another's release", latest.is_none() && leg.is_some());
         (self.state.is_filling, self.state.jump) = match latest {
             None | Some(Course { is_filling: true, .. }) if is_early => {
                 (true, self.state.release.as_ref().map(Release::portion))

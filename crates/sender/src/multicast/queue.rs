@@ -234,7 +234,10 @@ impl LinkQueue {
     /// The frames that were to go over one worker's connection would still take their time on the link.
     pub fn withdraw_repairs_for(&mut self, worker: Address) {
         let is_theirs = |content: &Content| matches!(content, Content::Unicast { burst, .. } if is_only_for(burst, worker));
-        mark!("a sender drops the repairs of a worker that has left", if self.repairs.entries.iter().any(is_theirs));
+        mark!(
+            "a sender drops the repairs of a worker that has left",
+            self.repairs.entries.iter().any(is_theirs)
+        );
         self.repairs.remove(is_theirs);
     }
 

@@ -118,7 +118,10 @@ impl DiskWatch {
     ) -> Verdict {
         // An opening sync that fails keeps some writes and loses others. The next opening starts from that mixture.
         if self.has_failed && report.store_identity == 0 && report.problem.is_some() {
-            mark!("a failed opening of a store tears a copy", if self.recorded_but_not_intact().into_iter().any(|it| !self.inherited_damage.contains(&it)));
+            mark!(
+                "a failed opening of a store tears a copy",
+                self.recorded_but_not_intact().into_iter().any(|it| !self.inherited_damage.contains(&it))
+            );
             self.inherited_damage.extend(self.recorded_but_not_intact());
         }
         self.healthy_since = (self.faults == 0).then(|| self.healthy_since.unwrap_or(running_for));

@@ -188,7 +188,11 @@ impl SilenceWatch {
         let share = if holds_all { corpus_bytes / u64::from(members.count()) } else { 0 };
         let needed = |name: &String| {
             let rounds = slices.rounds(&Portion { epoch, checkpoint: None }, members, name)?;
-            mark!("an eviction leaves a fixed disk whose slice repeats a sample", if self.workers[name].disk_bytes.is_some() && rounds.iter().any(|it| BTreeSet::from_iter(it.iter()).len() < it.len()));
+            mark!(
+                "an eviction leaves a fixed disk whose slice repeats a sample",
+                self.workers[name].disk_bytes.is_some()
+                    && rounds.iter().any(|it| BTreeSet::from_iter(it.iter()).len() < it.len())
+            );
             // A sample that is repeated is stored once.
             let stored = rounds.iter().map(|it| Vec::from_iter(BTreeSet::from_iter(it.iter().copied())));
             let in_hand = stored.map(|samples| self.corpus.bytes_of(&samples)).max().unwrap_or(0);

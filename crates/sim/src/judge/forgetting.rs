@@ -181,7 +181,10 @@ impl Forgetting {
         let in_last = of_last.filter(|_| last != folder).map(latest_in);
         // A folder from before the launch has vouched for nothing since, and shows its age only by its record.
         let is_back = last != folder && (of_this.is_some() || shown.1.is_some());
-        mark!("a worker comes back on a disk from before a launch or an upgrade", if is_back && of_this.is_none());
+        mark!(
+            "a worker comes back on a disk from before a launch or an upgrade",
+            is_back && of_this.is_none()
+        );
         let kinds = [
             in_last.map(|_| LossKind::WipedWorker),
             (is_back || in_this.is_some()).then_some(LossKind::OutdatedWorker),
@@ -201,7 +204,7 @@ impl Forgetting {
     fn earlier_loss(&self, holder: Host, (_, record): Vouched) -> Option<BallotNumber> {
         let lost = self.losses.iter().filter(|(it, _)| *it == holder).filter_map(|(_, loss)| loss.latest);
         let latest = lost.max().filter(|&latest| Some(latest) > record);
-        mark!("a holder that was wiped is put back from a copy", if latest.is_some() && record.is_some());
+        mark!("a holder that was wiped is put back from a copy", latest.is_some() && record.is_some());
         latest
     }
 }

@@ -61,7 +61,11 @@ impl History {
                     "promise 4: {new:?} undoes the committed {head:?}, after {:?}",
                     Vec::from_iter(ballots.iter().map(|entry| (entry.basis, &entry.losses)))
                 );
-                mark!("a forced fork shows only after an upgrade", if ballots.iter().any(|it| it.record.number.term == Term(0)) && ballots.iter().any(|it| matches!(it.basis, Basis::Force { .. })));
+                mark!(
+                    "a forced fork shows only after an upgrade",
+                    ballots.iter().any(|it| it.record.number.term == Term(0))
+                        && ballots.iter().any(|it| matches!(it.basis, Basis::Force { .. }))
+                );
                 self.is_lost = true;
             }
             if gained.is_empty() {

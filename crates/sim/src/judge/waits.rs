@@ -80,7 +80,7 @@ impl WaitWatch {
                 since => since.unwrap_or((now, payload_bytes)),
             };
             self.reads.insert(from, (position, Some((since, bytes_then))));
-            mark!("a read waits while a long stream goes by", if now > since);
+            mark!("a read waits while a long stream goes by", now > since);
             let (waited, passed_bytes) = (now - since, payload_bytes - bytes_then);
             ensure!(
                 waited <= longest && passed_bytes <= most_bytes,

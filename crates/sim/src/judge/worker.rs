@@ -190,7 +190,11 @@ impl WorkerWatch {
             known.term = (term, None);
         }
         if let Some(launch) = roster.as_ref().map(|it| it.launch).filter(|launch| *launch != known.launch) {
-            mark!("a worker hears what its trainers hold before it hears of its launch", if known.roster.is_none() && known.held_over.as_ref().is_some_and(|(held, _)| !launch.overrules(held)));
+            mark!(
+                "a worker hears what its trainers hold before it hears of its launch",
+                known.roster.is_none()
+                    && known.held_over.as_ref().is_some_and(|(held, _)| !launch.overrules(held))
+            );
             // A process that starts within a launch may hear what its trainers hold before it hears of that launch.
             known.held_over.take_if(|(held, _)| known.roster.is_some() || launch.overrules(held));
             (known.launch, known.release, known.handed_over) = (launch, None, None);
@@ -199,7 +203,7 @@ impl WorkerWatch {
         let roster = known.roster.as_ref().ok_or("a directive came before any roster")?;
         // An operator's `--force` may overrule even the first release.
         if may_have_forked && record.is_some() && release.is_none() {
-            mark!("a first release is overruled", if known.release.is_some());
+            mark!("a first release is overruled", known.release.is_some());
             (known.release, known.held_over, known.handed_over) = (None, None, None);
         }
         if let Some(record) = record {
@@ -262,7 +266,13 @@ impl WorkerWatch {
         if let Some((coming, to_reach)) = known.coming_portion.as_ref().zip(goal) {
             known.coming = slices.acknowledged(coming, to_reach, roster, &self.name)?;
             known.coming_bytes = slices.bytes_in_hand(coming, roster, &self.name)?;
-            mark!("peers pass on the rest of an epoch that repeats a source", if coming.checkpoint.is_some() && to_reach.stream == Stream::Owners && !self.has_rounds && slices.spec.epoch_bytes() > slices.spec.sizes.bytes());
+            mark!(
+                "peers pass on the rest of an epoch that repeats a source",
+                coming.checkpoint.is_some()
+                    && to_reach.stream == Stream::Owners
+                    && !self.has_rounds
+                    && slices.spec.epoch_bytes() > slices.spec.sizes.bytes()
+            );
             let resumes_again = coming.checkpoint.is_some()
                 && !self.has_rounds
                 && known
@@ -270,7 +280,15 @@ impl WorkerWatch {
                     .iter()
                     .chain(known.held_over.iter().map(|it| &it.0))
                     .any(|it| it.checkpoint.is_some());
-            mark!("an epoch with holes starts early", if to_reach.early_start == Some(EarlyStart::Released) && slices.spec.grid.as_ref().is_some_and(|grid| slices.spec.sizes.samples() % u64::from(grid.readers) > 0));
+            mark!(
+                "an epoch with holes starts early",
+                to_reach.early_start == Some(EarlyStart::Released)
+                    && slices.spec.grid.as_ref().is_some_and(|grid| !slices
+                        .spec
+                        .sizes
+                        .samples()
+                        .is_multiple_of(grid.readers.into()))
+            );
             let least_bytes =
                 if resumes_again { slices.spec.epoch_bytes() / u64::from(roster.count()) } else { 0 };
             // In an exchange that goes on after its release, the outgoing slice is still the one before.
@@ -404,8 +422,8 @@ impl WorkerWatch {
     pub fn told_relay(&mut self, from: End, message: &ToRelay, slices: &Slices) -> Verdict {
         if let ToRelay::Hurry { .. } = message {
             let is_filling = self.process.goal.is_some_and(|it| it.early_start == Some(EarlyStart::Released));
-            mark!("a read hurries a fetch in an early start", if is_filling);
-            mark!("a read hurries a fetch outside an early start", if !is_filling);
+            mark!("a read hurries a fetch in an early start", is_filling);
+            mark!("a read hurries a fetch outside an early start", !is_filling);
         }
         match message {
             ToRelay::Fetch { number, wanted } if !self.may_lose_samples() => {
@@ -540,7 +558,10 @@ impl WorkerWatch {
             .as_ref()
             .zip(self.origin_of_last_given)
             .is_none_or(|(line, origin)| line.contains(&origin));
-        mark!("after a fork a worker serves an earlier serial than the lost line had reached", if !is_in_line && self.last_given.as_ref().is_some_and(|it| it.serial > release.serial));
+        mark!(
+            "after a fork a worker serves an earlier serial than the lost line had reached",
+            !is_in_line && self.last_given.as_ref().is_some_and(|it| it.serial > release.serial)
+        );
         let given = self.last_given.as_ref().filter(|_| is_in_line);
         // Requests that were taken back can bring several releases before trainers are given any.
         let is_between = given.is_none_or(|given| given.serial < release.serial)
@@ -551,7 +572,7 @@ impl WorkerWatch {
             "barrier: {name} serves {release:?}, though its trainers have since been given {:?}",
             self.last_given
         );
-        mark!("a worker serves a slice between the last that trainers had and the last release", if is_between);
+        mark!("a worker serves a slice between the last that trainers had and the last release", is_between);
         known.held_over.take_if(|(held, _)| *held != release);
         slices.go_by(known.spec.as_ref(), release.serial);
         known.served = (Some(release.clone()), slices.of(&release.portion(), &release.members, name)?);
@@ -599,7 +620,7 @@ impl WorkerWatch {
             (Response::Refused(Refusal::Expired), Some(lease)) => {
                 let refused =
                     self.process.held_over.take_if(|(held, _)| Some(&*held) == self.leases.get(&lease));
-                mark!("the lease of a slice that was held over is refused", if refused.is_some());
+                mark!("the lease of a slice that was held over is refused", refused.is_some());
             }
             _ => {}
         }
@@ -885,7 +906,10 @@ impl Knowledge {
             })
         };
         let all_ask = self.reading_ranks.is_empty() && self.all_ranks(ranks, |_| true);
-        mark!("all ranks ask for their epoch again after the members have changed", if self.handed_over.as_ref().is_some_and(|held| !is_left(held) && all_ask && is_superseded(held)));
+        mark!(
+            "all ranks ask for their epoch again after the members have changed",
+            self.handed_over.as_ref().is_some_and(|held| !is_left(held) && all_ask && is_superseded(held))
+        );
         if self.handed_over.as_ref().is_some_and(|held| is_left(held) || all_ask && is_superseded(held)) {
             self.handed_over = None;
         }

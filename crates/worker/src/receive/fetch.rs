@@ -131,7 +131,11 @@ impl Fetcher {
     }
 
     pub fn lacks_room(&self, cache: &SampleCache) -> bool {
-        mark!("only samples that wait for a retry lack room", if self.to_fetch.is_empty() && self.retries.iter().next().is_some_and(|it| !cache.plan().may_fetch(it, 0)));
+        mark!(
+            "only samples that wait for a retry lack room",
+            self.to_fetch.is_empty()
+                && self.retries.iter().next().is_some_and(|it| !cache.plan().may_fetch(it, 0))
+        );
         let mut next = self.to_fetch.front().copied().into_iter().chain(self.retries.iter().next());
         next.any(|sample| !cache.plan().may_fetch(sample, 0))
     }

@@ -467,8 +467,16 @@ impl TrainerSessions {
             self.barrier.holders.iter().all(|it| *it == ranks)
                 && self.holdings.have_all_moved_on(ranks, state)
         };
-        mark!("a removed worker's ranks have asked for another slice", if self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of)));
-        mark!("a removed worker's ranks ask for the epoch that they have", if self.is_removed(state) && state.leased().is_some() && asking.iter().any(|rank| !have_left(rank.of)));
+        mark!(
+            "a removed worker's ranks have asked for another slice",
+            self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of))
+        );
+        mark!(
+            "a removed worker's ranks ask for the epoch that they have",
+            self.is_removed(state)
+                && state.leased().is_some()
+                && asking.iter().any(|rank| !have_left(rank.of))
+        );
         if self.barrier.all_have_asked()
             || self.is_removed(state) && asking.iter().any(|rank| have_left(rank.of))
         {

@@ -158,7 +158,10 @@ impl Rounds {
             return false;
         }
         let (since, begun_then) = *self.first_wait.get_or_insert((self.now, begun));
-        mark!("a read of the next round waits while a heavy leg goes by", if begun == begun_then && self.passing_records > round_samples.max(LEAST_PASSING_RECORDS));
+        mark!(
+            "a read of the next round waits while a heavy leg goes by",
+            begun == begun_then && self.passing_records > round_samples.max(LEAST_PASSING_RECORDS)
+        );
         begun > begun_then
             && self.now >= since + LEAST_WAIT_FAR_AHEAD
             && self.passing_records > round_samples.max(LEAST_PASSING_RECORDS)
@@ -178,7 +181,10 @@ impl Rounds {
         if cache.plan().is_pinned(sample) {
             return self.make_room_for(position, slice, discards, cache);
         }
-        mark!("a read is of a later leg of the round that is arriving", if position < slice.begun && slice.is_of_a_later_leg(position, discards, cache.plan()));
+        mark!(
+            "a read is of a later leg of the round that is arriving",
+            position < slice.begun && slice.is_of_a_later_leg(position, discards, cache.plan())
+        );
         let is_to_come = position >= slice.begun
             || cache.plan().is_on_its_way(sample)
             || slice.is_of_a_later_leg(position, discards, cache.plan());
@@ -186,7 +192,7 @@ impl Rounds {
             cache.policy.unpin_by(DiskPlan::unpin_discards);
             let since = *self.waiting_since.get_or_insert(self.now);
             let is_far_ahead = self.is_far_ahead(position, slice.begun, cache.plan().slice_progress().1);
-            mark!("a read that is several rounds ahead is fetched", if is_far_ahead);
+            mark!("a read that is several rounds ahead is fetched", is_far_ahead);
             if !is_far_ahead && self.now < (self.progressed_at + STANDS_STILL_AFTER).max(since + LEAST_WAIT) {
                 return Admission::Wait;
             }
@@ -289,7 +295,10 @@ impl Rounds {
         last_first: impl Iterator<Item = &'a SampleId>,
         cache: &mut SampleCache,
     ) {
-        mark!("several reads wait on a disk that has no room for all their samples", if self.awaited.len() > 1 && !cache.plan().has_room_to_pin(0));
+        mark!(
+            "several reads wait on a disk that has no room for all their samples",
+            self.awaited.len() > 1 && !cache.plan().has_room_to_pin(0)
+        );
         let unawaited = last_first.copied().filter(|it| !self.awaited.contains(it));
         cache.policy.unpin_by(|plan| plan.unpin_until_all_fits(unawaited));
     }

@@ -86,7 +86,11 @@ impl ValidationSessions {
     /// With rounds, so does what trainers will read last: while they wait here, they discard nothing.
     fn make_room(&self, rounds: &Rounds, state: &EpochState, cache: &mut SampleCache) {
         let (job, plan) = (&state.job, cache.plan());
-        mark!("trainers wait for their validation part before an early release", if !self.waiters.is_empty() && state.early_start() == Some(reshuffle_wire::control::EarlyStart::Asked));
+        mark!(
+            "trainers wait for their validation part before an early release",
+            !self.waiters.is_empty()
+                && state.early_start() == Some(reshuffle_wire::control::EarlyStart::Asked)
+        );
         let is_short = !self.waiters.is_empty() && !plan.validation_fits() && plan.pinned_bytes() > 0;
         if is_short && job.release.as_ref().is_some_and(|release| job.roster.launch.overrules(release)) {
             mark!("an earlier launch's slice makes way for the validation part");

@@ -112,13 +112,19 @@ impl Policy {
             trusted_samples -= grid.added().map(|(source, _)| source.samples).sum::<u64>();
         }
         if self.erasure.trusted_additions.is_some() {
-            mark!("a worker drops the samples of an overruled addition", if records_beyond(trusted_samples, &self.store).next().is_some());
+            mark!(
+                "a worker drops the samples of an overruled addition",
+                records_beyond(trusted_samples, &self.store).next().is_some()
+            );
             self.lose(&Vec::from_iter(records_beyond(trusted_samples, &self.store)));
         }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store.size_of(record).is_some()));
         self.lose(&held);
-        mark!("a worker erases a sample that was dropped before any release", if readable_serial.is_none() && !held.is_empty());
+        mark!(
+            "a worker erases a sample that was dropped before any release",
+            readable_serial.is_none() && !held.is_empty()
+        );
         // A job whose record was overruled may have as many removals as before, and other ones.
         let carried_out = mem::replace(&mut self.erasure.carried_out, grid.removals.clone());
         if !carried_out.starts_with(&grid.removals) || !held.is_empty() {

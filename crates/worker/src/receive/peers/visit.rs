@@ -132,7 +132,10 @@ impl Visit {
     }
 
     pub fn is_left_to_senders(&self, now: Time) -> bool {
-        mark!("senders get no second head start on a slow owner", if self.is_known_slow && self.owner.senders_had_a_head_start);
+        mark!(
+            "senders get no second head start on a slow owner",
+            self.is_known_slow && self.owner.senders_had_a_head_start
+        );
         self.is_known_slow && !self.owner.senders_had_a_head_start && now < self.began_at + SENDERS_HEAD_START
     }
 
