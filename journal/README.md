@@ -699,3 +699,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The limits and their proofs](the-limits-and-their-proofs.md)
 - [A node's settings are its flags](a-nodes-settings-are-its-flags.md)
 - [Reading without a job](reading-without-a-job.md)
+- [Seeds name their situations](seeds-name-their-situations.md)
