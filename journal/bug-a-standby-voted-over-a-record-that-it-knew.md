@@ -45,7 +45,9 @@ The time now counts only while a ballot is held back, at the one place where tha
 In seed 2947000732 a master kept a founding that was cut short, while another master's run went on. Once the only worker was wiped, it advised `keep --force`, which gave up the real run.
 [Making the founding give way by itself](a-sweep-after-the-new-evictions.md#the-last-sweeps) had stopped other jobs. Now only the advice changes: a master that has nothing but such a founding, beside a master of another run, says to empty its own `--dir`. That loses nothing.
 A first version also said so to a master whose ledger had another run, in seed 513460002168.
-The simulated operator follows that advice, if the master's ledger really holds no more than that.
+The simulated operator follows that advice, if the master's ledger really holds no more than that. The judges book no fault for it.
+
+**What is left.** A shown record is only in the masters' memory until a ballot saves it. If its worker stops before then, a master's restart loses it, and so does `init`. That is past the fault model's limits.
 
 **Tests.** `tests/test_shown_records.py`, `crates/master/tests/shown_records.rs`, and `a_master_whose_founding_lost_a_race_advises_emptying_its_folder_and_never_force`.
 

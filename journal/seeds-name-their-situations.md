@@ -31,7 +31,7 @@ The other tests are gone as such. Their seeds still run, in `seeds_that_once_fai
 
 ## The sweeps
 
-The first sweep, of 62,000 new seeds at the offset 210000000, ran beside these changes. The second, at 220000000, has all of them.
+The first sweep, of 62,000 new seeds at the offset 210000000, ran beside these changes. The second, of 92,200 at 220000000, has all changes of the product. Two judges were made stricter after it: a ballot must build on a record that a report has brought, and a wipe that `status` advises is no fault.
 
 | seed | fails in 0.4.0 too | cause |
 |---|---|---|

@@ -128,7 +128,11 @@ impl World {
         if self.ledger_store(master).record().is_none_or(|it| RecordLabel::of(it).is_unfinished_founding()) {
             mark!("an operator empties a master whose founding lost a race");
             self.note(format_args!("{master} is given an empty folder"));
-            self.lose_record(master, false, RESTART_AFTER);
+            // The product has advised this, so it is no fault, and excuses nothing.
+            self.stop(master, RESTART_AFTER, true);
+            let store = self.ledger_store(master);
+            store.elect(false);
+            store.saved = None;
         }
     }
 

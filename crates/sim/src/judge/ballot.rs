@@ -75,6 +75,8 @@ pub struct BallotWatch {
     /// Of its last proposal.
     setting: Setting,
     term: Term,
+    /// The records that other masters' reports have brought, unless this master has hung up on those.
+    shown_elsewhere: BTreeSet<BallotNumber>,
 }
 
 impl BallotWatch {
@@ -97,6 +99,7 @@ impl BallotWatch {
             changes: BTreeMap::new(),
             setting: Setting::default(),
             term: Term(0),
+            shown_elsewhere: BTreeSet::new(),
         }
     }
 
@@ -155,7 +158,12 @@ impl BallotWatch {
 
     pub fn heard_report(&mut self, at: End, report: &LedgerReport) {
         self.votes.ledger_reported(at.peer, report);
-        self.known.extend(report.shown.as_ref().map(|patch| patch.number()));
+        if let Some(number) = report.shown.as_ref().map(|patch| patch.number())
+            && self.known.insert(number)
+        {
+            self.offered = Some((at, number));
+            self.shown_elsewhere.insert(number);
+        }
     }
 
     pub fn acted(&mut self) {
@@ -166,6 +174,7 @@ impl BallotWatch {
         if let Some((_, refused)) = self.offered.take_if(|(end, _)| *end == at) {
             mark!("a master refuses another's proposal");
             self.known.remove(&refused);
+            self.shown_elsewhere.remove(&refused);
         }
         self.silence.closed(at);
         self.changes.entry(at).and_modify(|change| change.is_answered = true);
@@ -239,10 +248,19 @@ impl BallotWatch {
             .take(3)
             .map(Some)
             .map(try_base)
-            .reduce(|first, next| first.or_else(|why| next.or(Err(why))));
+            .reduce(|first, next| first.or_else(|why: String| next.or(Err(why))));
         let outcome = outcome.unwrap_or_else(|| try_base(None));
         self.known.insert(proposal.number);
-        outcome
+        let (base, basis) = outcome?;
+        let is_of_the_run =
+            |it: &&BallotNumber| records.get(**it).is_some_and(|it| it.record.run == proposal.run);
+        let shown = self.shown_elsewhere.iter().rfind(is_of_the_run).copied();
+        ensure!(
+            base >= shown,
+            "promise 4: {} builds on {base:?}, though another master has sent it {shown:?}",
+            self.master
+        );
+        Ok((base, basis))
     }
 
     /// Checks the votes for this master's last proposal, which it takes for committed. Returns the basis, and who saved it.
