@@ -19,7 +19,7 @@ Energon's exclusions, the width of tokens and a part of the fingerprint, so a di
 **What went wrong.** The first interface had one object for all later checks. It borrowed the listing, which then had to be
 copied and kept while samples were read. The last check is now a closure that owns what it needs.
 
-**Costs.** The traits are small, but `vet` also exports some 70 names with which the checks read files. The split added
+**Costs.** The traits are small, but `vet` also exports some 65 names with which the checks read files. The split added
 lines, for the interface and a manifest of dependencies; nothing in either crate spoke only to old programs.
 One thing differs: the survey of new files beside a stored manifest no longer looks for outer lists, whose result it never used.
 
