@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from cluster import Cluster, write_corpus
+from cluster import Cluster, output_of, write_corpus
 from recipes import TRANSPORTS, launch, over, read, refusal
 
 
@@ -101,6 +101,8 @@ def test_a_new_seed_keeps_the_first_samples_of_a_job_that_has_changed(tmp_path, 
     write_corpus(folder / "b", 60)
     (tmp_path / "keys").write_text("a/class0/0.bin")
     changes = [f"corpus {tmp_path}/m0 {it}" for it in (f"add b={folder}/b", f"drop --keys {tmp_path}/keys")]
+    output_of("index", *flags[:2], "--manifest", tmp_path / "manifest")
+    flags += ["--manifest", tmp_path / "manifest"]
     launch(tmp_path, [0, *changes, 1, 2], *flags, machines=3)
     keys, status, _ = launch(tmp_path, [0], *flags, "--seed", 1, machines=3)
     assert sorted(key for (own,) in keys for key in own) == sorted(f"a/{key}" for key in corpus)

@@ -3,19 +3,18 @@
 import logging
 import math
 import os
-import sys
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import partial
 from typing import Any, Literal, NamedTuple, TypeVar, cast
 
 import torch.distributed as dist
-from torch.utils.data import DataLoader, SequentialSampler, Subset
-from torch.utils.data._utils.fetch import _MapDatasetFetcher
+from torch.utils.data import DataLoader, SequentialSampler
 
 from reshuffle import Error, MembershipMismatch, Removed, Timeout, TooManyErrors, ValidationPart
 from reshuffle.torch._bad_samples import BadSamples, Failed
 from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._checks import stack
 from reshuffle.torch._checks.validation import ValidationChecks
 from reshuffle.torch._failures import Batches, Failure, attempts
 from reshuffle.torch._ranks import POLL_S
@@ -125,9 +124,7 @@ class ValidationDataset(WorkerDataset[T]):
 
         A wrapper that forwards attributes would offer it as its own, and a loader would then bypass that.
         """
-        asker = sys._getframe(1).f_locals.get("self") if self._bad.are_allowed else None
-        is_ours = isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is self
-        return self._read_batch if is_ours else None
+        return self._read_batch if self._bad.are_allowed and stack.is_asked_by_its_reader(self) else None
 
     def _read_batch(self, indices: Sequence[int]) -> list[T]:
         items: list[T] = []

@@ -146,6 +146,12 @@ def fetcher_in_mid_pass() -> Any:
     return getattr(it, "_dataset_fetcher", None) if is_in_mid_pass else None
 
 
+def is_asked_by_its_reader(dataset: object) -> bool:
+    """Whether the dataset's method that calls this was called by PyTorch's reader of that very dataset."""
+    asker = sys._getframe(2).f_locals.get("self")
+    return isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is dataset
+
+
 def current_loader(top: FrameType | None = None) -> Loader | None:
     """Describes the DataLoader on the call stack, or on the one below `top`, if there is one.
 
