@@ -1,5 +1,6 @@
 """`Dataset(corpus=...)` runs a job of its own, which touches no other and leaves nothing behind."""
 
+import contextlib
 import copy
 import gc
 import json
@@ -8,6 +9,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+from pathlib import Path
 
 import pytest
 import torch.distributed as dist
@@ -93,6 +95,58 @@ def test_nothing_is_left_when_the_program_ends(corpus, temporary, processes, end
     }[ending]()
     await_end(everyone)
     assert not left_in(temporary)
+
+
+def run_script(script):
+    whole = f"from reshuffle._private_job import PrivateJob\nif True:{script}"
+    return subprocess.run([sys.executable, "-c", whole], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def test_nothing_is_left_when_the_program_is_killed_as_its_job_starts(tmp_path, corpus, temporary):
+    done = run_script(f"""
+        import os, time
+        for turn in range(40):
+            if not (pid := os.fork()):
+                job = PrivateJob({str(tmp_path / "corpus")!r}, [])
+                time.sleep(60)
+                os._exit(0)
+            time.sleep(turn * turn / 100_000)
+            os.kill(pid, 9)
+            os.waitpid(pid, 0)""")
+    assert done.returncode == 0, done.stderr
+
+    def running():
+        """The processes whose command lines name a folder of this test's jobs."""
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError):
+                if bytes(temporary) in path.read_bytes():
+                    yield int(path.parent.name)
+
+    try:
+        wait_until(lambda: not any(running()) and not left_in(temporary), "every job has gone")
+    finally:
+        for pid in running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+
+def test_a_job_that_is_stopped_at_once_reports_no_error(tmp_path, corpus, temporary):
+    done = run_script(f"""
+        for _ in range(5):
+            PrivateJob({str(tmp_path / "corpus")!r}, []).stop()""")
+    assert done.returncode == 0
+    assert "error" not in done.stderr
+    assert not left_in(temporary)
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnhandledThreadExceptionWarning")
+def test_it_needs_no_standard_error(tmp_path, corpus, monkeypatch):
+    monkeypatch.setattr(sys, "stderr", None)
+    dataset = private(tmp_path)
+    dataset.set_epoch(0)
+    assert dict(iter(dataset)) == corpus
+    with pytest.raises(reshuffle.Error, match="--typo"):
+        private(tmp_path, "--typo")
 
 
 def test_it_leaves_alone_a_running_job_with_the_same_flags(up, tmp_path, corpus, monkeypatch):

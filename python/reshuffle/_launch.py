@@ -1,5 +1,6 @@
 """`reshuffle run` as the child of a trainer, for schedulers that start the trainers themselves."""
 
+import contextlib
 import ctypes
 import os
 import shutil
@@ -65,14 +66,22 @@ class MachineLaunch:
     def _pass_on_log(self) -> None:
         for line in self._process.stderr or ():
             self._last_lines.append(line)
-            sys.stderr.write(line)
+            show_log_line(line)
 
     def _watch(self, on_failure: Callable[[], object]) -> None:
         code = self._process.wait()
         self._log.join()
         if not self._is_stopping:
-            print(f"`reshuffle run` exited with {code} during training", file=sys.stderr, flush=True)
+            show_log_line(f"`reshuffle run` exited with {code} during training\n")
             on_failure()
+
+
+def show_log_line(line: str) -> None:
+    """Never raises, since a job must go on if this process's standard error is absent, closed or broken."""
+    if (stream := sys.stderr) is not None:
+        with contextlib.suppress(OSError, ValueError):
+            stream.write(line)
+            stream.flush()
 
 
 def installed_program() -> str:

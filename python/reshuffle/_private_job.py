@@ -1,9 +1,8 @@
 """A whole job in a temporary folder, for one process that has no launcher."""
 
 import os
-import shutil
+import secrets
 import subprocess
-import sys
 import tempfile
 import threading
 import weakref
@@ -12,21 +11,28 @@ from collections.abc import Sequence
 from typing import IO, Any, cast
 
 from reshuffle._corpus_flags import Corpus, Place, corpus_words, is_url
-from reshuffle._launch import LINES_IN_AN_ERROR, installed_program
+from reshuffle._launch import LINES_IN_AN_ERROR, installed_program, show_log_line
 from reshuffle.errors import Error
 
-# A shell outlives this process however that ends. Once its input is closed, it stops the job and deletes the
-# folder. Its arguments are the folder and the job's command.
+# A shell outlives this process however that ends. It makes the folder, so that none is ever without a keeper.
+# Once its input is closed, it kills the job and deletes the folder. Its arguments are the folder, any manifest
+# to copy, and the job's command.
+#
+# The job has nothing to save, and a starting process can lose any signal but KILL. The kernel kills the nodes
+# with `up`, but one of them may still finish making a file, so the deletion gets a second try.
 KEEPER = """
-trap : HUP INT TERM
-folder=$1
-shift
-"$@" </dev/null &
-exec >/dev/null 2>&1
-read -r _
-kill $!
-wait $!
-rm -rf -- "$folder"
+trap : HUP INT PIPE TERM
+folder=$1 manifest=$2
+shift 2
+mkdir -m 700 -- "$folder" || exit
+if [ -z "$manifest" ] || cp -- "$manifest" "$folder/manifest"; then
+    "$@" </dev/null &
+    exec >/dev/null 2>&1
+    read -r _
+    kill -KILL $!
+    wait $!
+fi
+rm -rf -- "$folder" || { sleep 1; rm -rf -- "$folder"; }
 """
 # These flags name something that another job may use, or have no meaning for a job of one process.
 REFUSED_FLAGS = (
@@ -55,26 +61,23 @@ class PrivateJob:
 
     def __init__(self, corpus: Corpus | None, flags: Sequence[Place]) -> None:
         words, manifest = _checked(flags)
-        program, folder = installed_program(), tempfile.mkdtemp(prefix="reshuffle-private-")
-        copy = os.path.join(folder, "manifest")
-        command = [program, "up", "--flags-only", f"--dir={folder}/job", "--workers=1", *corpus_words(corpus)]
-        try:
-            if manifest is not None:
-                # The job writes notes beside its manifest.
-                words.append(f"--manifest={shutil.copyfile(manifest, copy)}")
-            environment = {name: it for name, it in os.environ.items() if not name.startswith("RESHUFFLE_")}
-            keeper = subprocess.Popen(
-                ["/bin/sh", "-c", KEEPER, "reshuffle-private-job", folder, *command, *words],
-                env=environment | {"XDG_CACHE_HOME": os.path.join(folder, "cache")},
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                bufsize=0,
-                start_new_session=True,
-            )
-        except BaseException:
-            shutil.rmtree(folder)
-            raise
+        folder = os.path.join(tempfile.gettempdir(), f"reshuffle-private-{secrets.token_hex(6)}")
+        command = [installed_program(), "up", "--flags-only", f"--dir={folder}/job", "--workers=1"]
+        command += [*corpus_words(corpus), *words]
+        if manifest is not None:
+            os.stat(manifest)  # raises the usual error if there is none
+            # The job gets a copy, since it writes notes beside its manifest.
+            command.append(f"--manifest={folder}/manifest")
+        environment = {name: it for name, it in os.environ.items() if not name.startswith("RESHUFFLE_")}
+        keeper = subprocess.Popen(
+            ["/bin/sh", "-c", KEEPER, "reshuffle-private-job", folder, manifest or "", *command],
+            env=environment | {"XDG_CACHE_HOME": os.path.join(folder, "cache")},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            bufsize=0,
+            start_new_session=True,
+        )
         _keepers.add(keeper)
         self.stop = weakref.finalize(self, _stop, keeper, os.getpid())
         self.socket = os.path.join(folder, "job", "workers", "w0", "worker.sock")
@@ -131,7 +134,7 @@ def _pass_on(output: IO[bytes], last_lines: deque[str]) -> None:
             line = raw.decode(errors="replace")
             last_lines.append(line)
             if not line.startswith(("trainers connect to", "/metrics")):
-                sys.stderr.write(line)
+                show_log_line(line)
 
 
 def _stop(keeper: "subprocess.Popen[bytes]", owner: int) -> None:
