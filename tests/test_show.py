@@ -1,13 +1,16 @@
 """`reshuffle show` prints the global batches that trainers get, with no node running."""
 
+import contextlib
+import fcntl
 import json
+import shutil
 import sys
 from itertools import chain
 
 import pytest
 from torch.utils.data import DataLoader
 
-from cluster import PATIENCE_S, in_parallel, launch_port, output_of, run_reshuffle, write_corpus
+from cluster import PATIENCE_S, in_parallel, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from reshuffle.torch import Dataset
 from test_bad_input import assert_refused
 from web_store import serving
@@ -104,17 +107,90 @@ def test_the_flags_of_a_launch_give_its_batches_before_it_has_run(tmp_path, corp
     assert show(flags, 0, "0:9") == lines
 
 
-def test_it_says_if_no_such_job_has_run_and_refuses_if_two_have(up, tmp_path, corpus):
+def first_step(tmp_path, *flags):
+    return ["show", "--corpus", tmp_path / "corpus", *flags, "--global-batch", 12, "--epoch", 0, "--step", 0]
+
+
+def await_notes(tmp_path, count):
+    wait_until(lambda: len(list(tmp_path.rglob("manifest.reached-" + "?" * 16))) == count, "jobs are noted")
+
+
+def test_it_shows_only_a_job_that_has_run_once_any_has(up, tmp_path, corpus):
     output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
     flags = ["--manifest", tmp_path / "manifest", "--readers", 6]
-    line = ["show", "--corpus", tmp_path / "corpus", *flags, "--global-batch", 12, "--epoch", 0, "--step", 0]
-    up(1, *flags).epoch(0)
-    assert run_reshuffle(*line).stderr == ""
-    for other in (["--job", "typo"], ["--seed", 1], ["--transport", "peers"]):
-        assert "no job with this --job and these flags" in run_reshuffle(*line, *other).stderr
+    line = first_step(tmp_path, *flags)
+    assert "no job with this --job and these flags" in run_reshuffle(*line).stderr
+    keys = list(up(1, *flags).epoch(0)["w0"].keys)[:12]
+    await_notes(tmp_path, 1)
+    # The job keeps its scheme if it is resumed under another transport.
+    for transport in ([], ["--transport", "relay"], ["--transport", "peers"]):
+        done = run_reshuffle(*line, *transport)
+        assert ([json.loads(it)["key"] for it in done.stdout.splitlines()], done.stderr) == (keys, "")
+    for flag, value in {"--job": "typo", "--seed": 1, "--order-seed": 1, "--scheme": "uncoded"}.items():
+        assert_refused([*line, flag, value], flag)
     up(1, *flags, "--transport", "peers").epoch(0)
-    assert_refused(line, "--scheme")
+    await_notes(tmp_path, 2)
+    for transport in ([], ["--transport", "peers"]):
+        assert_refused([*line, *transport], "--scheme")
     assert output_of(*line, "--scheme", "grid") != output_of(*line, "--scheme", "uncoded")
+
+
+def test_a_forgotten_order_is_refused_before_and_after_a_drop(up, tmp_path, corpus, manifest):
+    output_of("index", tmp_path / "corpus", "--manifest", manifest)
+    flags = ["--manifest", manifest, "--readers", 6, "--job", "ours"]
+    line, seed, offset = first_step(tmp_path, *flags), ["--order-seed", 9], ["--epoch-offset", 2]
+    job = up(1, *flags, *seed, *offset)
+    job.epoch(0)
+    await_notes(tmp_path, 1)
+    if not manifest.startswith("http"):  # a web server gives no listing
+        assert_refused([*line, *offset], "--order-seed")
+    (tmp_path / "keys").write_text("class0/0.bin")
+    job.command("corpus", "drop", "--keys", tmp_path / "keys")
+    for given in ([], seed, offset):
+        assert_refused([*line, *given], "--order-seed 9 --epoch-offset 2")
+    assert run_reshuffle(*line, *seed, *offset).stderr == ""
+
+
+@contextlib.contextmanager
+def jobs_cache_is_locked_and_stays(tmp_path):
+    def state():
+        files = (it for it in (tmp_path / "cache").rglob("*") if "inspected" not in it.parts and it.is_file())
+        return {it: it.stat().st_mtime_ns for it in files}
+
+    with contextlib.ExitStack() as locks:
+        for path in (before := state()):
+            fcntl.flock(locks.enter_context(path.open()), fcntl.LOCK_EX)
+        yield
+    assert state() == before
+
+
+def test_it_uses_no_lock_or_file_of_jobs_for_an_addition(up, tmp_path, corpus, manifest):
+    output_of("index", tmp_path / "corpus", "--manifest", manifest)
+    write_corpus(tmp_path / "more", 20, 100)
+    job = up(1, *(flags := ["--manifest", manifest, "--readers", 6]))
+    job.epoch(0)
+    job.command("corpus", "add", f"more={tmp_path}/more")
+    real = sorted(job.epoch(2)["w0"].keys)
+    job.stop()
+    shutil.rmtree(tmp_path / "cache")
+    flags += ["--corpus", tmp_path / "corpus"]
+    with jobs_cache_is_locked_and_stays(tmp_path):
+        assert sorted(line["key"] for line in show(flags, 2, "0:11")) == real
+        [added] = tmp_path.glob("kept/manifest.added-*")
+        added.unlink()
+        assert_refused(["show", *flags, "--global-batch", 12, "--epoch", 2, "--step", 0], added.name)
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_it_uses_no_lock_or_file_of_jobs_without_a_manifest(tmp_path, folder, is_indexed):
+    for name in "ab":
+        write_corpus(folder / name, 30, 100)
+    for corpus in ([f"--corpus={folder}/a"], [f"--source={name}={folder}/{name}" for name in "ab"]):
+        if is_indexed:
+            output_of("index", *(word.removeprefix("--corpus=") for word in corpus))
+        (folder / "a/class0/0.bin").touch()
+        with jobs_cache_is_locked_and_stays(tmp_path):
+            assert len(show([*corpus, "--readers", 6], 0, 0)) == GLOBAL_BATCH
 
 
 @pytest.mark.parametrize(

@@ -57,8 +57,8 @@ pub use cache::{default_staging_root, keep_cache_under_at_worst};
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use index::{
-    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, globs_for_own_files, index,
-    index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_privately,
+    globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
 pub use location::{Location, NamedSource, Sources};

@@ -200,7 +200,7 @@ fn stage_with(
     })
 }
 
-pub(crate) fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> T {
+pub fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T) -> T {
     // What indexing skips must be seen. In a node this fails, and the warnings go to its log.
     let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
     _ = warnings.without_time().with_target(false).try_init();

@@ -49,6 +49,37 @@ impl JobManifests {
 
     /// Finds the manifests that it lacks in the cache or beside `--manifest`, or else indexes their sources.
     pub fn catch_up_with(&mut self, spec: &JobSpec) -> Result<()> {
+        self.catch_up(spec, |this, name, corpus, addition| this.find(spec, name, corpus, addition))
+    }
+
+    /// As [`Self::catch_up_with`], but writes and locks no file that a job uses, and so indexes nothing.
+    pub fn catch_up_privately(&mut self, spec: &JobSpec) -> Result<()> {
+        self.catch_up(spec, |this, _, _, addition| {
+            let mut found = this.on_this_machine(addition).context("its manifest is missing");
+            for place in this.places_of(addition.digest) {
+                found = found.or_else(|_| {
+                    let is_absent = matches!(&place, ManifestPlace::Path(path) if !path.exists());
+                    ensure!(
+                        !is_absent,
+                        "{place} does not exist; put it back, or give the job's own --manifest"
+                    );
+                    let manifest = place.open_privately()?;
+                    ensure!(
+                        manifest.digest() == addition.digest,
+                        "{place} is not the manifest that was added; put that back"
+                    );
+                    Ok(manifest)
+                });
+            }
+            found
+        })
+    }
+
+    fn catch_up(
+        &mut self,
+        spec: &JobSpec,
+        find: impl Fn(&Self, &str, &CorpusSpec, &Addition) -> Result<Manifest>,
+    ) -> Result<()> {
         let additions = || spec.grid.iter().flat_map(|grid| grid.added());
         let pairs = self.added.iter().zip(additions());
         let agreeing = pairs
@@ -56,8 +87,7 @@ impl JobManifests {
         self.added.truncate(agreeing.count());
         for (source, addition) in additions().skip(self.added.len()) {
             let corpus = CorpusSpec::from_args(&addition.flags)?;
-            let manifest = self
-                .find(spec, &source.name, &corpus, addition)
+            let manifest = find(self, &source.name, &corpus, addition)
                 .with_context(|| format!("source {}", source.name))?;
             self.added.push(AddedSource { name: source.name.clone(), corpus, manifest });
         }

@@ -158,7 +158,13 @@ impl ManifestPlace {
 
     /// The numbers N of the files whose names have the extension `stem` + N too. `None` if they may not be listed.
     pub fn numbers_beside(&self, stem: &str) -> Result<Option<Vec<usize>>, CorpusError> {
-        let endings = match self.beside(stem) {
+        let number = |ending: &String| ending.parse().ok().filter(|it: &usize| it.to_string() == *ending);
+        Ok(self.endings_beside(stem)?.map(|endings| endings.iter().filter_map(number).collect()))
+    }
+
+    /// What follows the extension `stem` in the names of the files beside this one. `None` if they may not be listed.
+    pub fn endings_beside(&self, stem: &str) -> Result<Option<Vec<String>>, CorpusError> {
+        Ok(match self.beside(stem) {
             Self::Url(shared) => shared.endings()?,
             Self::Path(path) => match endings_of(&path) {
                 Err(error)
@@ -168,9 +174,7 @@ impl ManifestPlace {
                 }
                 outcome => Some(outcome.map_err(|cause| CorpusError::reading(&path, cause))?),
             },
-        };
-        let number = |ending: &String| ending.parse().ok().filter(|it: &usize| it.to_string() == *ending);
-        Ok(endings.map(|endings| endings.iter().filter_map(number).collect()))
+        })
     }
 
     /// This place, and each one that a link leads on to. A manifest that was set aside leads on to where it lay, since

@@ -11,6 +11,8 @@ use reshuffle_wire::record::JobName;
 
 use crate::{kept_changes::filed_as, pinning::ManifestPlace};
 
+/// The start of every note's extension.
+const STEM: &str = "reached-";
 /// A read may meet a write.
 const READS: usize = 4;
 const BETWEEN_READS: Duration = Duration::from_millis(30);
@@ -30,7 +32,7 @@ impl Reached {
     pub fn of_order(manifest: &ManifestPlace, job: Option<&JobName>, order: JobId) -> Self {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&order.0).update(name.as_bytes()).finalize();
-        Self { manifest: manifest.clone(), extension: format!("reached-{:.16}", id.to_hex()) }
+        Self { manifest: manifest.clone(), extension: format!("{STEM}{:.16}", id.to_hex()) }
     }
 
     /// The note for a place that is not shown to be the job's. [`Self::read`] counts it, since the place may be right.
@@ -47,6 +49,13 @@ impl Reached {
     pub fn exists(&self) -> Result<bool> {
         let mut places = self.manifest.through_links().into_iter();
         places.try_fold(false, |found, it| Ok(found || it.read_beside(&self.extension)?.is_some()))
+    }
+
+    /// Whether a listing shows the note of any job beside this manifest. A note's draft has a further extension.
+    pub fn is_any_beside(manifest: &ManifestPlace) -> Result<bool> {
+        manifest.through_links().iter().try_fold(false, |found, it| {
+            Ok(found || it.endings_beside(STEM)?.iter().flatten().any(|ending| !ending.contains('.')))
+        })
     }
 
     /// The epoch after the highest that is known to have been released.

@@ -6,8 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::{ArgMatches, Command, FromArgMatches, parser::ValueSource};
-use reshuffle_corpus::{IndexOptions, Manifest, Selection, Strays, private_manifest_path};
+use reshuffle_corpus::{IndexOptions, Manifest, Selection, check_files_privately, private_manifest_path};
 use reshuffle_plan::{
     Epoch, JobSpec, SampleId, SchemeKind,
     grid::{Grid, Order, Reader, Step},
@@ -19,9 +18,10 @@ use reshuffle_program::{
     job_corpus::JobManifests,
     kept_changes::KeptChanges,
     logging,
-    pinning::{ManifestPlace, hold_to},
+    pinning::ManifestPlace,
     reached::Reached,
 };
+use reshuffle_vetting::vetter;
 
 use super::slice::{reading_order, with_changes};
 use crate::keys;
@@ -49,34 +49,8 @@ pub struct Args {
     manifest: Option<ManifestPlace>,
     #[command(flatten)]
     corpus: CorpusFlags,
-    // This field comes first, since parsing `job` takes its flags out of the matches.
-    #[command(flatten)]
-    transport: TransportGiven,
     #[command(flatten)]
     job: JobFlags,
-}
-
-/// Whether the line has a `--transport`. Without one it may be a line of `run` or of `up`, whose defaults differ.
-struct TransportGiven(bool);
-
-impl FromArgMatches for TransportGiven {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        Ok(Self(matches.value_source("transport") == Some(ValueSource::CommandLine)))
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        Self::from_arg_matches(matches).map(|given| *self = given)
-    }
-}
-
-impl clap::Args for TransportGiven {
-    fn augment_args(command: Command) -> Command {
-        command
-    }
-
-    fn augment_args_for_update(command: Command) -> Command {
-        command
-    }
 }
 
 fn batches(text: &str) -> Result<Range<u64>, &'static str> {
@@ -117,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
     let [first, end] = [args.step.start, args.step.end].map(|it| (it * steps_a_batch).min(steps) as Step);
 
     let mut manifests = JobManifests::new(manifest, Some(corpus.location), args.manifest);
-    manifests.catch_up_with(&spec)?;
+    manifests.catch_up_privately(&spec)?;
     let (mut out, steps_at_once) = (BufWriter::new(stdout().lock()), (SAMPLES_AT_ONCE / readers).max(1));
     let mut dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
     dropped.sort_unstable();
@@ -148,7 +122,7 @@ fn drawn(order: &Order, readers: Reader, steps: Range<Step>) -> Vec<(Step, Reade
     all
 }
 
-/// Writes no manifest that a job uses.
+/// The job's manifest. No file that a job uses is written or locked.
 fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Manifest> {
     if let Some(place) = given {
         let manifest = place.open_privately()?;
@@ -159,7 +133,12 @@ fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Man
     }
     let of_jobs = corpus.default_manifest_path();
     match Manifest::open(&of_jobs) {
-        Ok(manifest) => Ok(hold_to(corpus, &manifest, Strays::Refuse).map(|()| manifest)?),
+        Ok(manifest) => {
+            indexing::with_progress(|progress| {
+                check_files_privately(&corpus.location, &corpus.selection, vetter, &manifest, progress)
+            })?;
+            Ok(manifest)
+        }
         Err(_) => {
             let options = IndexOptions { refresh: true, staging: None, ..corpus.index_options() };
             Ok(indexing::index(&corpus.location, &private_manifest_path(&of_jobs), &options)?)
@@ -167,7 +146,8 @@ fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Man
     }
 }
 
-/// The job's settings, with its additions and drops. Warns if nothing shows that such a job has run.
+/// The job's settings, with its additions and drops. Fails if the files beside the manifest know two jobs with these
+/// flags, or only jobs with other flags. Warns if they know no job at all.
 fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
     let (name, typed) = (args.job_name.name(), args.job.spec(manifest));
     let Some(place) = &args.manifest else {
@@ -178,27 +158,42 @@ fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
         return Ok(typed);
     };
     let mut files = KeptChanges::beside(place);
-    let mut begun = Vec::new();
-    // A job keeps the scheme that it began with, and its notes and change files say which that was.
+    let (mut begun, mut in_another_order) = (Vec::new(), None);
+    // A job keeps the scheme that it began with under any transport, and its notes and change files say which that was.
     for scheme in SchemeKind::WITH_READERS {
         let spec = args.job.resuming(Some(scheme)).spec(manifest);
-        let kept = files.look_up(name, &spec)?;
-        if spec.scheme == scheme && (kept.is_some() || Reached::of(place, name, &spec).exists()?) {
-            begun.push(with_changes(&spec, kept));
+        if spec.scheme != scheme {
+            continue;
         }
-    }
-    // Unnamed jobs that differ in their transport's scheme are different jobs.
-    if args.transport.0 && (name.is_none() || begun.len() > 1) {
-        begun.retain(|it| it.scheme == typed.scheme);
+        // All orders of a job share its change files, which vouch only for the order that they record.
+        let kept = files.look_up(name, &spec)?;
+        let is_recorded = kept.as_ref().is_some_and(|it| it.order_id() == spec.order_id());
+        if is_recorded || Reached::of(place, name, &spec).exists()? {
+            begun.push(with_changes(&spec, kept));
+        } else {
+            in_another_order = in_another_order.or(kept.and_then(|it| it.grid));
+        }
     }
     if begun.len() > 1 {
         bail!("jobs with these flags have run on {place} under both schemes; give --scheme grid or uncoded");
     }
-    Ok(begun.pop().unwrap_or_else(|| {
-        logging::warning(&format!(
-            "no job with this --job and these flags has run on {place}; showing a new one with --scheme {}",
-            typed.scheme
-        ));
-        typed
-    }))
+    if let Some(spec) = begun.pop() {
+        return Ok(spec);
+    }
+    if let Some(grid) = in_another_order {
+        bail!(
+            "this job has not run on {place} with this --order-seed and --epoch-offset; give those of its launch. Its \
+             change files have --order-seed {} --epoch-offset {}",
+            grid.order_seed,
+            grid.epoch_offset
+        );
+    }
+    let none = format!("no job with this --job and these flags has run on {place}");
+    ensure!(
+        !Reached::is_any_beside(place)? && KeptChanges::read(place, name)?.all().is_empty(),
+        "{none}, but another has; give the launch's --job, --seed, --order-seed, --epoch-offset, --readers, --rounds, \
+         --repeat, --spare and --scheme. For a job that has yet to start, give a copy of the manifest"
+    );
+    logging::warning(&format!("{none}; showing a new one with --scheme {}", typed.scheme));
+    Ok(typed)
 }

@@ -42,9 +42,37 @@ pub fn check_files(
     strays: Strays,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
+    check(location, selection, vetter, manifest, strays, default_manifest_path, progress)
+}
+
+/// As [`check_files`] with [`Strays::Refuse`], but keeps notes of its own, so that it holds no lock that a job needs.
+pub fn check_files_privately(
+    location: &Location,
+    selection: &Selection,
+    vetter: NewVetter,
+    manifest: &Manifest,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<(), CorpusError> {
+    let notes: NotesBeside =
+        |location, selection| crate::private_manifest_path(&default_manifest_path(location, selection));
+    check(location, selection, vetter, manifest, Strays::Refuse, notes, progress).map(drop)
+}
+
+/// Gives the path beside which the files that have passed are noted.
+type NotesBeside = fn(&Location, &Selection) -> std::path::PathBuf;
+
+fn check(
+    location: &Location,
+    selection: &Selection,
+    vetter: NewVetter,
+    manifest: &Manifest,
+    strays: Strays,
+    notes: NotesBeside,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Vec<String>, CorpusError> {
     let options = IndexOptions { selection: selection.clone(), ..IndexOptions::vetted_by(vetter) };
     options.check(location)?;
-    match compare(location, &options, manifest, strays, progress) {
+    match compare(location, &options, manifest, strays, notes, progress) {
         // A source whose samples were all dropped may be deleted, or its keys withdrawn.
         Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
             Ok(Vec::new())
@@ -58,6 +86,7 @@ fn compare(
     options: &IndexOptions,
     manifest: &Manifest,
     strays: Strays,
+    notes: NotesBeside,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
     let selection = &options.selection;
@@ -69,12 +98,13 @@ fn compare(
             let mut new = Vec::new();
             for (source, part) in with_manifests(sources, manifest)? {
                 let selection = sources.selection_for(source, selection);
-                new.extend(check_files(
+                new.extend(check(
                     &source.location,
                     &selection,
                     options.vetter,
                     part,
                     strays,
+                    notes,
                     progress,
                 )?);
             }
@@ -111,7 +141,7 @@ fn compare(
         return Err(source.changed(&stray.path, Change::Added));
     }
     own.retain(|file| !is_known(file, &expected[&file.path]));
-    read_and_compare(source, own, &expected, manifest, indexed, &meter)?;
+    read_and_compare(source, own, &expected, manifest, indexed, notes, &meter)?;
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
 }
 
@@ -170,13 +200,14 @@ fn read_and_compare(
     expected: &ByPath,
     manifest: &Manifest,
     indexed: &Files,
+    notes_beside: NotesBeside,
     meter: &ProgressMeter,
 ) -> Result<(), CorpusError> {
     if files.is_empty() {
         return Ok(());
     }
     let selection = &indexed.selection;
-    let notes_path = beside(&default_manifest_path(source.location(), selection), ".given");
+    let notes_path = beside(&notes_beside(source.location(), selection), ".given");
     let (lock, mut noted) = (meter.lock(&beside(&notes_path, ".lock")).ok(), ByPath::default());
     let note = |earlier: IndexedFile| {
         if expected.get(&earlier.file.path).is_some_and(|it| it.samples == earlier.samples) {
