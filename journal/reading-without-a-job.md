@@ -26,6 +26,14 @@ Its pages are sealed, since a damaged page would otherwise mean a wrong `KeyErro
 The senders' `FileCorpus` was the obvious reader, and the wrong one: it takes the staging lock, restores missing copies and deletes damaged ones. `open` only reads a staged copy, and on any mismatch
 unpacks the source file into a nameless temporary file, as far as the sample. Fetching a manifest from a URL also took a lock that launches need, so `open` has its own copy.
 
+A tester found that keys in the order of size made `items()` download 400 files 3,100 times. Keeping every file unpacked would take the corpus's size in `$TMPDIR`, and giving only `items()` another order would break
+`zip(data.keys(), data.values())`. So where a staged copy is missing, keys go by file. That takes a scan and a sort of the manifest, which the first key does not wait for.
+
+Without a manifest, a file that changed after `open` gave its old rows. Reading it anew would mix versions within one loop, and its listing and index files may be stale too, so it raises. Each request checks each file
+that it used, after reading. `items()` asks for samples in batches, so that a store is not asked once for each row.
+
+A token window's offset is computed. A Parquet file is begun at the wanted row's group and goes on from there, so a loop still reads the footer once, where one reader for each group would have read it for each.
+
 ## Figures
 
 The development build (optimized, with debug assertions), on 3 cores of a machine with a load average of 120 to 270, with files in the page cache. Rows are JSONL of 30,000 a file, with log-normal sizes.
@@ -50,10 +58,19 @@ Sending a page of keys as one field, and not one field each, took the list of al
 ## Which scheme `show` means
 
 The order depends on the scheme, whose default follows the transport, and `run` and `up` have different default transports. So the same flags are two jobs. `show` takes `run`'s default,
-unless the notes and change files beside the manifest show that the job has the other scheme. If both have run it refuses, and if neither has it warns.
+unless the notes and change files beside the manifest show that the job has the other scheme. If both have run it refuses.
+
+The first version had two more rules, and a tester got wrong batches from each. It took `--transport` to choose between unnamed jobs, though a job keeps its scheme under any transport.
+And it took change files as proof that the flags were right, though all orders of a job share them. Now a job counts only by a note or change file of its own order. If the files know only other jobs, `show` refuses:
+a warning beside the wrong batches is easily lost in a pipe. The price is that a job which has yet to start needs a copy of a manifest that others use. A note's name is a hash, so before any change the message cannot say which flag differs.
+
+`show` also borrowed two of the jobs' locks, by fetching an addition's manifest and by noting files that it had checked. Both now use its own cache, and it never indexes an added source.
 
 ## The private job
 
 The design had it start `reshuffle run`. But `run` reads the variables of torchrun, Slurm and cloud platforms, and meets other machines on a fixed port, all of which a private job would have to defeat.
 `up` reads none of them and takes free ports, so the job is `up` with `run`'s transport. A signal on the parent's death would stop the nodes and leave the folder.
 So a shell in a session of its own waits for a pipe from the program to close, then stops the job and deletes the folder. If that shell is killed too, by SIGKILL, the folder stays.
+
+The shell first sent one SIGTERM. A tester killed programs in their first milliseconds, and the signal reached a subshell that still had the shell's trap: the job ran for ever. Later in the start, `up` printed that it was interrupted.
+The job has nothing to save, so it now gets SIGKILL, which ends both faults. The shell also makes the folder, since a kill between making it and starting the shell left it behind.

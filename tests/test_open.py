@@ -106,6 +106,8 @@ def assert_holds(data, samples):
             data.get_many([key, absent])
         assert error.value.args == (absent,)
     assert sorted(data.keys()) == sorted(samples)
+    assert dict(iter(data.items())) == samples
+    assert list(iter(data.values())) == [samples[key] for key in data]
 
 
 @pytest.mark.parametrize("kind", ["files", "tar", "tar.gz", "jsonl", "parquet", "arrow", "mds", "tokens"])
@@ -211,6 +213,93 @@ def test_changed_bytes_raise_until_they_are_put_back(folder, name):
                 data[key]
         (folder / name).write_bytes(whole)
         assert data[key] in whole
+
+
+@pytest.mark.parametrize("is_in_a_store", [False, True])
+@pytest.mark.parametrize(
+    ("name", "before", "after"),
+    [
+        ("a.txt", b"", b"full"),
+        ("a.txt", b"old", b"new"),
+        ("a.txt", b"old", b"newer"),
+        ("a.jsonl", b'{"a":1}\n', b'{"a":2}\n'),
+        ("a.jsonl", b'{"a":1}\n', b'{"a":22}\n'),
+        ("a.bin", b"\1\0\2\0", b"\3\0\4\0"),
+    ],
+)
+def test_without_a_manifest_a_change_after_opening_raises(
+    folder, monkeypatch, is_in_a_store, name, before, after
+):
+    flags = {"format": "tokens", "window": 2, "token_bytes": 2} if name == "a.bin" else {}
+    objects, place = {}, "s3://bucket" if is_in_a_store else folder
+
+    def write(content):
+        objects[name] = content
+        (folder / name).write_bytes(content)
+
+    write(before)
+    with bucket(monkeypatch, objects):
+        with reshuffle.open(place, **flags) as used, reshuffle.open(place, **flags) as unused:
+            [(key, sample)] = iter(used.items())
+            assert sample == before.strip()
+            write(after)
+            for data in (used, unused):
+                with pytest.raises(reshuffle.Error, match=f"{name} changed.*open it again"):
+                    data[key]
+        with reshuffle.open(place, **flags) as data:
+            assert data[key] == after.strip()
+
+
+def test_keys_are_a_trainers_in_any_locale(folder):
+    (folder / os.fsdecode("é猫.txt".encode())).write_bytes(b"1")
+    script = f"""if True:
+        import reshuffle
+        data, key = reshuffle.open({str(folder)!r}), {"é猫.txt"!a}
+        assert list(data) == [key] and key in data and data[key] == b"1" """
+    environment = os.environ | {"LC_ALL": "C", "PYTHONUTF8": "0"}
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True, timeout=PATIENCE_S)
+
+
+def test_going_through_all_items_reads_each_file_once(monkeypatch):
+    rng = random.Random(0)
+    rows = {
+        f"{file}.jsonl": [b'{"a":"%s"}' % (b"x" * rng.randrange(300)) for _ in range(15)]
+        for file in range(300)
+    }
+    samples = {f"{name}#{number}": row for name, own in rows.items() for number, row in enumerate(own)}
+    with bucket(monkeypatch, {name: b"\n".join(own) for name, own in rows.items()}) as log:
+        for manifest in (None, index("s3://bucket", "--no-staging")):
+            with reshuffle.open("s3://bucket", manifest) as data:
+                log.clear()
+                assert sorted(iter(data.items())) == sorted(samples.items())
+                assert sorted(key for method, key in log if method == "GET") == sorted(rows)
+
+
+def test_a_token_window_is_read_alone(folder):
+    np.save(folder / "a.npy", tokens := np.arange(2_000_003, dtype=np.uint32))
+    with reshuffle.open(folder, format="tokens", window=1000) as data:
+        for number, most in [(1999, 200_000), (700, 5000)]:
+            before = bytes_read_by(child_of(data))
+            assert data[f"a.npy#{number}"] == tokens[number * 1000 :][:1000].tobytes()
+            assert bytes_read_by(child_of(data)) - before < most
+        assert not any(f"a.npy#{number}" in data for number in ["2000", "07", "+7", ""])
+
+
+@pytest.mark.parametrize("has_manifest", [False, True])
+def test_a_parquet_row_is_read_from_its_row_group_on(folder, has_manifest):
+    rng = random.Random(0)
+    values = [rng.randbytes(1000) for _ in range(12_000)]
+    pq.write_table(pa.table({"a": values}), path := folder / "a.parquet", row_group_size=600)
+    with reshuffle.open(folder, index(folder, "--no-staging") if has_manifest else None) as data:
+        for number in (11_999, 0, 6000):
+            before = bytes_read_by(child_of(data))
+            assert reshuffle.row(data[f"a.parquet#{number}"]) == {"a": values[number]}
+            assert bytes_read_by(child_of(data)) - before < path.stat().st_size / 8
+        for number in rng.sample(range(len(values)), 200):
+            assert reshuffle.row(data[f"a.parquet#{number}"]) == {"a": values[number]}
+        assert "a.parquet#12000" not in data
+        rows = {key: reshuffle.row(sample)["a"] for key, sample in data.items()}
+        assert rows == {f"a.parquet#{number}": value for number, value in enumerate(values)}
 
 
 def test_rows_before_a_malformed_line_can_be_read(folder):

@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import ItemsView, Iterable, Iterator, Mapping, Sequence, ValuesView
 from typing import Any, cast
 
 from reshuffle._corpus_flags import Corpus, Place, corpus_words, flag_words
@@ -17,6 +17,8 @@ from reshuffle.errors import Error
 # crates/cli/src/commands/open.rs describes the messages.
 _NUMBER = struct.Struct("<Q")
 _ABSENT = 2**64 - 1
+# Keys are spelled as trainers get them, whatever the locale.
+_KEY_ENCODING = ("utf-8", "surrogateescape")
 
 _Fields = list[bytes | None]
 
@@ -117,10 +119,15 @@ class OpenCorpus(Mapping[str, bytes]):
         return isinstance(key, str) and self._ask(b"has", _encoded(key)) != [None]
 
     def __iter__(self) -> Iterator[str]:
-        cursor: bytes | None = b""
-        while cursor is not None:
-            cursor, keys = self._ask(b"keys", cursor)
-            yield from os.fsdecode(keys).split("\0") if keys else ()
+        return (key.decode(*_KEY_ENCODING) for page in self._pages_of_keys() for key in page)
+
+    def items(self) -> ItemsView[str, bytes]:
+        """Every key with its sample, in the order of `keys()`. Going through them unpacks each file once."""
+        return _Items(self)
+
+    def values(self) -> ValuesView[bytes]:
+        """The samples of `items()`."""
+        return _Values(self)
 
     def __len__(self) -> int:
         if not self._greeting:
@@ -150,6 +157,26 @@ class OpenCorpus(Mapping[str, bytes]):
 
     def __repr__(self) -> str:
         return f"<reshuffle.OpenCorpus {' '.join(self._words)}>"
+
+    def _pages_of_keys(self) -> Iterator[list[bytes]]:
+        cursor: bytes | None = b""
+        while cursor is not None:
+            cursor, keys = self._ask(b"keys", cursor)
+            if keys:
+                yield keys.split(b"\0")
+
+    def _all_items(self) -> Iterator[tuple[str, bytes]]:
+        """Requests begin with one sample and then double, so that the first sample comes soon."""
+        count = 1
+        for keys in self._pages_of_keys():
+            while keys:
+                samples = self._ask(b"first", *keys[:count])
+                for key, sample in zip(keys, samples, strict=False):
+                    if sample is None:
+                        raise KeyError(key.decode(*_KEY_ENCODING))
+                    yield key.decode(*_KEY_ENCODING), sample
+                del keys[: len(samples)]
+                count = max(count, 2 * len(samples))
 
     def _ask(self, *request: bytes) -> _Fields:
         """A child that has died is replaced, and asked once more. With no request, this only starts one."""
@@ -194,11 +221,25 @@ class OpenCorpus(Mapping[str, bytes]):
             self._stop_child()
 
 
+class _Items(ItemsView[str, bytes]):
+    _mapping: OpenCorpus
+
+    def __iter__(self) -> Iterator[tuple[str, bytes]]:
+        return self._mapping._all_items()
+
+
+class _Values(ValuesView[bytes]):
+    _mapping: OpenCorpus
+
+    def __iter__(self) -> Iterator[bytes]:
+        return (sample for _, sample in self._mapping._all_items())
+
+
 def _encoded(key: str) -> bytes:
     if not isinstance(key, str):
         raise TypeError(f"a sample's key is a str, such as one of data.keys(), and not {key!r}")
     try:
-        return os.fsencode(key)
+        return key.encode(*_KEY_ENCODING)
     except UnicodeEncodeError:
         return b""  # no sample has either key
 

@@ -9,6 +9,7 @@
 //! | `keys`, a cursor (empty at first) | the next cursor (absent at the end), and some keys in one field, with zero bytes between them |
 //! | `has`, keys | for each key, an empty field or an absent one |
 //! | `get`, keys | for each key, its sample or an absent field |
+//! | `first`, keys | as for `get`, but only for as many of the first keys as make a page |
 
 use std::{
     io::{self, BufWriter, Read, Write, stdin, stdout},
@@ -80,16 +81,8 @@ fn answer(inspector: &mut Inspector, request: &[Vec<u8>]) -> Result<Fields> {
             Ok(vec![next, Some(keys.join(&0))])
         }
         Some((b"has", keys)) => keys.iter().map(|key| Ok(inspector.contains(key)?.then(Vec::new))).collect(),
-        Some((b"get", keys)) => {
-            // A key begins with its file's path, so in this order each file is unpacked at most once.
-            let mut order = Vec::from_iter(0..keys.len());
-            order.sort_by_key(|&at| &keys[at]);
-            let mut samples = vec![None; keys.len()];
-            for at in order {
-                samples[at] = inspector.read(&keys[at])?;
-            }
-            Ok(samples)
-        }
+        Some((b"get", keys)) => Ok(inspector.read_all(keys)?),
+        Some((b"first", keys)) => Ok(inspector.read_first(keys)?),
         _ => {
             bail!("the reshuffle program and the Python package are of different versions; install both anew")
         }

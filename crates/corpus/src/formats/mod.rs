@@ -48,13 +48,13 @@ pub use sink::{Extent, InPlace, OnSample, Sink};
 pub use tar_end::{TarEnd, UsualEnds};
 pub use token_header::TokenHeader;
 pub use token_index::{TokenIndex, TokenType};
-pub use tokens::no_width;
+pub use tokens::{Windows, no_width};
 
 use crate::{CorpusError, Selection, file_kind::FileKind};
 
 /// Writes all the samples of a file to `sink`.
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Found, CorpusError> {
-    let Selection { format, ref columns, window, .. } = *context.selection;
+    let Selection { format, ref columns, .. } = *context.selection;
     let kind = FileKind::of(&input.file.path, format);
     let divide = || {
         let mut found = Found::default();
@@ -68,11 +68,7 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::CompressedTar => {
                 found = Found { end: TarEnd::default(), ..tar::divide(input.decompressed()?, context, sink)? }
             }
-            FileKind::Tokens => {
-                let window = window.expect("it was checked");
-                let width = window.token_bytes.or(context.token_bytes);
-                tokens::divide(input, window.tokens, width.ok_or_else(tokens::no_width)?, sink)?
-            }
+            FileKind::Tokens => tokens::divide(input, context, sink)?,
             FileKind::Whole => whole_file::divide(input, format, sink)?,
         }
         if !found.bad_rows.is_empty() {
@@ -85,6 +81,13 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
     outcome
         .unwrap_or_else(|_| Err(FormatError::damaged("its reader gave up")))
         .map_err(|error| with_true_cause(error, input).about(input.source.name(&input.file.path), kind))
+}
+
+/// Where [`divide`] would find the samples of a token file.
+pub fn token_windows(input: Input, context: Context) -> Result<Windows, CorpusError> {
+    Windows::of(input, context).map_err(|error| {
+        with_true_cause(error, input).about(input.source.name(&input.file.path), FileKind::Tokens)
+    })
 }
 
 /// To its format's reader, a pointer to a file that was never fetched only looks damaged.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     ops::Range,
     panic::catch_unwind,
 };
@@ -50,8 +51,14 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Opt
     let chunks = footer.row_groups().iter().flat_map(|group| group.columns().iter().enumerate());
     let chunks = chunks.filter(|&(leaf, _)| mask.leaf_included(leaf));
     let chunks = BTreeMap::from_iter(chunks.map(|(_, chunk)| (chunk.byte_range(), chunk)));
+    let first_rows = Vec::from_iter(footer.row_groups().iter().scan(0u64, |next, group| {
+        Some(mem::replace(next, next.saturating_add(group.num_rows().max(0) as u64)))
+    }));
+    let skipped = sink.row_groups_to_skip(&first_rows);
+    let builder = builder.with_row_groups((skipped..first_rows.len()).collect());
     let mut decoder = builder.with_projection(mask).with_batch_size(batch_rows as usize).build()?;
     let mut writer = RowWriter::new(sink);
+    writer.rows = first_rows.get(skipped).copied().unwrap_or(0);
     loop {
         match decoder.try_decode()? {
             DecodeResult::NeedsData(ranges) => {

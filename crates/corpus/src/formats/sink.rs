@@ -14,6 +14,11 @@ pub trait Sink {
     /// Ends the current sample. `offset` is where it starts in the file, and matters only if it is read in place.
     fn end_sample(&mut self, name: SampleName, offset: u64) -> Result<(), FormatError>;
 
+    /// Is told the number of each row group's first row, before any row is written. Returns how many groups to skip.
+    fn row_groups_to_skip(&mut self, _first_rows: &[u64]) -> usize {
+        0
+    }
+
     fn write_row(&mut self, number: u64, row: &[u8]) -> Result<(), FormatError> {
         self.write(row)?;
         self.end_sample(SampleName::Row(number), 0)

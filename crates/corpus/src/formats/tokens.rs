@@ -1,8 +1,9 @@
 //! A flat array of tokens, with or without a header, cut into windows that do not overlap.
 
-use std::{cmp::Ordering, io::BufRead, num::NonZeroU32};
+use std::{cmp::Ordering, io::BufRead};
 
 use super::{
+    Context,
     error::FormatError,
     input::{Input, read_pieces},
     signatures,
@@ -32,31 +33,57 @@ const CONTAINERS: [&[u8]; 11] = [
     OLDER_INDEX_MAGIC,
 ];
 
-/// Tokens after the last whole window are left out.
-pub fn divide(
-    input: Input,
-    window: NonZeroU32,
-    width: NonZeroU32,
-    sink: &mut dyn Sink,
-) -> Result<(), FormatError> {
-    let (mut reader, token_bytes) = (input.reader(), u64::from(width.get()));
-    let (tokens, window_bytes) = (u64::from(window.get()), u64::from(window.get()) * token_bytes);
-    let first = reader.fill_buf()?;
-    refuse_other_formats(&input.file.path, first, input.size())?;
-    let start = match TokenHeader::parse(first, input.size())? {
-        Some(header) => check_header(&header, input.size(), tokens, token_bytes).map(|()| header.bytes)?,
-        None => 0,
-    };
-    read_pieces(&mut reader, start, |_| Ok(()))?;
-    let bytes = input.size() - start;
-    if !bytes.is_multiple_of(token_bytes) {
-        let problem =
-            format!("is truncated, or its {bytes} bytes are not tokens of {token_bytes} bytes each");
-        return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
+/// Enough of a file's start to hold any header of tokens.
+const START_BYTES: u64 = 128 << 10;
+
+/// Where a file's windows lie. Tokens after the last whole window are left out.
+#[derive(Clone, Copy)]
+pub struct Windows {
+    start: u64,
+    /// The size of each window.
+    pub bytes: u64,
+    pub count: u64,
+}
+
+impl Windows {
+    /// Reads only the start of the file.
+    pub fn of(input: Input, context: Context) -> Result<Self, FormatError> {
+        Self::after(&input.read(0..input.size().min(START_BYTES))?, input, context)
     }
-    for number in 0..bytes / window_bytes {
-        read_pieces(&mut reader, window_bytes, |piece| sink.write(piece))?;
-        sink.end_sample(SampleName::Row(number), start + number * window_bytes)?;
+
+    /// `first` is the start of the file.
+    fn after(first: &[u8], input: Input, context: Context) -> Result<Self, FormatError> {
+        let window = context.selection.window.expect("it was checked");
+        let width = window.token_bytes.or(context.token_bytes).ok_or_else(no_width)?;
+        let (tokens, token_bytes) = (u64::from(window.tokens.get()), u64::from(width.get()));
+        refuse_other_formats(&input.file.path, first, input.size())?;
+        let start = match TokenHeader::parse(first, input.size())? {
+            Some(header) => {
+                check_header(&header, input.size(), tokens, token_bytes).map(|()| header.bytes)?
+            }
+            None => 0,
+        };
+        let bytes = input.size() - start;
+        if !bytes.is_multiple_of(token_bytes) {
+            let problem =
+                format!("is truncated, or its {bytes} bytes are not tokens of {token_bytes} bytes each");
+            return Err(FormatError::refused(problem, CORRECT_TOKEN_BYTES));
+        }
+        Ok(Self { start, bytes: tokens * token_bytes, count: bytes / (tokens * token_bytes) })
+    }
+
+    pub fn offset_of(self, number: u64) -> u64 {
+        self.start + number * self.bytes
+    }
+}
+
+pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<(), FormatError> {
+    let mut reader = input.reader();
+    let windows = Windows::after(reader.fill_buf()?, input, context)?;
+    read_pieces(&mut reader, windows.start, |_| Ok(()))?;
+    for number in 0..windows.count {
+        read_pieces(&mut reader, windows.bytes, |piece| sink.write(piece))?;
+        sink.end_sample(SampleName::Row(number), windows.offset_of(number))?;
     }
     Ok(())
 }

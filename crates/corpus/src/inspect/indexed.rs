@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Cursor, KEYS_A_PAGE, Page, Samples,
+    file_order::ids_by_file,
     key_index::KeyIndex,
     key_search::KeySearch,
     unpacked::{Divide, UnpackedFiles},
@@ -33,11 +34,16 @@ use crate::{
 /// A key index is made once searches have read so many entries. A few lookups in a small manifest leave no file behind.
 const ENTRIES_BEFORE_AN_INDEX: u64 = 1 << 16;
 
+/// The `file` of a cursor that goes through the samples by file. Its `sample` counts them in that order.
+const BY_FILE: u64 = 1;
+
 pub struct Indexed {
     manifest: Manifest,
     bytes: Bytes,
     /// The last page of keys, which are the likeliest to be asked for.
     listed: FxHashMap<Vec<u8>, SampleId>,
+    /// All ids in the order of their files, once keys have been listed that way.
+    by_file: Vec<SampleId>,
     index: Option<KeyIndex>,
     /// The thread that makes the index. Lookups go on searching meanwhile, and for good if it fails.
     indexing: Option<JoinHandle<()>>,
@@ -66,6 +72,7 @@ impl Indexed {
             manifest: manifest.clone(),
             bytes,
             listed: FxHashMap::default(),
+            by_file: Vec::new(),
             index: KeyIndex::open(manifest),
             indexing: None,
             entries_read: 0.into(),
@@ -112,6 +119,12 @@ impl Indexed {
         }
     }
 
+    /// Whether some samples can only be had by unpacking their files, since no copy is staged here.
+    fn needs_unpacking(&self) -> bool {
+        matches!(&self.bytes, Bytes::InFiles { files, staging, .. }
+            if files.staged.iter().any(|it| it.copy.bytes > 0 && !staging.path_of(&it.copy).exists()))
+    }
+
     /// In a corpus of plain files, the size of the file that this key names. Such files have the most different sizes.
     fn size_of_file(&self, key: &[u8]) -> Option<u64> {
         let Bytes::InFiles { source, files, .. } = &self.bytes else { return None };
@@ -123,13 +136,29 @@ impl Indexed {
 impl Samples for Indexed {
     fn keys(&mut self, from: Cursor) -> Result<Page, CorpusError> {
         let count = self.manifest.sizes().all_samples();
+        if from.sample == 0 && count > 0 && self.needs_unpacking() {
+            let key = self.manifest.entry(SampleId(0))?.key;
+            self.listed = FxHashMap::from_iter([(key.clone(), SampleId(0))]);
+            return Ok((vec![key], Some(Cursor { file: BY_FILE, sample: 1, ..from })));
+        }
         let ids = from.sample.min(count)..from.sample.saturating_add(KEYS_A_PAGE).min(count);
+        let next = (ids.end < count).then_some(Cursor { sample: ids.end, ..from });
+        if let (BY_FILE, Bytes::InFiles { files, .. }) = (from.file, &self.bytes) {
+            if self.by_file.is_empty() {
+                self.by_file = ids_by_file(&self.manifest, files)?;
+            }
+            let ids = &self.by_file[ids.start as usize..ids.end as usize];
+            let keys = ids.iter().map(|&id| self.manifest.entry(id).map(|entry| entry.key));
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            self.listed = keys.iter().cloned().zip(ids.iter().copied()).collect();
+            return Ok((keys, next));
+        }
         let keys = match self.manifest.origin().computed() {
             Some(_) => Vec::from_iter(ids.clone().map(Synthetic::key)),
             None => self.manifest.entries(ids.clone())?.into_iter().map(|entry| entry.key).collect(),
         };
-        self.listed = keys.iter().cloned().zip(ids.clone().map(SampleId)).collect();
-        Ok((keys, (ids.end < count).then_some(Cursor { sample: ids.end, ..from })))
+        self.listed = keys.iter().cloned().zip(ids.map(SampleId)).collect();
+        Ok((keys, next))
     }
 
     fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError> {

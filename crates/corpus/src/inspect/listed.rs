@@ -1,17 +1,20 @@
 //! The samples of a corpus that has no manifest. A key names its file, and only that file is read.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use rustc_hash::FxHashMap;
 
 use super::{
     Cursor, KEYS_A_PAGE, Page, Samples,
     indexed::{generate, number_in},
-    unpacked::UnpackedFiles,
+    unpacked::{UnpackedFiles, row_in},
 };
 use crate::{
-    CorpusError, Format, IndexOptions, Location, Patience, Synthetic,
+    Change, CorpusError, Format, IndexOptions, Location, Patience, Synthetic,
     file_kind::FileKind,
-    formats::{self, Input},
+    formats::{self, Input, Windows},
     index::Outline,
+    key::SampleName,
     progress::ProgressMeter,
     source::{self, File, Source, Storage},
 };
@@ -21,6 +24,10 @@ struct Listed {
     outline: Arc<Outline>,
     format: Format,
     unpacked: UnpackedFiles,
+    /// The layout of each token file whose header has been read.
+    windows: FxHashMap<Vec<u8>, Windows>,
+    /// The files that lookups have relied on since they were last confirmed, by path.
+    unconfirmed: BTreeMap<Vec<u8>, File>,
 }
 
 /// `location` is one source, and no mixture.
@@ -39,7 +46,8 @@ pub(super) fn open(location: &Location, options: &IndexOptions) -> Result<Box<dy
         let mut sink = sink.for_input(input).without(context.exclusions.get(&file.path));
         formats::divide(input, context, &mut sink).map(drop)
     }));
-    Ok(Box::new(Listed { source, outline, format: options.selection.format, unpacked }))
+    let (windows, unconfirmed) = Default::default();
+    Ok(Box::new(Listed { source, outline, format: options.selection.format, unpacked, windows, unconfirmed }))
 }
 
 impl Listed {
@@ -55,6 +63,57 @@ impl Listed {
         let mut shards = ends.filter_map(|end| at(&key[..end])).filter(|it| !self.is_one_sample(it));
         at(key).filter(|it| self.is_one_sample(it)).or_else(|| shards.next()).cloned()
     }
+
+    /// `None` unless it is a token file.
+    fn windows_of(&mut self, file: &File) -> Result<Option<Windows>, CorpusError> {
+        if FileKind::of(&file.path, self.format) == FileKind::Tokens && !self.windows.contains_key(&file.path)
+        {
+            let meter = ProgressMeter::new(&|_| ());
+            let input = Input::new(&*self.source, file, &meter);
+            let windows = formats::token_windows(input, self.outline.context(file)).map_err(since_opening)?;
+            self.windows.insert(file.path.clone(), windows);
+        }
+        Ok(self.windows.get(&file.path).copied())
+    }
+
+    /// Fails unless the bytes are of the version that was listed, as far as the storage can tell. `bytes` is not 0.
+    fn read_range(&self, file: &File, offset: u64, bytes: u64) -> Result<Vec<u8>, CorpusError> {
+        let mut read = vec![0; bytes as usize];
+        match self.source.read_at(file, offset, &mut read).map_err(since_opening)? {
+            false if !file.stamp.version.is_empty() => Err(self.changed(file)),
+            _ => Ok(read),
+        }
+    }
+
+    fn confirm_file(&self, file: &File) -> Result<(), CorpusError> {
+        match self.source.companion(&file.path)? {
+            Some((_, now)) if file.stamp.admits(&now.stamp) => Ok(()),
+            Some((_, now)) if file.stamp.bytes == 0 && now.stamp.bytes == 0 => Ok(()),
+            _ if file.stamp.bytes == 0 => Err(self.changed(file)),
+            // A read knows how each store spells versions, and tells a denial from an absence.
+            _ => self.read_range(file, 0, 1).map(drop),
+        }
+    }
+
+    fn rely_on(&mut self, file: &File) {
+        if !self.unconfirmed.contains_key(&file.path) {
+            self.unconfirmed.insert(file.path.clone(), file.clone());
+        }
+    }
+
+    fn changed(&self, file: &File) -> CorpusError {
+        since_opening(self.source.changed(&file.path, Change::Modified))
+    }
+}
+
+/// The usual error for a changed file speaks of a manifest and a job, and there are none here.
+fn since_opening(error: CorpusError) -> CorpusError {
+    match error {
+        CorpusError::Changed { name, change, .. } => {
+            CorpusError::unusable(name, format!("{change} after the corpus was opened"), "open it again")
+        }
+        error => error,
+    }
 }
 
 impl Samples for Listed {
@@ -68,29 +127,53 @@ impl Samples for Listed {
             let next = after(keys.len());
             return Ok((keys, Some(next)));
         }
-        let keys = self.unpacked.keys(file, from.sample as usize, KEYS_A_PAGE as usize)?;
+        let file = &file.clone();
+        let keys = match self.windows_of(file)? {
+            Some(windows) => {
+                let numbers = (from.sample..windows.count).take(KEYS_A_PAGE as usize);
+                numbers.map(|number| SampleName::Row(number).key(&file.path)).collect()
+            }
+            None => {
+                self.unpacked.keys(file, from.sample as usize, KEYS_A_PAGE as usize).map_err(since_opening)?
+            }
+        };
         let further = Cursor { sample: from.sample + keys.len() as u64, ..from };
         let next = if keys.is_empty() { after(1) } else { further };
         Ok((keys, Some(next)))
     }
 
     fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError> {
-        match self.file_of(key) {
-            Some(file) if !self.is_one_sample(&file) => self.unpacked.contains(&file, key),
-            file => Ok(file.is_some()),
+        let Some(file) = self.file_of(key) else { return Ok(false) };
+        if self.is_one_sample(&file) {
+            return Ok(true);
+        }
+        self.rely_on(&file);
+        match self.windows_of(&file)? {
+            Some(windows) => Ok(row_in(&file, key).is_some_and(|number| number < windows.count)),
+            None => self.unpacked.contains(&file, key).map_err(since_opening),
         }
     }
 
     fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError> {
         let Some(file) = self.file_of(key) else { return Ok(None) };
-        if !self.is_one_sample(&file) {
-            return self.unpacked.read(&file, key);
+        if self.is_one_sample(&file) {
+            return match file.stamp.bytes {
+                0 => self.confirm_file(&file).map(|()| Some(Vec::new())),
+                bytes => self.read_range(&file, 0, bytes).map(Some),
+            };
         }
-        let mut bytes = vec![0; file.stamp.bytes as usize];
-        if !bytes.is_empty() {
-            self.source.read_at(&file, 0, &mut bytes)?;
+        let Some(windows) = self.windows_of(&file)? else {
+            self.rely_on(&file);
+            return self.unpacked.read(&file, key).map_err(since_opening);
+        };
+        match row_in(&file, key).filter(|&number| number < windows.count) {
+            Some(number) => self.read_range(&file, windows.offset_of(number), windows.bytes).map(Some),
+            None => self.confirm_file(&file).map(|()| None),
         }
-        Ok(Some(bytes))
+    }
+
+    fn confirm(&mut self) -> Result<(), CorpusError> {
+        mem::take(&mut self.unconfirmed).values().try_for_each(|file| self.confirm_file(file))
     }
 }
 

@@ -4,6 +4,7 @@
 //! What is worth keeping goes into a folder of its own in the user's cache. See journal/reading-without-a-job.md.
 
 mod cache;
+mod file_order;
 mod indexed;
 mod key_index;
 mod key_search;
@@ -20,6 +21,9 @@ use crate::{
 
 /// The most keys that one call of [`Inspector::keys`] returns.
 const KEYS_A_PAGE: u64 = 4096;
+
+/// [`Inspector::read_first`] stops once it has so many bytes.
+const BYTES_A_PAGE: usize = 16 << 20;
 
 /// A corpus that is open for reading by key.
 pub struct Inspector {
@@ -45,6 +49,11 @@ trait Samples {
     fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError>;
 
     fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError>;
+
+    /// Fails if a file that was looked into since the last call has changed. Verified samples need no such check.
+    fn confirm(&mut self) -> Result<(), CorpusError> {
+        Ok(())
+    }
 }
 
 impl Inspector {
@@ -97,12 +106,52 @@ impl Inspector {
     }
 
     pub fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError> {
-        self.source_of(key).map_or(Ok(false), |(samples, key)| samples.contains(key))
+        self.confirmed(|this| this.source_of(key).map_or(Ok(false), |(samples, key)| samples.contains(key)))
     }
 
-    /// The bytes that a trainer would get, or `None` if no sample has this key.
-    pub fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError> {
+    /// For each key, the bytes that a trainer would get, or `None` if no sample has it.
+    pub fn read_all(&mut self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>, CorpusError> {
+        // A key begins with its file's path, and a row's ends with its number. In this order no file is read twice.
+        let mut order = Vec::from_iter(0..keys.len());
+        order.sort_by_key(|&at| {
+            let (key, digits) =
+                (&keys[at], keys[at].iter().rev().take_while(|it| it.is_ascii_digit()).count());
+            (&key[..key.len() - digits], digits, key)
+        });
+        self.confirmed(|this| {
+            let mut samples = vec![None; keys.len()];
+            for at in order {
+                samples[at] = this.read(&keys[at])?;
+            }
+            Ok(samples)
+        })
+    }
+
+    /// As [`Self::read_all`], for as many of the first keys as make about one page of bytes, and at least one.
+    pub fn read_first(&mut self, keys: &[Vec<u8>]) -> Result<Vec<Option<Vec<u8>>>, CorpusError> {
+        self.confirmed(|this| {
+            let (mut samples, mut bytes) = (Vec::new(), 0);
+            while samples.len() < keys.len() && bytes < BYTES_A_PAGE {
+                let sample = this.read(&keys[samples.len()])?;
+                bytes += sample.as_ref().map_or(0, Vec::len);
+                samples.push(sample);
+            }
+            Ok(samples)
+        })
+    }
+
+    fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError> {
         self.source_of(key).map_or(Ok(None), |(samples, key)| samples.read(key))
+    }
+
+    /// The outcome of `look`, unless a file that it used has changed. That is checked afterwards, since a write may
+    /// come at any time, and also after an error, since a changed file may look damaged.
+    fn confirmed<T>(
+        &mut self,
+        look: impl FnOnce(&mut Self) -> Result<T, CorpusError>,
+    ) -> Result<T, CorpusError> {
+        let outcome = look(self);
+        self.sources.iter_mut().fold(outcome, |outcome, (_, samples)| samples.confirm().and(outcome))
     }
 
     fn source_of<'k>(&mut self, key: &'k [u8]) -> Option<(&mut Box<dyn Samples>, &'k [u8])> {

@@ -2,12 +2,14 @@
 //!
 //! A format reads its file from start to end, so it runs on a thread of its own, which waits until more is wanted.
 //! The samples go into a temporary file with no name, from which later lookups read them.
+//! A Parquet file is begun at the row group of the row that is wanted, so it may be unpacked in several stretches.
 
 use std::{
     env, fs, mem,
+    ops::Range,
     os::unix::fs::FileExt,
     sync::{
-        Arc,
+        Arc, OnceLock,
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread,
@@ -47,11 +49,36 @@ pub struct UnpackedFiles {
 
 struct Unpacked {
     path: Vec<u8>,
+    start: Arc<Start>,
     samples: Arc<fs::File>,
     keys: Vec<Arc<[u8]>>,
     places: FxHashMap<Arc<[u8]>, (u64, usize)>,
     bytes: u64,
     rest: Rest,
+}
+
+/// Where in its file a stretch of samples begins.
+struct Start {
+    /// The row that was wanted first.
+    row: u64,
+    /// The first row of each row group. Only Parquet sets it, and does so before its first sample.
+    first_rows: OnceLock<Vec<u64>>,
+}
+
+impl Start {
+    /// The first row of the group that has this row. Other formats are one group.
+    fn group_of(&self, row: u64) -> u64 {
+        let first_rows = self.first_rows.get().map_or(&[][..], Vec::as_slice);
+        first_rows[..first_rows.partition_point(|&first| first <= row)].last().copied().unwrap_or(0)
+    }
+}
+
+/// The number of the row that has this key, if it is spelled as a row of this file is.
+pub fn row_in(file: &File, key: &[u8]) -> Option<u64> {
+    match SampleName::from_key_suffix(key.strip_prefix(&file.path[..])?)? {
+        name @ SampleName::Row(number) if name.key(&file.path) == key => Some(number),
+        _ => None,
+    }
 }
 
 /// What follows the samples that have been unpacked.
@@ -70,16 +97,16 @@ impl UnpackedFiles {
 
     /// Up to `most` keys in the file's order, after the first `skipped`. The result is empty only at the file's end.
     pub fn keys(&mut self, file: &File, skipped: usize, most: usize) -> Result<Vec<Vec<u8>>, CorpusError> {
-        let unpacked = self.until(file, |it| it.keys.len() > skipped)?;
+        let unpacked = self.until(file, 0, |it| it.keys.len() > skipped)?;
         Ok(unpacked.keys.iter().skip(skipped).take(most).map(|key| key.to_vec()).collect())
     }
 
     pub fn contains(&mut self, file: &File, key: &[u8]) -> Result<bool, CorpusError> {
-        Ok(self.until(file, |it| it.places.contains_key(key))?.places.contains_key(key))
+        Ok(self.until_key(file, key)?.places.contains_key(key))
     }
 
     pub fn read(&mut self, file: &File, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError> {
-        let unpacked = self.until(file, |it| it.places.contains_key(key))?;
+        let unpacked = self.until_key(file, key)?;
         let Some(&(offset, size)) = unpacked.places.get(key) else { return Ok(None) };
         let mut bytes = vec![0; size];
         let read = unpacked.samples.read_exact_at(&mut bytes, offset);
@@ -90,22 +117,29 @@ impl UnpackedFiles {
         self.files.retain(|it| it.path != path);
     }
 
-    /// Unpacks the file until it `has_enough` or ends. After an error, the next call starts it afresh.
+    fn until_key(&mut self, file: &File, key: &[u8]) -> Result<&Unpacked, CorpusError> {
+        self.until(file, row_in(file, key).unwrap_or(0), |it| it.places.contains_key(key))
+    }
+
+    /// Unpacks the file, from no later than `row`, until it `has_enough` or ends. After an error, the next call starts
+    /// it afresh.
     fn until(
         &mut self,
         file: &File,
+        row: u64,
         has_enough: impl Fn(&Unpacked) -> bool,
     ) -> Result<&Unpacked, CorpusError> {
-        let known = self.files.iter().rposition(|it| it.path == file.path).map(|at| self.files.remove(at));
-        let (mut unpacked, mut is_repeat) = (known.map_or_else(|| self.start(file), Ok)?, false);
-        // A second pass goes to the end, so that lookups in any order need no third.
-        while is_repeat || !has_enough(&unpacked) {
+        let known = self.files.iter().rposition(|it| it.path == file.path && it.leads_to(row));
+        let known = known.map(|at| self.files.remove(at));
+        let (mut unpacked, mut is_repeat) = (known.map_or_else(|| self.start(file, row), Ok)?, false);
+        // A second pass goes to the end of the row group, so that lookups in any order need no third.
+        while is_repeat && unpacked.start.group_of(unpacked.rows().end) <= row || !has_enough(&unpacked) {
             match &unpacked.rest {
                 Rest::Coming(batches) => {
                     let batch = batches.recv().expect("the thread ends with an empty batch or an error")?;
                     unpacked.add(batch);
                 }
-                Rest::GivenUp => (unpacked, is_repeat) = (self.start(file)?, true),
+                Rest::GivenUp => (unpacked, is_repeat) = (self.start(file, row)?, true),
                 Rest::Nothing => break,
             }
         }
@@ -114,11 +148,18 @@ impl UnpackedFiles {
         Ok(&self.files[self.files.len() - 1])
     }
 
-    fn start(&self, file: &File) -> Result<Unpacked, CorpusError> {
+    fn start(&self, file: &File, row: u64) -> Result<Unpacked, CorpusError> {
         let samples = Arc::new(tempfile::tempfile().map_err(CorpusError::writing(&env::temp_dir()))?);
         let (sender, batches) = sync_channel(0);
-        let mut spool =
-            Spool { file: samples.clone(), sender, written: 0, buffer: Vec::new(), batch: Vec::new() };
+        let start = Arc::new(Start { row, first_rows: OnceLock::new() });
+        let mut spool = Spool {
+            start: start.clone(),
+            file: samples.clone(),
+            sender,
+            written: 0,
+            buffer: Vec::new(),
+            batch: Vec::new(),
+        };
         let (divide, own) = (self.divide.clone(), file.clone());
         thread::spawn(move || {
             let outcome = divide(&own, &mut spool);
@@ -127,7 +168,15 @@ impl UnpackedFiles {
             _ = spool.sender.send(outcome.map(|()| Batch::new()));
         });
         let (keys, places) = Default::default();
-        Ok(Unpacked { path: file.path.clone(), samples, keys, places, bytes: 0, rest: Rest::Coming(batches) })
+        Ok(Unpacked {
+            path: file.path.clone(),
+            start,
+            samples,
+            keys,
+            places,
+            bytes: 0,
+            rest: Rest::Coming(batches),
+        })
     }
 
     fn make_room_for(&mut self, latest: &Unpacked) {
@@ -144,6 +193,17 @@ impl UnpackedFiles {
 }
 
 impl Unpacked {
+    /// The rows that have been unpacked.
+    fn rows(&self) -> Range<u64> {
+        let first = self.start.group_of(self.start.row);
+        first..first + self.keys.len() as u64
+    }
+
+    /// Whether this stretch has the row, or would come to it without reading another row group first.
+    fn leads_to(&self, row: u64) -> bool {
+        self.rows().start <= row && self.start.group_of(row) <= self.rows().end
+    }
+
     fn add(&mut self, batch: Batch) {
         if batch.is_empty() {
             self.rest = Rest::Nothing;
@@ -158,6 +218,7 @@ impl Unpacked {
 
 /// The writing end of one file's temporary file.
 pub struct Spool {
+    start: Arc<Start>,
     file: Arc<fs::File>,
     sender: SyncSender<Result<Batch, CorpusError>>,
     written: u64,
@@ -204,6 +265,12 @@ impl<'a> SpoolSink<'a> {
 }
 
 impl Sink for SpoolSink<'_> {
+    fn row_groups_to_skip(&mut self, first_rows: &[u64]) -> usize {
+        let start = &self.spool.start;
+        _ = start.first_rows.set(first_rows.into());
+        first_rows.partition_point(|&first| first <= start.row).saturating_sub(1)
+    }
+
     fn write(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
         let is_too_large = self.spool.end() - self.start + bytes.len() as u64 > MAX_SAMPLE_BYTES as u64;
         if is_too_large && FileKind::by_name(&self.input.file.path).is_staged() {
