@@ -38,3 +38,6 @@ at had two faulty files, of which the faster thread names one.
 | `source`: `file_times`, `folder` | `without_blocking` is in `mount` |
 | `source/objects`: `awaited`, `retry`, `source` | `probe` repeats another machine's request |
 | `staging`: `erasure`, `folder`, `mirror`, `other_copies` | the erasure lock and a constant are in `folder` |
+| in `master`: `advice`, `config`, `council`, `director`, `motions`, `requests` | `wording`, `wish` and `seals` stand below their users |
+| `master/council`: `remote`, `roll_call` | `RollCall` is in `remote` |
+| `master/director`: `callers`, `nodes`; and `delivery`, `legs` | `NodeHello` is in `callers`; `stopwatch` |

@@ -254,7 +254,7 @@ BUGS = {
     ],
     "believe a forged record": [
         (
-            "master/src/council/seals.rs",
+            "master/src/seals.rs",
             "self.key.is_none() || self.could_have_made",
             "true || self.could_have_made",
         ),

@@ -10,7 +10,7 @@ use reshuffle_wire::{
     record::JobName,
 };
 
-use crate::{Master, requests::Wish};
+use crate::{Master, wish::Wish};
 
 /// A leader asks for the other masters' ledgers several times within this.
 const LEADER_ASKS_WITHIN: Duration = Duration::from_secs(2);

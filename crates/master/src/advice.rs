@@ -6,7 +6,12 @@ use reshuffle_node::{Time, machine::ms, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::Standing, status::Status};
 
-use crate::{Master, director::clipped, logbook::Standstill, requests::word_to_keep};
+use crate::{
+    Master,
+    logbook::Standstill,
+    wish::word_to_keep,
+    wording::{clipped, removal_command},
+};
 
 /// With all members there, it is no cause for alarm until then that they are no quorum.
 const SETTLES_WITHIN: Duration = ms(3000);
@@ -270,12 +275,4 @@ impl Master {
             }
         })
     }
-}
-
-/// Commands that print it put what they were given in the place of `RUN`.
-pub fn removal_command<'a>(names: impl Iterator<Item = &'a String>, flag: &str) -> String {
-    format!(
-        "`reshuffle members RUN{flag} remove {}`",
-        names.map(String::as_str).collect::<Vec<_>>().join(" ")
-    )
 }

@@ -21,10 +21,7 @@ use reshuffle_wire::{
     status::LaunchReport,
 };
 
-use crate::{
-    Master,
-    director::{Director, clipped},
-};
+use crate::{Master, director::Director, wording::clipped};
 
 /// Each `reshuffle run` asks well within these two together.
 const RUN_SILENT_AFTER: Duration = Duration::from_secs(10);

@@ -13,7 +13,8 @@
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `change_keeping` | when the change files are read and written |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
-//! | `courier` | sending one order to many nodes |
+//! | `wish`, `seals` | what an operator asks for; whether a master made a record |
+//! | `courier`, `wording` | sending one order to many nodes; text that several parts use |
 //! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
@@ -28,8 +29,11 @@ mod logbook;
 mod motions;
 mod requests;
 mod roster;
+mod seals;
 mod standby;
 mod turned_away;
+mod wish;
+mod wording;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -56,8 +60,9 @@ use self::{
 pub use self::{
     change_keeping::Errand,
     config::{Expected, LinkFor, MasterConfig, difference},
-    council::{Ledger, Sealer},
+    council::Ledger,
     logbook::{Logbook, Saved},
+    seals::Sealer,
     standby::Standby,
 };
 

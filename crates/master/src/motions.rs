@@ -7,7 +7,7 @@ use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{control::Term, record::Decisions};
 
-use crate::{Master, council::Motion, requests::Wish, roster};
+use crate::{Master, council::Motion, roster, wish::Wish};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {

@@ -3,7 +3,7 @@
 //! | module | its part |
 //! |---|---|
 //! | `remote`, `peers`, `ledger` | the holders: workers, other masters' ledgers, and this master's own |
-//! | `records`, `seals` | the records that it knows, and whether a master made them |
+//! | `records` | the records that it knows |
 //! | `intake` | which holders belong to the job, and what they know that this master does not |
 //! | `changes` | the changes of the corpus that the latest record lacks |
 //! | `outlook` | whether those that are there would be a quorum, and what may be served without one |
@@ -18,7 +18,6 @@ mod peers;
 mod records;
 mod remote;
 mod roll_call;
-mod seals;
 mod voting;
 
 use std::{
@@ -45,7 +44,7 @@ use self::{
     remote::{GONE_AFTER, Remote},
     voting::Round,
 };
-pub use self::{ledger::Ledger, remote::MOST_MASTERS, seals::Sealer, voting::Motion};
+pub use self::{ledger::Ledger, remote::MOST_MASTERS, voting::Motion};
 use crate::{Logbook, MasterConfig, courier::Courier};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +80,7 @@ pub struct Council {
     round: Option<Round>,
     /// The term of this master's last commit, and when that was proposed.
     last_commit: Option<(Term, Time)>,
-    last_question: roll_call::Serial,
+    last_question: remote::Serial,
     news: Vec<News>,
     courier: Courier,
     /// Sent to workers, and not yet counted.

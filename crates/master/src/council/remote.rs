@@ -10,8 +10,6 @@ use reshuffle_wire::{
     record::{HolderSummary, JobRecord, seat_of},
 };
 
-use super::roll_call::RollCall;
-
 /// A holder that has been silent for this long ends a ballot that needs it.
 pub const GONE_AFTER: Duration = ms(10_000);
 /// Bounds the links that a worker can make a master open.
@@ -99,5 +97,32 @@ impl Remote {
             },
             _ => Place::default(),
         };
+    }
+}
+
+/// Counts the questions of all workers, in the order in which they reach the master.
+pub type Serial = u64;
+
+#[derive(Clone, Copy)]
+pub struct Question {
+    /// The number that the worker gave it.
+    pub number: u64,
+    pub serial: Serial,
+}
+
+/// One worker's questions, and its part in roll calls.
+#[derive(Default)]
+pub struct RollCall {
+    /// The oldest and the newest question that are unanswered. Were only the newest kept, a worker that asks often would starve.
+    pub questions: Vec<Question>,
+    /// The last question before the call that is on its way.
+    pub called_after: Option<Serial>,
+    /// The last question before the last call to which it has replied.
+    pub replied_after: Serial,
+}
+
+impl RollCall {
+    pub fn take_reply(&mut self) {
+        self.replied_after = self.called_after.take().unwrap_or(self.replied_after);
     }
 }

@@ -8,34 +8,10 @@ use reshuffle_agreement::{Attendance, Attendee, Grounds, Party};
 use reshuffle_node::{LinkId, Outbox};
 use reshuffle_wire::ballot::ToHolder;
 
-use super::{Council, remote::Remote};
-
-/// Counts the questions of all workers, in the order in which they reach the master.
-pub type Serial = u64;
-
-#[derive(Clone, Copy)]
-struct Question {
-    /// The worker's own.
-    number: u64,
-    serial: Serial,
-}
-
-/// One worker's questions, and its part in roll calls.
-#[derive(Default)]
-pub struct RollCall {
-    /// The oldest and the newest that are unanswered. Were only the newest kept, a worker that asks often would starve.
-    questions: Vec<Question>,
-    /// The last question before the call that is on its way.
-    called_after: Option<Serial>,
-    /// The same of the last call to which it has replied.
-    replied_after: Serial,
-}
-
-impl RollCall {
-    pub fn take_reply(&mut self) {
-        self.replied_after = self.called_after.take().unwrap_or(self.replied_after);
-    }
-}
+use super::{
+    Council,
+    remote::{Question, Remote, Serial},
+};
 
 impl Council {
     pub fn take_record_check(&mut self, link: LinkId, number: u64) {

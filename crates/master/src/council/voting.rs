@@ -19,7 +19,7 @@ use super::{
     peers::{PeerKind, Peers},
     remote::{GONE_AFTER, Remote},
 };
-use crate::director::clipped;
+use crate::wording::clipped;
 
 /// How long a proposal waits for the promise of a holder that it could do without.
 const AWAIT_PROMISES_FOR: Duration = ms(1000);

@@ -12,14 +12,12 @@ use reshuffle_wire::{
     ballot::Standing,
     cadence::Cadence,
     control::{
-        BallotNumber, Course, GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, WorkerInfo,
-        WorkerReport,
+        BallotNumber, Course, GoalId, GoalProgress, RelayAddress, RelayAssignment, SenderReport, Term,
+        WorkerInfo, WorkerReport,
     },
     frame::Incarnation,
     status::Presence,
 };
-
-use super::nodes::NodeHello;
 
 /// Five missed heartbeats of a sender or a relay.
 pub const SILENT_AFTER: Duration = ms(1000);
@@ -124,6 +122,14 @@ pub struct DirectiveKey {
     /// Of its release.
     pub serial: u64,
     pub goal: Option<GoalId>,
+}
+
+/// What a node's hello has said.
+#[derive(Clone, Copy)]
+pub struct NodeHello {
+    pub term_seen: Term,
+    /// The digest of a sender's corpus.
+    pub corpus: Option<[u8; 32]>,
 }
 
 pub struct Node {
@@ -239,16 +245,4 @@ impl Told {
     pub fn has_goal(&self, goal: GoalId) -> bool {
         self.directive.is_some_and(|told| told.goal == Some(goal))
     }
-}
-
-/// A caller's words end up in the record, so their length is ours to choose, and on terminals, which they must not steer.
-pub fn clipped(text: String) -> String {
-    let text = text.replace(char::is_control, " ");
-    // Enough for two long paths and a remedy.
-    if text.len() <= 1000 {
-        return text;
-    }
-    // Half of a worker's name may be another's.
-    let start: String = text.chars().take(1000).collect();
-    format!("{} ...", start.rsplit_once(' ').map_or(&*start, |(words, _)| words))
 }

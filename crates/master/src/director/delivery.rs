@@ -14,6 +14,7 @@ use super::{
     callers::{NodeKind, WorkerSlot},
     legs::BusySenders,
     segments::SegmentScheduler,
+    stopwatch::Stopwatch,
 };
 
 /// Whoever is left out of the stream must later be sent its slice plain. For a few workers that is cheaper
@@ -98,22 +99,6 @@ impl Delivery {
             stalled_since,
             cramped_since: None,
         }
-    }
-}
-
-/// Measures for how long a condition has held without a break.
-#[derive(Default)]
-pub struct Stopwatch {
-    started_at: Option<Time>,
-}
-
-impl Stopwatch {
-    pub fn run_while(&mut self, now: Time, condition: bool) {
-        self.started_at = condition.then(|| self.started_at.unwrap_or(now));
-    }
-
-    pub fn has_run_for(&self, now: Time, duration: Duration) -> bool {
-        self.started_at.is_some_and(|at| now >= at + duration)
     }
 }
 

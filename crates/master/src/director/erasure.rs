@@ -2,7 +2,8 @@
 
 use reshuffle_wire::erasure::{self, ErasureReport};
 
-use super::{Director, callers::clipped};
+use super::Director;
+use crate::wording::clipped;
 
 impl Director {
     /// The nodes that are still erasing. One that is gone, or has tried and failed, holds nothing up.

@@ -12,7 +12,7 @@ use super::{
     Director,
     callers::{NODE_GONE_AFTER, WorkerSlot},
 };
-use crate::{advice::removal_command, council::Council};
+use crate::{council::Council, wording::removal_command};
 
 /// A lull lasts until a worker has surely dialled anew, and so much longer for a queue to drain and a handshake.
 const LULL_OUTLASTS_A_CALL_BY: Duration = Duration::from_secs(4);

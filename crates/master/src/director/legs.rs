@@ -10,7 +10,7 @@ use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::{Itinerary, Leg, Portion, Stream};
 use reshuffle_wire::control::Order;
 
-use super::{Director, callers::WorkerSlot, delivery::Stopwatch};
+use super::{Director, callers::WorkerSlot, stopwatch::Stopwatch};
 
 /// Well within the time after which a worker takes a stream to stand still.
 const ANNOUNCE_EVERY: Duration = ms(500);

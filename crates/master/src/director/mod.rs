@@ -8,7 +8,7 @@
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
 //! | `legs` | an epoch that takes several streams, as with rounds |
-//! | `delivery`, `segments`, `relay_rates` | who sends which part of the stream, and how fast |
+//! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status`, `accounts`, `waits` | what goes out |
@@ -33,6 +33,7 @@ mod repeat;
 mod reports;
 mod segments;
 mod status;
+mod stopwatch;
 mod waiting_senders;
 mod waits;
 
@@ -46,7 +47,6 @@ use reshuffle_wire::{
     version,
 };
 
-pub use self::callers::clipped;
 use self::{
     accounts::Accounts,
     callers::{Applicant, Caller, Node, WorkerSlot},

@@ -12,9 +12,9 @@ use reshuffle_wire::{
 
 use super::{
     Director, Movement,
-    callers::{Applicant, Caller, Told, WorkerSlot, clipped},
+    callers::{Applicant, Caller, Told, WorkerSlot},
 };
-use crate::council::MOST_MASTERS;
+use crate::{council::MOST_MASTERS, wording::clipped};
 
 /// Several times as long as a worker takes to try again.
 const CONTESTED_FOR: Duration = ms(3000);

@@ -9,16 +9,9 @@ use reshuffle_wire::{
 
 use super::{
     Director, Movement,
-    callers::{Caller, Node, NodeKind, Told, clipped},
+    callers::{Caller, Node, NodeHello, NodeKind, Told},
 };
-
-/// What a node's hello has said.
-#[derive(Clone, Copy)]
-pub struct NodeHello {
-    term_seen: Term,
-    /// Of a sender.
-    corpus: Option<[u8; 32]>,
-}
+use crate::wording::clipped;
 
 impl Director {
     pub fn admit_node(

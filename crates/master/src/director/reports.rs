@@ -12,10 +12,11 @@ use reshuffle_wire::{
 
 use super::{
     Director, Movement,
-    callers::{Caller, NODE_GONE_AFTER, NodeKind, WorkerSlot, clipped},
+    callers::{Caller, NODE_GONE_AFTER, NodeKind, WorkerSlot},
     erasure,
     orders::needs_to_send,
 };
+use crate::wording::clipped;
 
 const MAX_GUESTS_CHECKPOINT_BYTES: usize = 8 << 20;
 

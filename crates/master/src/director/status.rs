@@ -11,11 +11,11 @@ use reshuffle_wire::{
 
 use super::{
     Director, Phase,
-    callers::{NodeKind, SILENT_AFTER, WorkerSlot, clipped},
+    callers::{NodeKind, SILENT_AFTER, WorkerSlot},
     erasure::problem_of,
     namesakes::CONTESTED,
 };
-use crate::{HEARTBEAT_EVERY, logbook::Standstill};
+use crate::{HEARTBEAT_EVERY, logbook::Standstill, wording::clipped};
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
 const STRAGGLING_AFTER: Duration = ms(500);

@@ -6,7 +6,8 @@ use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::{control::Order, status::CorpusPaths};
 
-use super::{Director, clipped};
+use super::Director;
+use crate::wording::clipped;
 
 /// A sender makes no call while it lists its corpus.
 const REMEMBER_FOR: Duration = ms(10_000);
