@@ -26,7 +26,7 @@ impl Launch {
         let former_keys = former_name.as_ref().map(|name| self.args.etcd_under(name)).transpose()?;
         let mut held = earlier_jobs.iter().filter(|it| it.job == job).peekable();
         let (is_held, is_held_by_name) =
-            (held.peek().is_some(), held.any(|it| self.request().names(it.origin.as_ref())));
+            (held.peek().is_some(), held.any(|it| self.args.request().names(it.evidence())));
         let mut would_lose_changes = false;
         let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
         // While etcd is away every job loses its leader, so what was seen before an outage does not count.

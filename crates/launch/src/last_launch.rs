@@ -2,40 +2,13 @@
 
 use std::net::SocketAddr;
 
-use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
+use reshuffle_master::identity::{Evidence, Job, Origin};
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
     control::{JoiningId, LaunchId},
     record::JobName,
 };
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Job {
-    pub id: JobId,
-    pub scheme: SchemeKind,
-}
-
-impl Job {
-    pub fn of(spec: &JobSpec) -> Self {
-        Self { id: spec.id(), scheme: spec.scheme }
-    }
-}
-
-/// What the user typed to get a job. If that now gives another, the corpus has changed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Origin {
-    #[serde(default)]
-    pub name: Option<JobName>,
-    pub seed: u64,
-    pub spare: f64,
-    #[serde(default)]
-    pub grid: Option<GridKey>,
-    /// Its location and selection. Of the folders of 0.1.0, only a master's says.
-    pub corpus: Option<String>,
-    /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.
-    #[serde(default)]
-    pub typed: Option<String>,
-}
 
 /// What it takes to make a job's manifest again once the corpus has grown. Most machines do not keep the manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +44,16 @@ pub struct EarlierJob {
     /// Another job's folder lists all of those launches in [`LastLaunch::given_up`].
     #[serde(default)]
     pub is_given_up: bool,
+}
+
+impl EarlierJob {
+    pub fn new(job: Job, origin: Option<Origin>, recipe: Option<Recipe>, machines: usize) -> Self {
+        Self { job, origin, recipe, machines, is_given_up: false }
+    }
+
+    pub fn evidence(&self) -> Evidence<'_> {
+        Evidence { scheme: self.job.scheme, origin: self.origin.as_ref() }
+    }
 }
 
 /// What a machine's folder remembers.
@@ -152,13 +135,11 @@ impl LastLaunch {
 
     /// Its job, as so many machines hold it.
     pub fn as_earlier_job(&self, machines: usize) -> EarlierJob {
-        EarlierJob {
-            job: self.job,
-            origin: self.origin.clone(),
-            recipe: self.recipe.clone(),
-            machines,
-            is_given_up: false,
-        }
+        EarlierJob::new(self.job, self.origin.clone(), self.recipe.clone(), machines)
+    }
+
+    pub fn evidence(&self) -> Evidence<'_> {
+        Evidence { scheme: self.job.scheme, origin: self.origin.as_ref() }
     }
 
     /// Its `--job`.

@@ -55,13 +55,12 @@ use std::{
 use anyhow::{Context, Result};
 use reshuffle_corpus::Location;
 use reshuffle_plan::{Epoch, Membership, grid::GridSpec};
-use reshuffle_program::{corpus::CorpusSpec, flags::Transport, host, logging};
+use reshuffle_program::{flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
 pub use self::{flags::LaunchFlags, folder::MachineFolder};
 use self::{
-    job::Request,
     keeper::Signals,
     meeting::Meeting,
     place::Place,
@@ -219,7 +218,7 @@ impl Launch {
 
     /// No link can be followed to a corpus that is missing, so then the same line keeps the place that it had.
     fn origin_of(&self, job: Job) -> Origin {
-        let ours = self.request().origin;
+        let ours = self.args.request().origin;
         let is_missing = matches!(self.args.location(), Location::Folder(folder) if !folder.exists());
         let last = self.folder.last_launch().filter(|last| is_missing && last.job == job);
         let had = last.and_then(|last| last.origin.as_ref()).filter(|it| it.typed == ours.typed);
@@ -253,14 +252,6 @@ impl Launch {
     /// does only if the user has asked for that, or if etcd keeps the two from both going on.
     fn evicts(&self) -> bool {
         !self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd()
-    }
-
-    fn request(&self) -> Request {
-        Request::of(&self.args)
-    }
-
-    fn corpus(&self) -> CorpusSpec {
-        self.args.selection.of(&self.args.location())
     }
 }
 

@@ -16,6 +16,7 @@ use reshuffle_corpus::{
     Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
     is_a_bare_folder,
 };
+use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
@@ -34,7 +35,6 @@ use super::{
     Launch,
     etcd::decisions_in,
     folder::link_or_copy,
-    job::{Samples, Verdict},
     keeper::Signals,
     one_listing::index_once,
     rendezvous::protocol::{EarlierJob, Job, NodeKind, Recipe, Roles, Start},
@@ -111,7 +111,7 @@ impl Launch {
     ) -> Result<Indexed> {
         let (earlier_jobs, mut others, mut kept_scheme) = (&stored.jobs, Vec::new(), None);
         let (mut kept_job, mut may_be_the_unnamed_job) = (None, false);
-        let mut corpus = CorpusSpec { sharing, ..self.corpus() };
+        let mut corpus = CorpusSpec { sharing, ..self.args.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
@@ -122,18 +122,18 @@ impl Launch {
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
-            let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
+            let resumed =
+                Vec::from_iter(earlier_jobs.iter().filter(|it| self.args.job.gives(it.job, &manifest)));
             let is_resumed = !resumed.is_empty();
             kept_scheme = match kept.scheme(&manifest, &self.args.job) {
                 Err(_) if is_resumed || self.args.new_job => None,
                 scheme => scheme?,
             };
-            let id_under = |scheme| self.args.job.resuming(Some(scheme)).spec(&manifest).id();
-            let kept_id = kept_scheme.map(id_under);
-            kept_job =
-                kept.own.iter().find(|it| Some(it.id()) == kept_id && it.has_changed_corpus()).cloned();
+            let is_kept =
+                |it: &&JobSpec| Some(it.scheme) == kept_scheme && self.args.job.gives(Job::of(it), &manifest);
+            kept_job = kept.own.iter().filter(is_kept).find(|it| it.has_changed_corpus()).cloned();
             may_be_the_unnamed_job =
-                kept_id.is_none() && kept.unadopted.iter().any(|it| it.id() == id_under(it.scheme));
+                kept_scheme.is_none() && kept.may_mean_an_unnamed_job(&manifest, &self.args.job);
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
@@ -175,7 +175,7 @@ impl Launch {
         let (path, earlier_jobs) = (corpus.default_manifest_path(), &stored.jobs);
         let options = IndexOptions { refresh: true, ..corpus.index_options() };
         let index_anew = || indexing::index_again(&corpus.location, &path, &options);
-        let means_a_job = earlier_jobs.iter().any(|it| self.request().is_for(it.job, it.origin.as_ref()));
+        let means_a_job = earlier_jobs.iter().any(|it| self.args.request().is_for(it.evidence()));
         let cached = || {
             let kept =
                 Manifest::open(&self.path_in_cache().filter(|_| !means_a_job && !self.args.new_job)?).ok()?;
@@ -223,22 +223,20 @@ impl Launch {
         stored: &Stored,
         others: &mut Vec<(Job, Samples)>,
     ) -> Result<Option<Resumed>> {
-        let request = self.request();
-        let shuffles_alike =
-            |it: &&EarlierJob| it.origin.as_ref().is_some_and(|origin| request.shuffles_as(it.job, origin));
-        let mut held = Vec::from_iter(stored.jobs.iter().filter(shuffles_alike));
+        let request = self.args.request();
+        let mut held = Vec::from_iter(stored.jobs.iter().filter(|it| request.shuffles_as(it.evidence())));
         held.sort_by_key(|it| {
             Reverse((
                 it.machines,
-                request.names(it.origin.as_ref()),
-                request.resembles(it),
+                request.names(it.evidence()),
+                request.resembles(it.evidence()),
                 stored.has_changed(it.job) && !it.is_given_up,
             ))
         });
         let (mut first, mut seen) = (None, Vec::new());
         for earlier in held {
-            let is_named = request.names(earlier.origin.as_ref());
-            let is_meant = request.is_for(earlier.job, earlier.origin.as_ref());
+            let is_named = request.names(earlier.evidence());
+            let is_meant = request.is_for(earlier.evidence());
             if seen.contains(&earlier.job) {
                 continue;
             }
@@ -259,7 +257,7 @@ impl Launch {
             match kept.map(|kept| self.resume_on(corpus, kept, stored, strays)) {
                 Some(Resumed::Failed(error)) if error.is_transient() => return Err(error.into()),
                 Some(Resumed::OtherSamples(_)) if !is_named => others.push((earlier.job, Samples::Other)),
-                Some(Resumed::Failed(_)) | None if !request.resembles(earlier) => {}
+                Some(Resumed::Failed(_)) | None if !request.resembles(earlier.evidence()) => {}
                 outcome => _ = first.get_or_insert(outcome),
             }
         }
@@ -273,21 +271,23 @@ impl Launch {
         earlier: &EarlierJob,
         stored: &Stored,
     ) -> Result<Option<Manifest>> {
-        let (request, has_changed) = (self.request(), stored.has_changed(earlier.job));
-        let is_the_jobs = |manifest: &Manifest| self.resumes(earlier, manifest);
+        let (request, has_changed) = (self.args.request(), stored.has_changed(earlier.job));
+        let is_the_jobs = |manifest: &Manifest| self.args.job.gives(earlier.job, manifest);
         let mut found = Manifest::open(&self.folder.last_manifest()).ok().filter(is_the_jobs);
         if let (None, Some(recipe)) = (&found, &earlier.recipe) {
             let selection = &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
-            let may_grow = (request.names(earlier.origin.as_ref()) || self.args.manifest.is_some())
-                && !self.args.new_job;
+            let may_grow =
+                (request.names(earlier.evidence()) || self.args.manifest.is_some()) && !self.args.new_job;
             let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
             // Otherwise the line gives that job only if plain indexing gives its manifest.
-            if has_changed || request.resembles(earlier) && (may_grow || *selection != corpus.selection) {
+            if has_changed
+                || request.resembles(earlier.evidence()) && (may_grow || *selection != corpus.selection)
+            {
                 found = match lost.recover(corpus) {
                     Err(error) if error.is_transient() => return Err(error.into()),
                     outcome => outcome.unwrap_or_default(),
                 };
-            } else if request.resembles(earlier) {
+            } else if request.resembles(earlier.evidence()) {
                 found = lost.find_in_cache(corpus);
             }
         }
@@ -298,7 +298,7 @@ impl Launch {
     /// Whether this machine can neither find nor make again some manifest of a job that has changes. That is so once
     /// the files of dropped samples are deleted.
     pub(super) fn lacks_a_manifest(&self, stored: &Stored) -> bool {
-        let (request, corpus) = (self.request(), self.corpus());
+        let (request, corpus) = (self.args.request(), self.args.corpus());
         let lacks = |earlier: &EarlierJob| {
             let Ok(Some(first)) = self.manifest_of(&corpus, earlier, stored) else { return true };
             let mut manifests = JobManifests::new(first, Some(corpus.location.clone()), None);
@@ -308,7 +308,7 @@ impl Launch {
                 .any(|spec| spec.id() == earlier.job.id && manifests.catch_up_with(spec).is_err())
         };
         let is_meant = |it: &&EarlierJob| {
-            stored.has_changed(it.job) && request.judge(it, Samples::Unchecked) == Verdict::Unknown
+            stored.has_changed(it.job) && request.judge(it.evidence(), Samples::Unchecked) != Verdict::Another
         };
         self.args.manifest.is_none()
             && stored.jobs.iter().filter(|it| !it.is_given_up).filter(is_meant).any(lacks)
@@ -338,7 +338,7 @@ impl Launch {
     /// Whether the corpus is in another place than on these `lines` of one job. A job may go on beside a stray file,
     /// but a larger corpus in another place is another corpus.
     fn has_moved(&self, lines: &[&EarlierJob]) -> bool {
-        let here = self.request().origin;
+        let here = self.args.request().origin;
         let origins =
             Vec::from_iter(lines.iter().filter_map(|it| it.origin.as_ref().filter(|it| it.corpus.is_some())));
         // A machine that lacks the corpus notes its path all the same, so only our own note outweighs a link's.
@@ -358,18 +358,18 @@ impl Launch {
         path: &Path,
         earlier_jobs: &[EarlierJob],
     ) -> Result<Option<Manifest>> {
-        let (cached, request) = (Manifest::open(path).ok(), self.request());
+        let (cached, request) = (Manifest::open(path).ok(), self.args.request());
         let mut jobs = earlier_jobs.to_vec();
-        jobs.retain(|it| request.is_for(it.job, it.origin.as_ref()));
+        jobs.retain(|it| request.is_for(it.evidence()));
         if let Some(cached) = &cached {
             let matters = jobs.is_empty() && self.args.etcd_job().is_some();
             jobs.extend(self.job_in_etcd(cached, || matters)?);
-            jobs.retain(|it| !self.resumes(it, cached));
+            jobs.retain(|it| !self.args.job.gives(it.job, cached));
         }
         if jobs.is_empty() {
             return Ok(None);
         }
-        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
+        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.args.job.gives(it.job, now))))
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
@@ -380,11 +380,14 @@ impl Launch {
         given: &Manifest,
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
-        let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
+        let resumed =
+            Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.args.job.gives(earlier.job, given)));
         let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore).is_err();
         let is_new = resumed.is_empty()
-            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
-        let (here, has_moved) = (self.request().origin, self.has_moved(&resumed));
+            && !self
+                .job_in_etcd(given, would_refuse_a_new_job)?
+                .is_some_and(|it| self.args.job.gives(it.job, given));
+        let (here, has_moved) = (self.args.request().origin, self.has_moved(&resumed));
         let origins = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()));
         let must_be_there = is_new || has_moved;
         let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
@@ -458,10 +461,6 @@ impl Launch {
         Ok(record.map(|record| EarlierJob::of(&record, 0)))
     }
 
-    pub(super) fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
-        self.args.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
-    }
-
     /// Machines that are all new often share a home folder, and so the cache, with the last ones. A job can do without.
     pub(super) fn cache_under_the_jobs_name(&self) {
         let digest = |path: &Path| Some(Manifest::open(path).ok()?.digest());
@@ -480,7 +479,7 @@ impl Launch {
 
     fn path_in_cache(&self) -> Option<PathBuf> {
         let name = self.args.job_name.name()?;
-        Some(self.corpus().default_manifest_path().with_added_extension(format!("job-{name}")))
+        Some(self.args.corpus().default_manifest_path().with_added_extension(format!("job-{name}")))
     }
 
     /// Keeps a copy of the manifest for the nodes.
@@ -507,8 +506,7 @@ impl Launch {
 
     /// For a machine that takes a place in a running launch, which waits for its worker meanwhile.
     pub(super) fn keep_manifest_late(self: &Arc<Self>, start: &Start) -> Result<()> {
-        let job = self.args.job.resuming(Some(start.job.scheme));
-        let is_the_jobs = |manifest: &Manifest| job.spec(manifest).id() == start.job.id;
+        let is_the_jobs = |manifest: &Manifest| self.args.job.gives(start.job, manifest);
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
             return Ok(());
         }

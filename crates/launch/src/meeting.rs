@@ -80,7 +80,7 @@ impl Launch {
 
     /// The server listens from now on, since other machines may be ready to index before this one is.
     fn offer_a_share(&self, arrival: &mut Arrival) -> Result<Option<ShareServer>> {
-        let (corpus, head) = (self.corpus(), arrival.head_address);
+        let (corpus, head) = (self.args.corpus(), arrival.head_address);
         let may_share = self.args.senders > 1 && arrival.may_run.contains(&NodeKind::Sender);
         if !may_share || matches!(corpus.location, Location::Synthetic(_)) {
             return Ok(None);
@@ -208,7 +208,7 @@ impl Launch {
                 0
             },
             members: self.members.clone(),
-            job: [name, corpus, self.corpus().selection.to_args(), job].concat(),
+            job: [name, corpus, self.args.corpus().selection.to_args(), job].concat(),
         }
     }
 

@@ -109,10 +109,10 @@ impl Launch {
         };
         if !start.roles.has(NodeKind::Sender) && self.args.job.grid.key().is_some() {
             let own =
-                [self.folder.manifest(), self.corpus().default_manifest_path()].map(ManifestPlace::Path);
+                [self.folder.manifest(), self.args.corpus().default_manifest_path()].map(ManifestPlace::Path);
             let places = own.iter().chain(&self.args.manifest);
             worker.erase_by = places.map(ManifestPlace::absolute).collect::<Result<_, _>>()?;
-            worker.erase_under = self.corpus().staging_root.map(path::absolute).transpose()?;
+            worker.erase_under = self.args.corpus().staging_root.map(path::absolute).transpose()?;
         }
         Ok(worker)
     }
@@ -123,7 +123,7 @@ impl Launch {
 
     fn node_corpus(&self) -> Result<NodeCorpus> {
         let kept = Manifest::open(&self.folder.manifest());
-        let corpus = kept.map_or_else(|_| self.corpus(), |kept| self.corpus().selecting_as(&kept));
+        let corpus = kept.map_or_else(|_| self.args.corpus(), |kept| self.args.corpus().selecting_as(&kept));
         NodeCorpus::supervised(&corpus, self.folder.manifest(), self.args.manifest.as_ref())
     }
 

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
+use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
     advice::Adviser, host, indexing::index_again, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging,
@@ -22,7 +23,7 @@ use super::{
     earlier::Earlier,
     etcd::{Stranger, decisions_in},
     folder::Clearing,
-    job::{Samples, Verdict, votes_for_confirmed_changes},
+    job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
     manifest::{Indexed, Stored},
     masters::Asker,
@@ -85,7 +86,7 @@ impl Launch {
             Vec::from_iter(start.roles.0.extract_if(.., |(kind, _)| is_late && *kind != NodeKind::Relay));
         self.check(&start, &found, meeting.head.is_some())?;
         self.folder.check_is_ours_alone()?;
-        let clearing = self.folder.clearing_for(&self.request(), &start)?;
+        let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
         let record = self.record_of(&start);
         let is_rival = |last: &&LastLaunch| last.job == start.job && last.id != start.launch;
         if let Some(last) = self.folder.last_launch().filter(is_rival) {
@@ -239,7 +240,7 @@ impl Launch {
 
     /// The last launch, if this line may be of its job. Only those that read the corpus know before the start.
     pub(super) fn launch_to_rule_out(&self) -> Option<&LastLaunch> {
-        self.folder.last_launch().filter(|last| self.request().is_for(last.job, last.origin.as_ref()))
+        self.folder.last_launch().filter(|last| self.args.request().is_for(last.evidence()))
     }
 
     fn note_on_loopback(&self, meeting: &Meeting) -> &'static str {
@@ -257,7 +258,7 @@ impl Launch {
         meeting: &Meeting,
     ) -> Result<Readiness> {
         let Preparation { roles, earlier_jobs, records, machines, round, disks, .. } = preparation;
-        let (request, last) = (self.request(), self.folder.last_launch());
+        let (request, last) = (self.args.request(), self.folder.last_launch());
         if !roles.reads_the_corpus() {
             return Ok(Readiness::Reached(Stage::Ready));
         }
@@ -300,24 +301,24 @@ impl Launch {
             let (launch, roles, mut known) = (self.clone(), roles.clone(), stored.clone());
             // On machines that are all new, only etcd knows the samples of a job with this name.
             let is_unknown = !stored.jobs.iter().any(|it| match request.origin.name {
-                Some(_) => request.names(it.origin.as_ref()),
-                None => request.resembles(it),
+                Some(_) => request.names(it.evidence()),
+                None => request.resembles(it.evidence()),
             });
             if (is_unknown || request.origin.grid.is_some())
                 && let Some(awaited) = add_job_in_etcd(&mut known, is_unknown.then_some(*machines))?
             {
                 return Ok(Readiness::Awaits(awaited));
             }
-            request.check_settings(&known.jobs)?;
+            check_settings(&request, &known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
             found.has_listed_again = preparation.lists_again;
             let takes_new_files = preparation.lists_again
                 && self.args.manifest.is_none()
-                && !known.jobs.iter().any(|it| request.resembles(it));
+                && !known.jobs.iter().any(|it| request.resembles(it.evidence()));
             let index = move || {
                 if takes_new_files {
-                    let corpus = launch.corpus();
+                    let corpus = launch.args.corpus();
                     let options = reshuffle_corpus::IndexOptions { refresh: true, ..corpus.index_options() };
                     index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
                 }
@@ -341,13 +342,12 @@ impl Launch {
         else {
             return Ok(Readiness::Indexing);
         };
-        let verdict_on = |earlier: &EarlierJob| match others.iter().find(|(job, _)| *job == earlier.job) {
-            _ if self.resumes(earlier, manifest) => request.judge(earlier, Samples::Same),
-            Some((job, Samples::Unchecked)) if preparation.checked.contains(job) => {
-                request.judge(earlier, Samples::Unexplained)
-            }
-            found => request.judge(earlier, found.map_or(Samples::Unexplained, |(_, samples)| *samples)),
+        let samples_of = |job: Job| match others.iter().find(|(other, _)| *other == job) {
+            _ if self.args.job.gives(job, manifest) => Samples::Same,
+            Some((_, Samples::Unchecked)) if preparation.checked.contains(&job) => Samples::Unexplained,
+            found => found.map_or(Samples::Unexplained, |(_, samples)| *samples),
         };
+        let verdict_on = |earlier: &EarlierJob| request.judge(earlier.evidence(), samples_of(earlier.job));
         // New machines remember no scheme, and the default may have changed with the transport.
         let is_unknown = stored.jobs.iter().all(|earlier| verdict_on(earlier) == Verdict::Another);
         if (is_unknown || request.origin.grid.is_some())
@@ -357,18 +357,18 @@ impl Launch {
         }
         if let Some(spec) = kept_job {
             let machines = votes_for_confirmed_changes(&stored.jobs, *machines);
-            let origin = Some(request.origin.clone());
-            stored.jobs.push(EarlierJob {
-                job: Job::of(spec),
-                origin,
-                recipe: None,
-                machines,
-                is_given_up: false,
-            });
+            stored.jobs.push(EarlierJob::new(Job::of(spec), Some(request.origin.clone()), None, machines));
         }
         let (earlier_jobs, new) =
             (&stored.jobs, Job::of(&self.args.job.resuming(*kept_scheme).spec(manifest)));
-        let job = *found.job.insert(request.identify(new, verdict_on, earlier_jobs, *machines)?);
+        let job = *found.job.insert(identify(
+            &request,
+            self.args.manifest.is_some(),
+            new,
+            verdict_on,
+            earlier_jobs,
+            *machines,
+        )?);
         let outvoted = Vec::from_iter(
             earlier_jobs.iter().filter(|it| it.job != job && verdict_on(it) != Verdict::Another),
         );

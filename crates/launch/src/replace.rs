@@ -4,6 +4,7 @@ use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
+use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_program::{
     corpus::CorpusSpec,
     kept_changes,
@@ -17,7 +18,7 @@ use reshuffle_wire::{
 
 use crate::{
     LaunchFlags,
-    job::{Request, Samples, Verdict},
+    job::check_settings,
     masters::{Asker, Reply},
     place::Place,
     rendezvous::protocol::LastLaunch,
@@ -44,8 +45,8 @@ impl LaunchFlags {
         if !self.replace {
             return Ok(false);
         }
-        let request = Request::of(self);
-        request.check_settings(&[earlier.as_earlier_job(1)])?;
+        let request = self.request();
+        check_settings(&request, &[earlier.as_earlier_job(1)])?;
         let given = self.check_given_manifest(earlier)?;
         let is_new = earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
         let Some(place) = self.manifest.as_ref().filter(|_| is_new && given.is_none()) else {
@@ -56,19 +57,19 @@ impl LaunchFlags {
         if !self.security.has(Role::Master)? || !self.is_on_the_head() && !manifest.exists() {
             return Ok(false);
         }
-        if self.new_job || !request.is_for(earlier.job, earlier.origin.as_ref()) {
+        if self.new_job || !request.is_for(earlier.evidence()) {
             url.fetch_before_writing()?;
             return self.has_a_sound_corpus(earlier, manifest, None);
         }
         // Only the write that the launch would make shows whether there is such a bucket.
-        let corpus = self.selection.of(&self.location());
+        let corpus = self.corpus();
         let mut at_hand = Manifest::open(manifest).into_iter().chain(pinning::in_the_cache(&corpus));
-        let Some(own) = at_hand.find(|it| self.gives(earlier, it)) else { return Ok(false) };
+        let Some(own) = at_hand.find(|it| self.job.gives(earlier.job, it)) else { return Ok(false) };
         if !self.has_a_sound_corpus(earlier, manifest, None)? {
             return Ok(false);
         }
         let there = place.open(&corpus, self.job.grid.key().is_some(), || anyhow::Ok(own))?;
-        Ok(self.gives(earlier, &there))
+        Ok(self.job.gives(earlier.job, &there))
     }
 
     fn has_a_sound_corpus(
@@ -77,7 +78,7 @@ impl LaunchFlags {
         manifest: &Path,
         given: Option<Manifest>,
     ) -> Result<bool> {
-        let request = Request::of(self);
+        let request = self.request();
         let was = earlier.origin.as_ref().and_then(|it| it.corpus.as_ref());
         if self.new_job
             && (self.senders > 0 || self.manifest.is_none())
@@ -96,10 +97,10 @@ impl LaunchFlags {
             } else {
                 Strays::Refuse
             };
-            pinning::hold_to(&self.selection.of(&self.location()), &manifest, strays).context(
+            pinning::hold_to(&self.corpus(), &manifest, strays).context(
                 "--replace has not stopped the earlier launch, since this line may not give its samples",
             )?;
-        } else if theirs.is_some() && request.is_for(earlier.job, theirs) {
+        } else if theirs.is_some() && request.is_for(earlier.evidence()) {
             // A machine that has kept no manifest need not have the corpus.
             return self.has_the_jobs_files(earlier, Manifest::open(manifest).ok(), given);
         }
@@ -111,7 +112,7 @@ impl LaunchFlags {
         if !self.security.has(Role::Master)? {
             return Ok(!self.security.has(Role::Operator)?);
         }
-        let corpus = self.selection.of(&self.location());
+        let corpus = self.corpus();
         let outcome = match given {
             Some(given) => {
                 let asker = Asker { joining: Some(JoiningId(0)), ..Asker::default() };
@@ -120,11 +121,8 @@ impl LaunchFlags {
                     return Ok(true);
                 }
                 kept_changes::allow_for(&given, &self.job, reports.iter().flat_map(|it| &it.changed))?;
-                let may_be_away = self.gives(earlier, &given)
-                    && earlier
-                        .origin
-                        .as_ref()
-                        .is_some_and(|it| it.has_the_place_of(&Request::of(self).origin));
+                let may_be_away = self.job.gives(earlier.job, &given)
+                    && earlier.origin.as_ref().is_some_and(|it| it.has_the_place_of(&self.request().origin));
                 if may_be_away {
                     check_sources_in_reach(&corpus, &given, Strays::Refuse, true)
                 } else {
@@ -155,17 +153,12 @@ impl LaunchFlags {
             }
             place => place.as_ref().and_then(|it| it.open_existing().ok()),
         };
-        let is_meant =
-            Request::of(self).judge(&earlier.as_earlier_job(1), Samples::Unexplained) != Verdict::Another;
+        let is_meant = self.request().judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another;
         ensure!(
-            !is_meant || given.as_ref().is_none_or(|it| self.gives(earlier, it)),
+            !is_meant || given.as_ref().is_none_or(|it| self.job.gives(earlier.job, it)),
             "--manifest is not that of the job in --dir; give that job's, or --new-job to delete it and begin anew"
         );
         Ok(given)
-    }
-
-    fn gives(&self, earlier: &LastLaunch, manifest: &Manifest) -> bool {
-        self.job.resuming(Some(earlier.job.scheme)).spec(manifest).id() == earlier.job.id
     }
 
     /// On a master's machine of the `running` launch, for a machine that would replace it and lacks the manifest.
@@ -190,7 +183,7 @@ impl LaunchFlags {
         let Some(report) = replies.iter().filter_map(Reply::report).find(|it| it.leads) else {
             return Ok(true);
         };
-        let kept = kept.filter(|it| self.gives(earlier, it));
+        let kept = kept.filter(|it| self.job.gives(earlier.job, it));
         if kept.is_none() && !self.is_on_the_head() {
             let mut live = earlier.masters.iter().zip(&replies).filter(|(_, reply)| reply.report().is_some());
             let head = self.find_place().map_or(Vec::new(), |it| it.head_addresses());
@@ -198,9 +191,9 @@ impl LaunchFlags {
                 return Ok(false);
             }
         }
-        let corpus = self.selection.of(&self.location());
+        let corpus = self.corpus();
         let mut at_hand = kept.into_iter().chain(given).chain(pinning::in_the_cache(&corpus));
-        let Some(manifest) = at_hand.find(|it| self.gives(earlier, it)) else {
+        let Some(manifest) = at_hand.find(|it| self.job.gives(earlier.job, it)) else {
             // A master's machine has it, unless its `run` is among the silent.
             if report.silent.is_empty() && self.security.has(Role::Operator)? {
                 earlier.ask_to_end_if(&self.security.load(&[Role::Operator])?, EndWhen::IfChecked);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use reshuffle_node::Exit;
 use reshuffle_plan::{
-    JobSpec, Membership, SchemeKind,
+    JobSpec, Membership,
     grid::{GridKey, OrderKey},
 };
 use reshuffle_wire::{
@@ -14,7 +14,10 @@ use reshuffle_wire::{
     status::CorpusPaths,
 };
 
-use crate::{Saved, Sealer};
+use crate::{
+    Saved, Sealer,
+    identity::{Difference, Evidence, Origin, Request, Samples, Verdict},
+};
 
 /// The link's settings for a job, which the master may come to know only later.
 pub type LinkFor = Arc<dyn Fn(&JobSpec) -> LinkSettings + Send + Sync>;
@@ -57,23 +60,17 @@ impl MasterConfig {
 
     /// How a record differs from what the flags insist on, if it does.
     pub(crate) fn contradiction(&self, label: &RecordLabel) -> Option<String> {
-        match label.name.as_ref().zip(self.job.as_ref()) {
-            Some((theirs, ours)) if theirs != ours => Some(format!("it has --job {theirs}")),
-            _ => self.expected.contradiction(&label.job),
-        }
+        self.expected.contradiction(self.job.as_ref(), label.name.as_ref(), &label.job)
     }
 }
 
 /// The settings that a master's flags insist on. It takes the others from the record.
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
-    /// Of jobs with this name, as they are kept beside `--manifest`. A record that lacks their changes is out of date.
+    /// The jobs with this name, as they are kept beside `--manifest`. A record that lacks their changes is out of date.
     pub changed: Vec<JobSpec>,
-    pub seed: Option<u64>,
-    pub scheme: Option<SchemeKind>,
-    pub spare: Option<f64>,
-    /// The inner `None` insists that the job has no readers.
-    pub grid: Option<Option<GridKey>>,
+    /// The line, whose name is [`MasterConfig::job`].
+    pub request: Request,
     /// No record contradicts this. It makes a second job of one whose workers have all been started anew.
     pub order_seed: Option<u64>,
     /// Likewise.
@@ -87,15 +84,11 @@ pub struct Expected {
 impl Expected {
     pub fn exactly(spec: &JobSpec) -> Self {
         Self {
-            changed: Vec::new(),
-            seed: Some(spec.seed),
-            scheme: Some(spec.scheme),
-            spare: Some(spec.spare),
-            grid: Some(JobKey::of(spec).grid),
+            request: Request::exactly(&JobKey::of(spec)),
             order_seed: spec.grid.as_ref().map(|grid| grid.order_seed),
             epoch_offset: spec.grid.as_ref().map(|grid| grid.epoch_offset),
             corpus: Some(spec.corpus),
-            earlier_corpora: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -107,25 +100,33 @@ impl Expected {
         Some(OrderKey { order_seed, epoch_offset }).filter(|wanted| *wanted != recorded)
     }
 
-    pub(crate) fn contradiction(&self, found: &JobKey) -> Option<String> {
-        if self.corpus.is_some_and(|it| it != found.corpus) && !self.earlier_corpora.contains(&found.corpus) {
-            let how = "its corpus is another, or has changed, or has other --format or --exclude";
-            return Some(how.into());
-        }
-        let differs = self.seed.is_some_and(|it| it != found.seed)
-            || self.scheme.is_some_and(|it| it != found.scheme)
-            || self.spare.is_some_and(|it| it != found.spare)
-            || self.grid.is_some_and(|key| {
-                key.zip(found.grid).map_or(key != found.grid, |(key, job)| !key.admits(job))
-            });
-        differs.then(|| {
-            let JobKey { seed, scheme, spare, grid, .. } = *found;
-            format!("it has --seed {seed} --scheme {scheme} --spare {spare}{}", GridKey::as_last_flags(grid))
+    fn contradiction(
+        &self,
+        ours: Option<&JobName>,
+        theirs: Option<&JobName>,
+        found: &JobKey,
+    ) -> Option<String> {
+        let (mut request, origin) = (self.request.clone(), Origin::of(theirs, found));
+        request.origin.name = ours.cloned();
+        let is_our_corpus =
+            self.corpus.is_none_or(|it| it == found.corpus) || self.earlier_corpora.contains(&found.corpus);
+        let samples = if is_our_corpus { Samples::Same } else { Samples::Unexplained };
+        let JobKey { seed, scheme, spare, grid, .. } = *found;
+        Some(match request.judge(Evidence { scheme, origin: Some(&origin) }, samples) {
+            Verdict::Same => return None,
+            Verdict::Unknown(Difference::Name) => format!("it has --job {}", theirs?),
+            Verdict::Unknown(Difference::Samples) => {
+                "its corpus is another, or has changed, or has other --format or --exclude".into()
+            }
+            _ => format!(
+                "it has --seed {seed} --scheme {scheme} --spare {spare}{}",
+                GridKey::as_last_flags(grid)
+            ),
         })
     }
 }
 
-/// How a job that was found differs from the one that is wanted.
-pub fn difference(found: &JobSpec, wanted: &JobSpec) -> String {
-    Expected::exactly(wanted).contradiction(&JobKey::of(found)).unwrap_or_default()
+/// How a job that was found differs from the one that is wanted, if it does.
+pub fn difference(found: &JobKey, wanted: &JobSpec) -> Option<String> {
+    Expected::exactly(wanted).contradiction(None, None, found)
 }

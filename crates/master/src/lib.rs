@@ -9,6 +9,7 @@
 //! | modules | their part |
 //! |---|---|
 //! | `config`, `logbook` | what a master is given, and what it saves |
+//! | [`identity`] | which job a command line means, also for `run` and `up` |
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `change_keeping` | when the change files are read and written |
@@ -23,6 +24,7 @@ mod config;
 mod council;
 mod courier;
 mod director;
+pub mod identity;
 mod launch;
 mod logbook;
 mod motions;

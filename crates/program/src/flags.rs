@@ -10,6 +10,7 @@ use clap::{
 use ipnet::Ipv4Net;
 use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
+use reshuffle_master::identity::{GivesUp, Insisted, Job, Origin, Request};
 use reshuffle_multicast::groups::Groups;
 use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind};
 use reshuffle_shell::ledger::etcd;
@@ -216,6 +217,18 @@ impl JobFlags {
     pub fn resuming(&self, recorded: Option<SchemeKind>) -> Self {
         let recorded = recorded.filter(|scheme| self.schemes().contains(scheme));
         Self { scheme: self.scheme.or(recorded), ..self.clone() }
+    }
+
+    /// What these flags ask for, wherever the corpus is.
+    pub fn request(&self, name: Option<&JobName>, gives_up: GivesUp) -> Request {
+        let (seed, spare, grid) = (self.seed, self.spare, self.grid.key());
+        let origin = Origin { name: name.cloned(), seed, spare, grid, corpus: None, typed: None };
+        Request { origin, scheme: self.scheme, insists_on: Insisted::ALL, gives_up }
+    }
+
+    /// Whether these flags and this manifest give that job, under its scheme if they name none.
+    pub fn gives(&self, job: Job, manifest: &Manifest) -> bool {
+        self.resuming(Some(job.scheme)).spec(manifest).id() == job.id
     }
 
     pub fn spec(&self, manifest: &Manifest) -> JobSpec {

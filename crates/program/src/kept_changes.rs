@@ -12,8 +12,12 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_master::identity::{self, Job};
 use reshuffle_plan::{JobSpec, SchemeKind};
-use reshuffle_wire::{record::JobName, status::CorpusPaths};
+use reshuffle_wire::{
+    record::{JobKey, JobName},
+    status::CorpusPaths,
+};
 
 use crate::{
     change_files::{ChangeFiles, Entry},
@@ -59,13 +63,14 @@ impl ChangedJobs {
     /// The scheme of the job that these flags continue, if the files know it. Fails if they know its name only under
     /// other settings, since a new job of that name would train on what was dropped.
     pub fn scheme(&self, manifest: &Manifest, job: &JobFlags) -> Result<Option<SchemeKind>> {
-        let (new, meant) = (job.spec(manifest), self.own.iter().filter(|it| continues(job, manifest, it)));
+        let (new, meant) =
+            (job.spec(manifest), self.own.iter().filter(|it| job.gives(Job::of(it), manifest)));
         let meant = meant.max_by_key(|it| self.name.is_none() && it.scheme == new.scheme);
         if let (None, Some(name), Some(other)) = (meant, &self.name, self.own.last()) {
             bail!(
                 "the job {name} has added or dropped samples under other settings ({}); give those, or another \
                  --job, or under `run` --new-job, to begin without its changes",
-                reshuffle_master::difference(other, &new)
+                reshuffle_master::difference(&JobKey::of(other), &new).unwrap_or_default()
             );
         }
         Ok(meant.map(|it| it.scheme))
@@ -77,7 +82,7 @@ impl ChangedJobs {
     }
 
     pub fn may_mean_an_unnamed_job(&self, manifest: &Manifest, job: &JobFlags) -> bool {
-        self.unadopted.iter().any(|it| continues(job, manifest, it))
+        self.unadopted.iter().any(|it| job.gives(Job::of(it), manifest))
     }
 }
 
@@ -120,9 +125,7 @@ impl KeptChanges {
         }
         let is_needed = |kept: &Self| match kept.entries_named(name).last() {
             Some((_, last)) => !last.is_same_job(spec),
-            None => kept
-                .entries_named(None)
-                .any(|(_, it)| JobSpec { scheme: spec.scheme, ..it.clone() }.is_same_job(spec)),
+            None => kept.entries_named(None).any(|(_, it)| are_alike(it, spec)),
         };
         while is_needed(&kept) {
             kept.append(name, spec.clone())?;
@@ -134,9 +137,11 @@ impl KeptChanges {
     /// 0.3.0 left no such note. Another scheme does not count, since new machines take the scheme from the last note.
     pub fn enter(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
         let name = filed_as(job);
-        let is_alike = |it: &JobSpec| JobSpec { scheme: spec.scheme, ..it.clone() }.is_same_job(spec);
         let is_taken = name.is_some() && self.entries_named(name).next().is_some();
-        while is_taken && !spec.has_changed_corpus() && !self.entries_named(name).any(|it| is_alike(it.1)) {
+        while is_taken
+            && !spec.has_changed_corpus()
+            && !self.entries_named(name).any(|it| are_alike(it.1, spec))
+        {
             self.append(name, spec.clone())?;
         }
         Ok(())
@@ -255,8 +260,12 @@ pub(crate) fn filed_as(job: Option<&JobName>) -> Option<&JobName> {
 
 /// Whether `up` has drawn this name at random, for a job or for its keys in etcd.
 pub fn is_made_up(name: &str) -> bool {
-    let stem = name.split_once('.').map_or(name, |(stem, _)| stem);
-    stem.strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+    identity::is_made_up(without_suffix(name))
+}
+
+/// The part of a name in etcd that `up`'s folder shares with its copies.
+pub fn without_suffix(name: &str) -> &str {
+    name.split_once('.').map_or(name, |(stem, _)| stem)
 }
 
 /// Marks a copy of `up`'s folder, beside the manifest in it. The change files are its original's, so it writes none.
@@ -293,8 +302,9 @@ pub fn copy_mark_of(paths: &CorpusPaths) -> Option<PathBuf> {
     Some(Path::new(&paths.manifest).with_file_name(COPY_MARK)).filter(|mark| mark.exists())
 }
 
-fn continues(job: &JobFlags, manifest: &Manifest, earlier: &JobSpec) -> bool {
-    job.resuming(Some(earlier.scheme)).spec(manifest).id() == earlier.id()
+/// Whether the two are one job, but perhaps for their schemes.
+fn are_alike(one: &JobSpec, other: &JobSpec) -> bool {
+    JobSpec { scheme: other.scheme, ..one.clone() }.is_same_job(other)
 }
 
 /// Lets checks of the corpus allow for the changes that any of `known` has of the job with these flags.
@@ -303,7 +313,7 @@ pub fn allow_for<'a>(
     job: &JobFlags,
     known: impl IntoIterator<Item = &'a JobSpec>,
 ) -> Result<(), CorpusError> {
-    let changed = known.into_iter().filter(|it| it.has_changed_corpus() && continues(job, manifest, it));
+    let changed = known.into_iter().filter(|it| it.has_changed_corpus() && job.gives(Job::of(it), manifest));
     let all = changed.cloned().reduce(|all, more| all.with_changes_of(&more, 0));
     all.map_or(Ok(()), |spec| manifest.allow_for_changes(&spec))
 }

@@ -1,7 +1,7 @@
 //! A job is pinned to its manifest: it keeps its samples while its corpus grows, and while indexing changes.
 //!
-//! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored
-//! ([`resume`]), or failing both is made again ([`LostManifest`]).
+//! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored,
+//! or failing both is made again ([`LostManifest`]).
 
 use std::{
     ffi::{OsStr, OsString},
@@ -279,12 +279,6 @@ pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Resu
     };
     tracing::warn!("{what}; the job goes on with its own samples");
     Ok(())
-}
-
-/// Checks that a stored job may go on with the manifest that it has kept. New files stop it unless the line
-/// `is_named` with that job's `--job`. Flags that select other samples give [`CorpusError::OtherSelection`].
-pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<(), CorpusError> {
-    hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse })
 }
 
 /// All of the corpus's manifests there, also those that were set aside.

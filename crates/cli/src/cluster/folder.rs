@@ -12,11 +12,12 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Strays, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
+use reshuffle_master::identity::{Difference, Evidence, Origin, Request, Samples, Verdict};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     corpus::CorpusSpec,
     host, indexing,
-    kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST},
+    kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST, without_suffix},
     logging,
     pinning::{self, ManifestPlace},
 };
@@ -25,7 +26,7 @@ use reshuffle_shell::ledger::{
     etcd::{Etcd, Owner},
 };
 use reshuffle_store::FolderDisk;
-use reshuffle_wire::record::{Decisions, RecordLabel};
+use reshuffle_wire::record::{Decisions, JobKey, RecordLabel};
 use reshuffle_worker::WorkerRecord;
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
@@ -152,6 +153,26 @@ impl RunFolder {
         })
     }
 
+    /// Whether the line gives up the folder's job, or `None` if no node has a record. Fails if the job stays, and the
+    /// line has another name.
+    pub fn is_given_up_by(&self, request: &Request) -> Result<Option<bool>> {
+        let Some(key) = self.records().next().map(|it| JobKey::of(&it.spec)) else { return Ok(None) };
+        let origin = Origin::of(self.records().find_map(|it| it.name).as_ref(), &key);
+        // The corpus has yet to be indexed, and the first master judges the settings.
+        match (
+            request.judge(Evidence { scheme: key.scheme, origin: Some(&origin) }, Samples::Unchecked),
+            origin.name,
+        ) {
+            (Verdict::Unknown(Difference::Name), Some(stored)) => {
+                bail!(
+                    "{} belongs to the job {stored}; give --job {stored}, or another --dir",
+                    self.path.display()
+                )
+            }
+            (verdict, _) => Ok(Some(verdict == Verdict::Another)),
+        }
+    }
+
     /// The digest of the job's manifest, by a master's record or else a worker's. Absent for a new job.
     pub fn recorded_corpus(&self) -> Option<[u8; 32]> {
         Some(self.records().next()?.spec.corpus)
@@ -197,11 +218,9 @@ impl RunFolder {
         let checked = match Manifest::open(&own) {
             // A start that was refused may have left one that is not the job's.
             Ok(kept) if self.recorded_corpus().is_none_or(|digest| digest == kept.digest()) => {
-                allow_for_changes(&kept)
-                    .and_then(|()| {
-                        pinning::resume(spec, &kept, is_named && self.has_had(corpus, &first_corpus))
-                    })
-                    .map(|()| kept)
+                let may_grow = is_named && self.has_had(corpus, &first_corpus);
+                let strays = if may_grow { Strays::Ignore } else { Strays::Refuse };
+                allow_for_changes(&kept).and_then(|()| pinning::hold_to(spec, &kept, strays)).map(|()| kept)
             }
             _ => indexing::index(corpus, &own, &options),
         };
@@ -351,9 +370,4 @@ impl RunFolder {
         let entries = fs::read_dir(run.join("masters")).into_iter().flatten().flatten();
         entries.map(|entry| entry.path()).collect()
     }
-}
-
-/// The part of a name in etcd that a folder shares with its copies.
-pub fn without_suffix(name: &str) -> &str {
-    name.split_once('.').map_or(name, |(stem, _)| stem)
 }

@@ -1,11 +1,11 @@
 //! Where the masters of a job on this machine listen, how one is elected, and what the job is called.
 
-use anyhow::{Result, anyhow, bail, ensure};
-use reshuffle_program::{flags::NodeFlags, ports::free_ports};
+use anyhow::{Result, anyhow, ensure};
+use reshuffle_program::{flags::NodeFlags, kept_changes::without_suffix, ports::free_ports};
 use reshuffle_shell::ledger::etcd::Etcd;
 use reshuffle_wire::record::JobName;
 
-use super::folder::{RunFolder, without_suffix};
+use super::folder::RunFolder;
 
 /// Fails now if the masters could not be elected. A master would wait for etcd, and say so only in its log.
 pub fn check_election(nodes: &NodeFlags) -> Result<()> {
@@ -22,23 +22,12 @@ pub fn check_election(nodes: &NodeFlags) -> Result<()> {
 /// The name that is given, or else the one that the job has. A job with standbys needs one, and so is given one.
 pub fn job_name(nodes: &NodeFlags, folder: &RunFolder, stored: Option<&JobName>) -> Result<Option<JobName>> {
     match (nodes.job_name.name(), stored) {
-        (Some(given), Some(stored)) if given != stored => {
-            bail!(
-                "{} belongs to the job {stored}; give --job {stored}, or another --dir",
-                folder.path.display()
-            )
-        }
-        // It is the name in etcd too, and so outlasts the nodes' folders.
+        // The name is the one in etcd too, and so outlasts the nodes' folders.
         (None, None) if nodes.masters > 1 => {
             Ok(Some(without_suffix(&folder.name_in_etcd(&nodes.etcd.urls()?)?).parse()?))
         }
         (given, stored) => Ok(given.or(stored).cloned()),
     }
-}
-
-/// Whether [`job_name`] gave it.
-pub fn is_made_up(name: &JobName) -> bool {
-    name.as_str().strip_prefix("up-").is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
 }
 
 pub fn addresses(nodes: &NodeFlags) -> Result<Vec<String>> {

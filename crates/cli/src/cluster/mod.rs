@@ -20,6 +20,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::Manifest;
 use reshuffle_folder::overwrite;
+use reshuffle_master::identity::GivesUp;
 use reshuffle_monitor::announce_when_blocked;
 use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
@@ -88,12 +89,10 @@ impl Cluster {
         let described = workers_described(&folder)?;
         let workers_before = folder.worker_count().or(described);
         let mut stored_name = folder.records().find_map(|record| record.name);
-        // A job that was given a name ends only for a line that gives another.
-        let may_take_over = job.transport == Transport::Peers
-            && folder.records().next().is_none_or(|record| record.spec.seed != job.seed)
-            && stored_name.as_ref().is_none_or(|stored| {
-                nodes.job_name.name().map_or(masters::is_made_up(stored), |given| given != stored)
-            });
+        let has_peers = job.transport == Transport::Peers;
+        let request = |gives_up| job.request(nodes.job_name.name(), gives_up);
+        let gives_up = if has_peers { GivesUp::OtherSeed } else { GivesUp::Nothing };
+        let may_take_over = folder.is_given_up_by(&request(gives_up))?.unwrap_or(has_peers);
         let mut name = masters::job_name(nodes, &folder, stored_name.as_ref().filter(|_| !may_take_over))?;
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
@@ -128,6 +127,8 @@ impl Cluster {
         if may_take_over {
             if second_job::take_over(&folder, job, &manifest)? {
                 stored_name = None;
+            } else {
+                folder.is_given_up_by(&request(GivesUp::Nothing))?;
             }
             name = masters::job_name(nodes, &folder, stored_name.as_ref())?;
         }

@@ -6,6 +6,7 @@ use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_folder::{Folder, copy, create_folder, overwrite};
+use reshuffle_master::identity::{Request, Samples, Verdict};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::logging;
 use reshuffle_shell::ledger::FileLedger;
@@ -15,7 +16,7 @@ use reshuffle_worker::bequeath;
 
 use super::{LAST_LAUNCH, LOCK, LOGS, MANIFEST, MachineFolder, link_or_copy, unless_missing};
 use crate::{
-    job::{Request, Samples, Verdict},
+    job::check_settings,
     rendezvous::protocol::{LastLaunch, Start},
 };
 
@@ -59,13 +60,12 @@ impl MachineFolder {
             Some(_) if start.is_late() => Samples::Unchecked,
             _ => Samples::Unexplained,
         };
-        let stored = last.as_earlier_job(1);
-        if start.given_up.contains(&last.id) || request.judge(&stored, samples) == Verdict::Another {
+        if start.given_up.contains(&last.id) || request.judge(last.evidence(), samples) == Verdict::Another {
             return Ok(Clearing::Delete);
         }
         // The job of a machine that comes late has not been weighed against the launch's.
         if start.is_late() {
-            request.check_settings(&[stored])?;
+            check_settings(request, &[last.as_earlier_job(1)])?;
         }
         let is_outnumbered = !start.is_late() || last.members.count() == 1 && start.members.count() > 1;
         if !is_outnumbered || self.changed_job().is_some() {

@@ -12,12 +12,15 @@ use reshuffle_wire::{
     access::Role,
     control::LaunchId,
     frame::Incarnation,
-    record::{JobRecord, RecordLabel, seat_of},
+    record::{JobKey, JobRecord, RecordLabel, seat_of},
 };
 use reshuffle_worker::WorkerRecord;
 
 use super::note::read_last_launch;
-use crate::rendezvous::protocol::{Job, LastLaunch, Origin, Recipe, Released, Vote};
+use crate::{
+    job::corpus_of,
+    rendezvous::protocol::{Job, LastLaunch, Origin, Recipe, Released, Vote},
+};
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -103,7 +106,7 @@ fn recall(
     }
     let masters = saved.and_then(|saved| Some((saved.holder.record()?, &saved.logbook.corpus)));
     let Some(record) = masters.map(|(record, _)| record).or(workers) else { return written };
-    let (roster, corpus) = (&record.payload.roster, masters.map(|(_, paths)| Origin::corpus_of(paths)));
+    let (roster, corpus) = (&record.payload.roster, masters.map(|(_, paths)| corpus_of(paths)));
     let last = written.unwrap_or_else(|| {
         let worker = header.map_or(&roster.members.names()[0], |header| &header.worker);
         LastLaunch::new(
@@ -113,7 +116,8 @@ fn recall(
             roster.members.clone(),
         )
     });
-    Some(LastLaunch { origin: Some(Origin { corpus, ..Origin::of(&record.payload) }), ..last })
+    let origin = Origin::of(record.payload.name.as_ref(), &JobKey::of(&record.payload.spec));
+    Some(LastLaunch { origin: Some(Origin { corpus, ..origin }), ..last })
 }
 
 fn open_workers_disk(path: &Path) -> Result<Option<FolderDisk>, OpenError> {

@@ -15,7 +15,6 @@ use reshuffle_program::logging;
 use super::{claim::Claim, contents::Contents, lookup::has_a_running_worker, note::read_last_launch};
 use crate::{
     LaunchFlags,
-    job::Request,
     place::Place,
     rendezvous::protocol::{LastLaunch, Rival},
 };
@@ -31,18 +30,16 @@ pub struct Choice {
 /// Takes a free folder: one of the job that is asked for, or else one that this rank had, or else the first.
 pub fn any(root: &Path, args: &LaunchFlags, place: &Place) -> Result<Choice> {
     let folders = Folders::under(root);
-    folders.claim_first(folders.by_merit(&Request::of(args), place).chain(0..), args, place)
+    folders.claim_first(folders.by_merit(args, place).chain(0..), args, place)
 }
 
 /// Takes a free folder of the job that is asked for, if there is one.
 pub fn of_the_same_job(root: &Path, args: &LaunchFlags, place: &Place) -> Result<Choice> {
-    let (mut folders, request) = (Folders::under(root), &Request::of(args));
+    let (mut folders, request) = (Folders::under(root), args.request());
     // The corpus may have moved, and only its manifest can tell.
-    folders
-        .known
-        .retain(|(_, last)| last.origin.as_ref().is_some_and(|it| request.shuffles_as(last.job, it)));
+    folders.known.retain(|(_, last)| request.shuffles_as(last.evidence()));
     let rest = BTreeSet::from_iter(folders.known.iter().map(|(number, _)| *number));
-    folders.claim_first(folders.by_merit(request, place).chain(rest), args, place)
+    folders.claim_first(folders.by_merit(args, place).chain(rest), args, place)
 }
 
 pub fn number_of(name: &str) -> Option<u32> {
@@ -71,11 +68,21 @@ impl<'a> Folders<'a> {
     }
 
     /// The folders of the job that is asked for, a trial's last, and then those that this rank had.
-    fn by_merit(&self, request: &Request, place: &Place) -> impl Iterator<Item = u32> + use<> {
+    fn by_merit(&self, args: &LaunchFlags, place: &Place) -> impl Iterator<Item = u32> + use<> {
+        let request = args.request();
+        // Likeness orders jobs by how likely it is that this line began them. It is absent if the line cannot have.
+        let likeness_of = |last: &LastLaunch| {
+            let (ours, theirs) =
+                (&request.origin, last.origin.as_ref().filter(|_| request.is_for(last.evidence()))?);
+            Some([
+                theirs.typed == ours.typed,
+                theirs.corpus == ours.corpus,
+                last.job.scheme == args.job.scheme(),
+            ])
+        };
         let of_job = |job| self.known.iter().filter(move |(_, last)| last.job == job);
         // What was typed tells jobs apart, and not the folders of one job: a trial's may have the newer note.
-        let likeness =
-            |job| of_job(job).filter_map(|(_, last)| request.likeness(job, last.origin.as_ref())).max();
+        let likeness = |job| of_job(job).filter_map(|(_, last)| likeness_of(last)).max();
         // The job is the one that was here first. A rank tells apart only the folders of its own launches.
         let first_of = |job| of_job(job).min_by_key(|(number, last)| (last.began_beside_another, *number));
         let with_merit = |(number, last): &(u32, LastLaunch)| {
@@ -85,12 +92,9 @@ impl<'a> Folders<'a> {
             let is_latest =
                 likeness.is_some() && self.known.iter().all(|(_, other)| !other.follows.contains(&last.id));
             // Other flags may select the very same samples.
-            let may_be_the_jobs = last.origin.as_ref().is_some_and(|origin| {
-                request.shuffles_as(last.job, origin) && origin.has_the_place_of(&request.origin)
-            });
-            let merit =
-                (likeness, is_the_jobs, is_latest, likeness.is_some() || may_be_the_jobs, had_our_rank);
-            (likeness.is_some() || may_be_the_jobs || had_our_rank).then_some((Reverse(merit), *number))
+            let may_be_the_jobs = likeness.is_some() || request.resembles(last.evidence());
+            let merit = (likeness, is_the_jobs, is_latest, may_be_the_jobs, had_our_rank);
+            (may_be_the_jobs || had_our_rank).then_some((Reverse(merit), *number))
         };
         BTreeSet::from_iter(self.known.iter().filter_map(with_merit)).into_iter().map(|(_, number)| number)
     }
@@ -103,9 +107,9 @@ impl<'a> Folders<'a> {
         args: &LaunchFlags,
         place: &Place,
     ) -> Result<Choice> {
-        let (mut choice, mut held, request) = (Choice::default(), None, Request::of(args));
+        let (mut choice, mut held, request) = (Choice::default(), None, args.request());
         let is_named = request.origin.name.is_some();
-        let may_be_meant = |last: &LastLaunch| request.resembles(&last.as_earlier_job(1));
+        let may_be_meant = |last: &LastLaunch| request.resembles(last.evidence());
         for path in numbers.map(|number| self.path(number)).filter(|path| !belongs_to_another_user(path)) {
             // Another of this host's tasks may hold the folder for the very launch that this one is to join.
             let earlier = read_last_launch(&path)

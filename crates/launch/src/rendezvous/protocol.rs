@@ -8,6 +8,7 @@ use std::{
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
 use reshuffle_corpus::StoreRequest;
+pub use reshuffle_master::identity::{Job, Origin};
 use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
     access::Role,
@@ -17,7 +18,7 @@ use reshuffle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::last_launch::{EarlierJob, Job, LastLaunch, Origin, Recipe};
+pub use crate::last_launch::{EarlierJob, LastLaunch, Recipe};
 use crate::place::{JobMarks, MachineCount};
 
 #[derive(Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use super::{
     peers::PeerKind,
     remote::{GONE_AFTER, Remote},
 };
-use crate::{Expected, turned_away::CALLS_AGAIN_WITHIN};
+use crate::{difference, turned_away::CALLS_AGAIN_WITHIN};
 
 /// No honest count gets this far, and believing one would leave no room to count on.
 const MAX_COUNT: u64 = u64::MAX / 2;
@@ -137,7 +137,7 @@ impl Council {
             return None;
         }
         let ours = self.latest()?;
-        let contradiction = Expected::exactly(&ours.payload.spec).contradiction(&label.job);
+        let contradiction = difference(&label.job, &ours.payload.spec);
         Some(contradiction.map_or_else(|| of_another_run(name, ours), of_another_job))
     }
 

@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, parser::ValueSource};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
-use reshuffle_master::{Expected, Saved};
+use reshuffle_master::{
+    Expected, Saved,
+    identity::{Evidence, GivesUp, Insisted, Origin},
+};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
     corpus::CorpusSpec,
@@ -18,7 +21,7 @@ use reshuffle_program::{
     pinning::{self, ManifestPlace},
 };
 use reshuffle_shell::{ledger::etcd::FormerName, security::Security};
-use reshuffle_wire::status::CorpusPaths;
+use reshuffle_wire::{record::JobKey, status::CorpusPaths};
 
 use crate::commands::node::path_to_remake_at;
 
@@ -34,17 +37,17 @@ pub struct GivenFlags {
 impl GivenFlags {
     /// A named job takes what was left out from its record. In an unnamed one, the defaults count as given.
     pub fn expected(self, job: &JobFlags, is_named: bool) -> Expected {
-        let order = job.grid.order(job.seed);
+        let (order, mut request) = (job.grid.order(job.seed), job.request(None, GivesUp::Nothing));
+        if is_named {
+            request.origin.grid = job.grid.key_as_given();
+            request.insists_on =
+                Insisted { seed: self.seed, spare: self.spare, readers: request.origin.grid.is_some() };
+        }
         Expected {
-            seed: (self.seed || !is_named).then_some(job.seed),
-            spare: (self.spare || !is_named).then_some(job.spare),
-            scheme: job.scheme,
-            grid: if is_named { job.grid.key_as_given().map(Some) } else { Some(job.grid.key()) },
+            request,
             order_seed: (self.order_seed || !is_named).then_some(order.order_seed),
             epoch_offset: (self.epoch_offset || !is_named).then_some(order.epoch_offset),
-            corpus: None,
-            earlier_corpora: Vec::new(),
-            changed: Vec::new(),
+            ..Expected::default()
         }
     }
 }
@@ -130,14 +133,15 @@ impl GivenCorpus {
 
     /// The unnamed job that an earlier version began with this very corpus and these flags.
     pub fn as_upgraded_job(&self, job: &JobFlags) -> FormerName {
-        let (ours, job) = (self.paths(), job.clone());
+        let (ours, mut request) = (self.paths(), job.request(None, GivesUp::Nothing));
+        request.insists_on.readers = false;
         FormerName::OfUpgradedJob(Box::new(move |saved| {
-            let (theirs, spec) = (&saved.logbook.corpus, saved.holder.record().map(|it| &it.payload.spec));
+            let (theirs, key) =
+                (&saved.logbook.corpus, saved.holder.record().map(|it| JobKey::of(&it.payload.spec)));
             (&theirs.location, &theirs.selection) == (&ours.location, &ours.selection)
-                && job.grid.key().is_none()
-                && spec.is_some_and(|it| {
-                    (it.seed, it.spare) == (job.seed, job.spare)
-                        && job.scheme.is_none_or(|own| own == it.scheme)
+                && request.origin.grid.is_none()
+                && key.is_some_and(|it| {
+                    request.shuffles_as(Evidence { scheme: it.scheme, origin: Some(&Origin::of(None, &it)) })
                 })
         }))
     }
