@@ -60,13 +60,18 @@ class SpanReader:
             | batches
         )
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a reader that 0.4.0 has pickled lacks."""
+        self.__dict__.update({"_own_keys": _no_keys, "_sent_keys": {}} | state)
+
     @property
     def holds_dataset(self) -> bool:
         """Whether nobody else has set the dataset's epoch or state since a span was opened."""
         return self._generation == self.dataset._generation
 
     def is_at(self, span: Span) -> bool:
-        return span is self._span and self.holds_dataset
+        peeks = self.dataset._peeks
+        return span is self._span and self.holds_dataset and not (peeks and peeks.has_moved)
 
     def is_regrouped(self, start: Position, *, is_own: bool) -> bool:
         """Whether its round of turns was begun by other replicas. Raises if these cannot finish it."""
