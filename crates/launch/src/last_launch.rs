@@ -1,4 +1,5 @@
-//! What a machine remembers of its last launch. It is stored as `launch.json`, so a new field needs a default.
+//! What a machine remembers of its last launch. It is stored as `launch.json`, so a new field is an `Option`,
+//! or has a default.
 
 use std::net::SocketAddr;
 
@@ -18,7 +19,6 @@ pub struct Recipe {
     /// The flags that selected them. A job's record does not say.
     pub selection: Option<Vec<String>>,
     /// Of the manifest. No folder of 0.2.0 says.
-    #[serde(default)]
     pub digest: Option<[u8; 32]>,
 }
 
@@ -38,7 +38,6 @@ impl Recipe {
 pub struct EarlierJob {
     pub job: Job,
     pub origin: Option<Origin>,
-    #[serde(default)]
     pub recipe: Option<Recipe>,
     pub machines: usize,
     /// Another job's folder lists all of those launches in [`LastLaunch::given_up`].
@@ -64,9 +63,7 @@ pub struct LastLaunch {
     pub worker: String,
     pub members: Membership,
     pub rank: Option<u32>,
-    #[serde(default)]
     pub origin: Option<Origin>,
-    #[serde(default)]
     pub recipe: Option<Recipe>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
@@ -77,7 +74,6 @@ pub struct LastLaunch {
     #[serde(default)]
     pub came_late: bool,
     /// Tells it from the other machines that have had its worker's name in that launch.
-    #[serde(default)]
     pub joining: Option<JoiningId>,
     /// It gives the job its first name, and has yet to take effect. etcd may know only the former one.
     #[serde(default)]
@@ -88,7 +84,6 @@ pub struct LastLaunch {
     #[serde(default)]
     pub has_etcd: bool,
     /// Its name in etcd, if the user gave it one.
-    #[serde(default)]
     pub etcd_job: Option<String>,
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
@@ -97,10 +92,8 @@ pub struct LastLaunch {
     #[serde(default)]
     pub given_up: Vec<LaunchId>,
     /// The name of its link to the worker's socket. The next `run` to claim the folder removes that link.
-    #[serde(default)]
     pub socket: Option<String>,
     /// Its `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
-    #[serde(default)]
     pub pinned: Option<String>,
 }
 

@@ -24,7 +24,7 @@ use reshuffle_program::{
     job_corpus::JobManifests,
     kept_changes::{self, KeptChanges},
     logging,
-    pinning::{self, LostManifest, ManifestPlace},
+    pinning::{self, ManifestPlace},
     ports::claim_port,
     units::show_bytes,
 };
@@ -100,6 +100,12 @@ enum Resumed {
     Failed(CorpusError),
 }
 
+/// Replaces the cache's manifest with that of the corpus as it is now.
+pub fn index_anew(corpus: &CorpusSpec) -> Result<Manifest, CorpusError> {
+    let options = IndexOptions { refresh: true, ..corpus.index_options() };
+    indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)
+}
+
 impl Launch {
     /// Indexes the corpus, or checks that the index is up to date.
     pub(super) fn index(
@@ -173,8 +179,6 @@ impl Launch {
         others: &mut Vec<(Job, Samples)>,
     ) -> Result<Manifest> {
         let (path, earlier_jobs) = (corpus.default_manifest_path(), &stored.jobs);
-        let options = IndexOptions { refresh: true, ..corpus.index_options() };
-        let index_anew = || indexing::index_again(&corpus.location, &path, &options);
         let means_a_job = earlier_jobs.iter().any(|it| self.args.request().is_for(it.evidence()));
         let cached = || {
             let kept =
@@ -184,7 +188,7 @@ impl Launch {
         let outcome = match self.resume_stored(corpus, stored, others)?.or_else(cached) {
             Some(Resumed::Yes(manifest)) => Ok(manifest),
             Some(Resumed::Failed(error)) if !self.args.new_job => Err(error),
-            _ if self.args.new_job => return Ok(index_once(round, corpus, index_anew)?),
+            _ if self.args.new_job => return Ok(index_once(round, corpus, || index_anew(corpus))?),
             Some(Resumed::OtherSamples(kept)) => bail!(
                 "this job began with {}, and this line selects other samples; give the former, or another --job, or \
                  --new-job to delete it and begin anew",
@@ -196,7 +200,7 @@ impl Launch {
                     Err(CorpusError::Changed { .. })
                         if self.args.job_name.name().is_some() && !means_a_job =>
                     {
-                        index_anew()
+                        index_anew(corpus)
                     }
                     outcome => outcome,
                 }
@@ -275,20 +279,21 @@ impl Launch {
         let is_the_jobs = |manifest: &Manifest| self.args.job.gives(earlier.job, manifest);
         let mut found = Manifest::open(&self.folder.last_manifest()).ok().filter(is_the_jobs);
         if let (None, Some(recipe)) = (&found, &earlier.recipe) {
-            let selection = &recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
+            let selection = recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
+            let at_first = &CorpusSpec { selection, ..corpus.clone() };
             let may_grow =
                 (request.names(earlier.evidence()) || self.args.manifest.is_some()) && !self.args.new_job;
-            let lost = LostManifest { selection, samples: recipe.samples, is_the_jobs: &is_the_jobs };
             // Otherwise the line gives that job only if plain indexing gives its manifest.
             if has_changed
-                || request.resembles(earlier.evidence()) && (may_grow || *selection != corpus.selection)
+                || request.resembles(earlier.evidence())
+                    && (may_grow || at_first.selection != corpus.selection)
             {
-                found = match lost.recover(corpus) {
+                found = match pinning::recover(at_first, recipe.samples, &is_the_jobs) {
                     Err(error) if error.is_transient() => return Err(error.into()),
                     outcome => outcome.unwrap_or_default(),
                 };
             } else if request.resembles(earlier.evidence()) {
-                found = lost.find_in_cache(corpus);
+                found = pinning::in_the_cache(at_first).find(is_the_jobs);
             }
         }
         // `--new-job` is how a job moves on to this version's rules of indexing.

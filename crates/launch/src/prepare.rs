@@ -13,8 +13,7 @@ use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
-    advice::Adviser, host, indexing::index_again, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging,
-    ports::claim_port, sharing,
+    advice::Adviser, host, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging, ports::claim_port, sharing,
 };
 use reshuffle_wire::{access::Role, record::JobRecord};
 
@@ -25,7 +24,7 @@ use super::{
     folder::Clearing,
     job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
-    manifest::{Indexed, Stored},
+    manifest::{Indexed, Stored, index_anew},
     masters::Asker,
     meeting::{LOOK_UP_EVERY, Meeting},
     rendezvous::{
@@ -267,14 +266,19 @@ impl Launch {
         }
         let own = last.map(|last| last.as_earlier_job(1));
         // Returns what to wait for. A sender's machine may never reach etcd.
-        let add_job_in_etcd = |stored: &mut Stored, votes: Option<usize>| {
+        let add_job_in_etcd = |stored: &mut Stored, is_unknown: bool| {
+            // A job that the folders know needs etcd only for its changes, which only a job with readers has.
+            if !is_unknown && request.origin.grid.is_none() {
+                return Ok(None);
+            }
             match self.args.named_in_etcd()?.map_or(Ok(None), |(_, etcd)| decisions_in(&etcd)) {
                 Ok(record) => record.into_iter().for_each(|record| {
                     // A snapshot of etcd may bring back a job that was given up long ago.
                     let counts = record.spec.has_changed_corpus()
                         && !preparation.given_up.contains(&record.roster.launch.id);
-                    let votes =
-                        votes.or(counts.then(|| votes_for_confirmed_changes(&stored.jobs, *machines)));
+                    let votes = is_unknown
+                        .then_some(*machines)
+                        .or(counts.then(|| votes_for_confirmed_changes(&stored.jobs, *machines)));
                     // A folder also says where the corpus was.
                     let held = stored.jobs.iter().find(|it| counts && it.job.id == record.spec.id()).cloned();
                     let job = held.unwrap_or_else(|| EarlierJob::of(&record, 0));
@@ -304,9 +308,7 @@ impl Launch {
                 Some(_) => request.names(it.evidence()),
                 None => request.resembles(it.evidence()),
             });
-            if (is_unknown || request.origin.grid.is_some())
-                && let Some(awaited) = add_job_in_etcd(&mut known, is_unknown.then_some(*machines))?
-            {
+            if let Some(awaited) = add_job_in_etcd(&mut known, is_unknown)? {
                 return Ok(Readiness::Awaits(awaited));
             }
             check_settings(&request, &known.jobs)?;
@@ -318,9 +320,7 @@ impl Launch {
                 && !known.jobs.iter().any(|it| request.resembles(it.evidence()));
             let index = move || {
                 if takes_new_files {
-                    let corpus = launch.args.corpus();
-                    let options = reshuffle_corpus::IndexOptions { refresh: true, ..corpus.index_options() };
-                    index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
+                    index_anew(&launch.args.corpus())?;
                 }
                 let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
@@ -350,9 +350,7 @@ impl Launch {
         let verdict_on = |earlier: &EarlierJob| request.judge(earlier.evidence(), samples_of(earlier.job));
         // New machines remember no scheme, and the default may have changed with the transport.
         let is_unknown = stored.jobs.iter().all(|earlier| verdict_on(earlier) == Verdict::Another);
-        if (is_unknown || request.origin.grid.is_some())
-            && let Some(awaited) = add_job_in_etcd(&mut stored, is_unknown.then_some(*machines))?
-        {
+        if let Some(awaited) = add_job_in_etcd(&mut stored, is_unknown)? {
             return Ok(Readiness::Awaits(awaited));
         }
         if let Some(spec) = kept_job {

@@ -21,7 +21,7 @@ impl Job {
     }
 }
 
-/// What the user typed to get a job. `run` stores it, so a new field needs a default.
+/// What the user typed to get a job. `run` stores it, so a new field is an `Option`, or has a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     pub name: Option<JobName>,

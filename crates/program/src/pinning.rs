@@ -1,7 +1,7 @@
 //! A job is pinned to its manifest: it keeps its samples while its corpus grows, and while indexing changes.
 //!
 //! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored,
-//! or failing both is made again ([`LostManifest`]).
+//! or failing both is made again ([`recover`]).
 
 use std::{
     ffi::{OsStr, OsString},
@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
+use reshuffle_corpus::{CorpusError, Location, Manifest, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_wire::status::CorpusPaths;
 
@@ -302,27 +302,15 @@ pub fn at_and_beside(usual: PathBuf) -> impl Iterator<Item = Manifest> {
     related.flat_map(|path| Manifest::open(&path))
 }
 
-/// What is known of a job whose manifest this machine has not kept.
-pub struct LostManifest<'a> {
-    /// The one that the job began with.
-    pub selection: &'a Selection,
-    /// Those for validation included.
-    pub samples: u64,
-    pub is_the_jobs: &'a dyn Fn(&Manifest) -> bool,
-}
-
-impl LostManifest<'_> {
-    pub fn find_in_cache(&self, corpus: &CorpusSpec) -> Option<Manifest> {
-        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        in_the_cache(&corpus).find(self.is_the_jobs)
-    }
-
-    /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.
-    pub fn recover(&self, corpus: &CorpusSpec) -> Result<Option<Manifest>, CorpusError> {
-        if let Some(manifest) = self.find_in_cache(corpus) {
-            return Ok(Some(manifest));
-        }
-        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        index_the_oldest(&corpus, self.samples, self.is_the_jobs)
+/// Finds a job's manifest in the cache, or makes it again from the oldest files that hold its `samples`, those for
+/// validation included. `corpus` has the selection that the job began with. `None` if neither gives the job's.
+pub fn recover(
+    corpus: &CorpusSpec,
+    samples: u64,
+    is_the_jobs: &dyn Fn(&Manifest) -> bool,
+) -> Result<Option<Manifest>, CorpusError> {
+    match in_the_cache(corpus).find(is_the_jobs) {
+        None => index_the_oldest(corpus, samples, is_the_jobs),
+        cached => Ok(cached),
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{Activity, CorpusError, Manifest, take_back};
-use reshuffle_program::{corpus::CorpusSpec, indexing, pinning::LostManifest};
+use reshuffle_program::{corpus::CorpusSpec, indexing, pinning};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     control::{Order, ToMaster},
@@ -128,9 +128,8 @@ impl ManifestSearch {
     /// Makes the manifest of a corpus that may have grown by the job's own additions.
     fn recover(&self, digest: Digest, problem: &str) -> Option<Manifest> {
         let (_, paths) = self.ask_the_masters(problem).filter(|it| it.0 == digest)?;
-        let (selection, samples) = (&self.corpus.selection, paths?.samples_before_additions?);
-        let lost = LostManifest { selection, samples, is_the_jobs: &|it| it.digest() == digest };
-        let found = lost.recover(&self.corpus).ok()??;
+        let samples = paths?.samples_before_additions?;
+        let found = pinning::recover(&self.corpus, samples, &|it| it.digest() == digest).ok()??;
         take_back(&self.own_path(), digest, &[found.path().into()]).ok()?
     }
 

@@ -61,44 +61,33 @@ pub enum FromHead {
     Stranger,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Preparation {
     pub roles: Roles,
     pub earlier_jobs: Vec<EarlierJob>,
     /// For a machine that reads the corpus: the latest record that the machines have of each run of those jobs.
-    #[serde(default)]
     pub records: Vec<JobRecord>,
     /// How many have come, and a number that stands for which. The job follows from what they remember.
-    #[serde(default)]
     pub machines: usize,
-    #[serde(default)]
     pub round: u64,
     /// Of all those machines, for the one that has the first master.
-    #[serde(default)]
     pub disks: Vec<DiskLimit>,
     /// Likewise: the launches that they answer for.
-    #[serde(default)]
     pub known_launches: BTreeSet<LaunchId>,
     /// For a machine that reads the corpus: all that the machines have in [`LastLaunch::given_up`].
-    #[serde(default)]
     pub given_up: BTreeSet<LaunchId>,
     /// Another machine has kept the job's manifests, so this one may answer with [`Stage::LacksManifest`].
-    #[serde(default)]
     pub has_a_stand_in: bool,
     /// The jobs that such a machine has held to their manifests, and that the line gives up.
-    #[serde(default)]
     pub checked: Vec<Job>,
     /// The machine's last launch could release epochs without the machines that have come to this one.
-    #[serde(default)]
     pub last_may_go_on: bool,
     /// The machines have found different corpora. A file may have come between their listings.
-    #[serde(default)]
     pub lists_again: bool,
     /// For a machine that reads the corpus: a host in [`Stage::WaitsForTheStore`].
-    #[serde(default)]
     pub waits_for_the_store: Option<(String, StoreRequest)>,
     /// As in [`Start`].
-    #[serde(default)]
     pub senders: Vec<SocketAddr>,
 }
 
@@ -120,29 +109,20 @@ pub struct Arrival {
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
     /// Its folder's copy of that job's record.
-    #[serde(default)]
     pub record: Option<JobRecord>,
     /// Its folder has the manifests of that job.
-    #[serde(default)]
     pub has_manifest: bool,
     /// It is not ready until that launch is out of the way.
-    #[serde(default)]
     pub answers_for_last: bool,
     /// `--new-job`
     pub wants_a_new_job: bool,
     /// `--replace`
-    #[serde(default)]
     pub replaces: bool,
-    #[serde(default)]
     pub disk: DiskLimit,
-    #[serde(default)]
     pub vote: Option<Vote>,
-    #[serde(default)]
     pub released: Option<Released>,
-    #[serde(default)]
     pub rivals: Vec<Rival>,
     /// Where it answers other senders, if it may become one of several.
-    #[serde(default)]
     pub share_port: Option<u16>,
 }
 
@@ -161,7 +141,6 @@ pub struct Released {
     /// That made it, unless a later one has taken effect since.
     pub launch: Option<LaunchId>,
     pub serial: u64,
-    #[serde(default)]
     pub epoch: Epoch,
     pub members: Membership,
 }
@@ -266,19 +245,15 @@ pub enum Stage {
         job: Job,
         master_port: Option<u16>,
         round: u64,
-        #[serde(default)]
         recorded: Option<Recorded>,
-        #[serde(default)]
         predecessor: Option<Predecessor>,
         recipe: Option<Recipe>,
         /// Those of the machines' jobs that the line gives up.
-        #[serde(default)]
         given_up: Vec<Job>,
     },
     /// Its nodes run. A machine that came late may have been unable to start a master or sender that it was given.
     Started {
         has_master: bool,
-        #[serde(default)]
         has_sender: bool,
     },
     /// Its command has started.
@@ -301,7 +276,6 @@ pub enum Stage {
 pub struct Start {
     pub launch: LaunchId,
     pub job: Job,
-    #[serde(default)]
     pub recipe: Option<Recipe>,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
@@ -337,7 +311,6 @@ pub struct Start {
     #[serde(default)]
     pub is_head: bool,
     /// Present if it has come after the start. Any master among its roles is that of the machine whose place it takes.
-    #[serde(default)]
     pub joining: Option<JoiningId>,
     /// It takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
@@ -349,7 +322,6 @@ pub struct Start {
     #[serde(default)]
     pub began_with_replace: bool,
     /// How many machines the launch before had, if its commands may still run, and etcd fences them.
-    #[serde(default)]
     pub takes_over_from: Option<u32>,
 }
 
@@ -366,7 +338,6 @@ pub struct Joining {
     pub worker: String,
     pub has_nodes: bool,
     /// As in [`Start`].
-    #[serde(default)]
     pub returns: bool,
 }
 
@@ -378,15 +349,12 @@ pub struct Roll {
     /// Their commands have ended, and the launcher puts no others in their place.
     pub ended: Vec<String>,
     /// The head does not hear their `run`, and so would not hear that their commands have ended.
-    #[serde(default)]
     pub silent: Vec<String>,
     /// Their commands have been told to stop, and may be saving.
-    #[serde(default)]
     pub stopping: Vec<String>,
     /// The masters whose machines' places were taken by machines that do not run them, by their numbers.
     pub lost_masters: Vec<usize>,
     /// Where other machines reach the head, once any has.
-    #[serde(default)]
     pub head_address: Option<IpAddr>,
 }
 
