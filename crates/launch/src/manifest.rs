@@ -128,8 +128,7 @@ impl Launch {
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
-            let resumed =
-                Vec::from_iter(earlier_jobs.iter().filter(|it| self.args.job.gives(it.job, &manifest)));
+            let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
             let is_resumed = !resumed.is_empty();
             kept_scheme = match kept.scheme(&manifest, &self.args.job) {
                 Err(_) if is_resumed || self.args.new_job => None,
@@ -276,23 +275,21 @@ impl Launch {
         stored: &Stored,
     ) -> Result<Option<Manifest>> {
         let (request, has_changed) = (self.args.request(), stored.has_changed(earlier.job));
-        let is_the_jobs = |manifest: &Manifest| self.args.job.gives(earlier.job, manifest);
+        let is_the_jobs = |manifest: &Manifest| self.resumes(earlier, manifest);
         let mut found = Manifest::open(&self.folder.last_manifest()).ok().filter(is_the_jobs);
         if let (None, Some(recipe)) = (&found, &earlier.recipe) {
             let selection = recipe.selection(&corpus.location).unwrap_or_else(|| corpus.selection.clone());
             let at_first = &CorpusSpec { selection, ..corpus.clone() };
             let may_grow =
                 (request.names(earlier.evidence()) || self.args.manifest.is_some()) && !self.args.new_job;
+            let resembles = request.resembles(earlier.evidence());
             // Otherwise the line gives that job only if plain indexing gives its manifest.
-            if has_changed
-                || request.resembles(earlier.evidence())
-                    && (may_grow || at_first.selection != corpus.selection)
-            {
+            if has_changed || resembles && (may_grow || at_first.selection != corpus.selection) {
                 found = match pinning::recover(at_first, recipe.samples, &is_the_jobs) {
                     Err(error) if error.is_transient() => return Err(error.into()),
                     outcome => outcome.unwrap_or_default(),
                 };
-            } else if request.resembles(earlier.evidence()) {
+            } else if resembles {
                 found = pinning::in_the_cache(at_first).find(is_the_jobs);
             }
         }
@@ -369,12 +366,12 @@ impl Launch {
         if let Some(cached) = &cached {
             let matters = jobs.is_empty() && self.args.etcd_job().is_some();
             jobs.extend(self.job_in_etcd(cached, || matters)?);
-            jobs.retain(|it| !self.args.job.gives(it.job, cached));
+            jobs.retain(|it| !self.resumes(it, cached));
         }
         if jobs.is_empty() {
             return Ok(None);
         }
-        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.args.job.gives(it.job, now))))
+        Ok(indexing::remake_if(corpus, path, |now| jobs.iter().any(|it| self.resumes(it, now))))
     }
 
     /// A job may never read its corpus, and so would pass the manifest's samples off as those of any other.
@@ -385,13 +382,10 @@ impl Launch {
         given: &Manifest,
         earlier_jobs: &[EarlierJob],
     ) -> Result<()> {
-        let resumed =
-            Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.args.job.gives(earlier.job, given)));
+        let resumed = Vec::from_iter(earlier_jobs.iter().filter(|earlier| self.resumes(earlier, given)));
         let would_refuse_a_new_job = || pinning::hold_to(corpus, given, Strays::Ignore).is_err();
         let is_new = resumed.is_empty()
-            && !self
-                .job_in_etcd(given, would_refuse_a_new_job)?
-                .is_some_and(|it| self.args.job.gives(it.job, given));
+            && !self.job_in_etcd(given, would_refuse_a_new_job)?.is_some_and(|it| self.resumes(&it, given));
         let (here, has_moved) = (self.args.request().origin, self.has_moved(&resumed));
         let origins = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()));
         let must_be_there = is_new || has_moved;
@@ -464,6 +458,10 @@ impl Launch {
             thread::sleep(ASK_AGAIN_AFTER);
         };
         Ok(record.map(|record| EarlierJob::of(&record, 0)))
+    }
+
+    fn resumes(&self, earlier: &EarlierJob, manifest: &Manifest) -> bool {
+        self.args.job.gives(earlier.job, manifest)
     }
 
     /// Machines that are all new often share a home folder, and so the cache, with the last ones. A job can do without.

@@ -359,14 +359,8 @@ impl Launch {
         }
         let (earlier_jobs, new) =
             (&stored.jobs, Job::of(&self.args.job.resuming(*kept_scheme).spec(manifest)));
-        let job = *found.job.insert(identify(
-            &request,
-            self.args.manifest.is_some(),
-            new,
-            verdict_on,
-            earlier_jobs,
-            *machines,
-        )?);
+        let is_pinned = self.args.manifest.is_some();
+        let job = *found.job.insert(identify(&request, is_pinned, new, verdict_on, earlier_jobs, *machines)?);
         let outvoted = Vec::from_iter(
             earlier_jobs.iter().filter(|it| it.job != job && verdict_on(it) != Verdict::Another),
         );

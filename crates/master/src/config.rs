@@ -16,7 +16,7 @@ use reshuffle_wire::{
 
 use crate::{
     Saved, Sealer,
-    identity::{Difference, Evidence, Origin, Request, Samples, Verdict},
+    identity::{Difference, Request, Samples, Verdict},
 };
 
 /// The link's settings for a job, which the master may come to know only later.
@@ -106,13 +106,13 @@ impl Expected {
         theirs: Option<&JobName>,
         found: &JobKey,
     ) -> Option<String> {
-        let (mut request, origin) = (self.request.clone(), Origin::of(theirs, found));
+        let mut request = self.request.clone();
         request.origin.name = ours.cloned();
         let is_our_corpus =
             self.corpus.is_none_or(|it| it == found.corpus) || self.earlier_corpora.contains(&found.corpus);
         let samples = if is_our_corpus { Samples::Same } else { Samples::Unexplained };
         let JobKey { seed, scheme, spare, grid, .. } = *found;
-        Some(match request.judge(Evidence { scheme, origin: Some(&origin) }, samples) {
+        Some(match request.judge_record(theirs, found, samples) {
             Verdict::Same => return None,
             Verdict::Unknown(Difference::Name) => format!("it has --job {}", theirs?),
             Verdict::Unknown(Difference::Samples) => {

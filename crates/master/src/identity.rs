@@ -171,6 +171,11 @@ impl Request {
         if is_given_up { Verdict::Another } else { Verdict::Unknown(difference) }
     }
 
+    /// The verdict on the job of a record, which has this `name`.
+    pub fn judge_record(&self, name: Option<&JobName>, job: &JobKey, samples: Samples) -> Verdict {
+        self.judge(Evidence { scheme: job.scheme, origin: Some(&Origin::of(name, job)) }, samples)
+    }
+
     /// Whether that job has this line's `--job`.
     pub fn names(&self, stored: Evidence) -> bool {
         self.origin.name.is_some() && stored.origin.is_some_and(|theirs| theirs.name == self.origin.name)

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Strays, default_staging_root};
 use reshuffle_folder::{ClaimError, Folder, overwrite};
-use reshuffle_master::identity::{Difference, Evidence, Origin, Request, Samples, Verdict};
+use reshuffle_master::identity::{Difference, Request, Samples, Verdict};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
     corpus::CorpusSpec,
@@ -158,20 +158,13 @@ impl RunFolder {
     /// line has another name.
     pub fn is_given_up_by(&self, request: &Request) -> Result<Option<bool>> {
         let Some(key) = self.records().next().map(|it| JobKey::of(&it.spec)) else { return Ok(None) };
-        let origin = Origin::of(self.records().find_map(|it| it.name).as_ref(), &key);
+        let (name, run) = (self.records().find_map(|it| it.name), self.path.display());
         // The corpus has yet to be indexed, and the first master judges the settings.
-        match (
-            request.judge(Evidence { scheme: key.scheme, origin: Some(&origin) }, Samples::Unchecked),
-            origin.name,
-        ) {
-            (Verdict::Unknown(Difference::Name), Some(stored)) => {
-                bail!(
-                    "{} belongs to the job {stored}; give --job {stored}, or another --dir",
-                    self.path.display()
-                )
-            }
-            (verdict, _) => Ok(Some(verdict == Verdict::Another)),
+        let verdict = request.judge_record(name.as_ref(), &key, Samples::Unchecked);
+        if let (Verdict::Unknown(Difference::Name), Some(stored)) = (verdict, name) {
+            bail!("{run} belongs to the job {stored}; give --job {stored}, or another --dir");
         }
+        Ok(Some(verdict == Verdict::Another))
     }
 
     /// The digest of the job's manifest, by a master's record or else a worker's. Absent for a new job.

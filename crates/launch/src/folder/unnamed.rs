@@ -70,15 +70,11 @@ impl<'a> Folders<'a> {
     /// The folders of the job that is asked for, a trial's last, and then those that this rank had.
     fn by_merit(&self, args: &LaunchFlags, place: &Place) -> impl Iterator<Item = u32> + use<> {
         let request = args.request();
-        // Likeness orders jobs by how likely it is that this line began them. It is absent if the line cannot have.
+        let (ours, new_scheme) = (&request.origin, args.job.scheme());
+        // Likeness orders jobs by how likely it is that this line began them. It is absent if it cannot have.
         let likeness_of = |last: &LastLaunch| {
-            let (ours, theirs) =
-                (&request.origin, last.origin.as_ref().filter(|_| request.is_for(last.evidence()))?);
-            Some([
-                theirs.typed == ours.typed,
-                theirs.corpus == ours.corpus,
-                last.job.scheme == args.job.scheme(),
-            ])
+            let theirs = last.origin.as_ref().filter(|_| request.is_for(last.evidence()))?;
+            Some([theirs.typed == ours.typed, theirs.corpus == ours.corpus, last.job.scheme == new_scheme])
         };
         let of_job = |job| self.known.iter().filter(move |(_, last)| last.job == job);
         // What was typed tells jobs apart, and not the folders of one job: a trial's may have the newer note.

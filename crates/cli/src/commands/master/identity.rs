@@ -10,7 +10,7 @@ use clap::{ArgMatches, Command, parser::ValueSource};
 use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
 use reshuffle_master::{
     Expected, Saved,
-    identity::{Evidence, GivesUp, Insisted, Origin},
+    identity::{GivesUp, Insisted, Samples, Verdict},
 };
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
@@ -140,9 +140,7 @@ impl GivenCorpus {
                 (&saved.logbook.corpus, saved.holder.record().map(|it| JobKey::of(&it.payload.spec)));
             (&theirs.location, &theirs.selection) == (&ours.location, &ours.selection)
                 && request.origin.grid.is_none()
-                && key.is_some_and(|it| {
-                    request.shuffles_as(Evidence { scheme: it.scheme, origin: Some(&Origin::of(None, &it)) })
-                })
+                && key.is_some_and(|it| request.judge_record(None, &it, Samples::Same) == Verdict::Same)
         }))
     }
 
