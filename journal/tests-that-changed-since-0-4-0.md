@@ -1,0 +1,71 @@
+# Tests that changed since 0.4.0
+
+Developers and testers who had written none of these changes read each one. The verdicts come from reading, and from replays of seeds.
+
+## Looser
+
+| Test | How | Now |
+|---|---|---|
+| `etcd_stays_down`, a new round of the check of promises | After a breach, it got a wait of 5 s before its outage. That changes a fault test's timing so that it passes. See below. | **Open.** |
+| The check of promises, in one job of five | Its corpus is JSONL with malformed lines. Rows compress by a fifth, so the limits on bytes and disks are that much looser there. No rule changed. | Left so, and its README says it. |
+| Two limits that `seeds.rs` showed | Scripts replace the seeds 413195002658, 13196008529 and 513445001076, which no test runs now. The seeds still fail, with the scripts' two breaches. | As strict on those limits. Each script also has a control, and asserts its breach. |
+| `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop` | It demands the refusal. With the switch, it checks only that nothing is lost. | Weaker by the new rule itself. |
+| `test_a_shard_is_not_held_to_another_files_checksum` | It drops the case of a line for an absent file, which is now refused. | Weaker by the new rule itself. |
+
+**The two outages of etcd.** They lasted 19 s and 18 s, under a `--launch-timeout` of 30 s. Between them a master led for under 2 s, and training finished two epochs.
+Three machines still exited with "no master of the launch has answered for --launch-timeout", since they look only every 5 s. That message was false, and no guide says that outages add up.
+Nothing is lost, and under the default timeout the outages must last 15 minutes together. But it is a fault of the product, and with the wait no test shows it.
+
+## The simulation and the model
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `judge/ballot.rs` | A record in another master's report counts as known, and a ballot must build on it unless the master hung up on that report. | Stricter. |
+| `judge/master.rs` | It fails a goal that no stream leads to. | Stricter. The other judges got only marks. |
+| The simulated operator | It empties a master when `status` advises that, if the ledger has at most an unfinished founding. | As strict. That wipe excuses nothing. |
+| The tests of fixed seeds | [They demand marks](seeds-name-their-situations.md). | Stricter. Every old seed but the three above still runs. A release build evaluates no mark. |
+| The model of agreement | It has a guest. One new case went from those that must survive to those that must fork. | No bound or case of 0.4.0 changed. That case restores a ledger and workers together, which is the first limit. |
+| `test_init_founds_nothing_while_a_master_shows_the_record` | It compares run ids, and no longer only what `init` prints. | Stricter. Another test checks what `init` prints. |
+
+The model runs its guest only with wipes, with faults of the ledgers, and for two ballots with old disks.
+With three ballots a forgotten proposal can outrank a connected guest's record. `docs/promises.md` says that such a record is kept, and does not name this exception.
+
+## Follow a change that was meant
+
+| Tests | Change | Verdict |
+|---|---|---|
+| Every listed Python test | It may fail [only within `bug_shows`](expected-failures-that-could-not-fail.md). | Stricter. No assertion was lost. |
+| `test_the_first_epoch_costs_one_pass` | It replaces an expected failure that demanded half a pass. | Stricter: it holds the first epoch to 1.05 passes, and the others to half. |
+| `test_a_note_that_would_be_a_sample_is_refused_until_it_is_hidden_as_advised` | It keeps its checks, and also follows the advice. | Stricter. |
+| `test_indexing_again_does_not_forget_a_wrong_checksum_that_a_sender_passed_over` | A sender now writes only its cached manifest, so the test waits for that. | As strict. |
+| `test_batches_that_a_state_of_0_2_0_owes_…` | It passed on any crash, and now demands the refusal. | Stricter. |
+| `promise_check/trainer.py`; `--upgrade-from` | Checkpoints name their job and epoch, with no switch. A job has a name from the start if the earlier version has `init`. | As strict. No judge changed. |
+| `test_validation_skips` | A batch of only bad samples is refused, which `test_validation_never_repeats_a_sample` demands. | Stricter. |
+| `test_drawn_training.py` | Among bad samples it saves with `batches=`. A draw of a shuffling loader with `tail="uneven"` takes `"pad"`. | As strict. That draw could not make its loader, and no guide promises its length before the first epoch. |
+| `validate_with.py`, `test_shared_memory.py` | They check the count that travels with a batch, and a `SharedLog`, since the old ones are gone. | As strict. |
+| `test_misplaced_manifests.py`, `test_confirmed_changes.py`, `test_stored_changes.py`, `test_corpus_changes.py`, `test_replacements.py`, `test_other_users.py` | No node writes a manifest at a place that lacks one, and an addition needs a place. | As strict under the new rules. |
+| `test_job_names.py`, `cluster/by_hand.py` and their users | Jobs have names, and tests of unnamed jobs give `--allow-unnamed`. | The same. |
+| `test_corpus_checks.py`, `test_described_shards.py`, `test_corpus_lists.py`, `test_throttling.py` | A corpus that is in doubt is refused without `--trust-corpus`. | The same. |
+| `test_launch_fence.py`, the etcd tests of `test_open_wrong_answers.py`, `test_job_identity.py`, the fault run's `--mtu` | An outage of etcd pauses a command, a note with text is a sample, and only multicast takes `--mtu`. | The same. |
+| `test_versions.py`, `test_etcd.py`, `long_job`, `liar.py`, the tests of old hellos and of a long record | The record has a new shape, and hellos of old versions are gone. | The same. |
+| `test_ambiguous_resumes.py`, `test_hidden_datasets.py`, `test_replicas.py`, `test_elastic.py`, `test_epoch_loader.py`, `test_accelerate.py`, `loop_judge.py`, `stop_and_resume.py` and other callers | A checkpoint that lacks a field is refused, and a load needs `set_epoch`. | The same. |
+| `test_each_sample_reaches_the_weights_once_whatever_changes`, `test_a_streams_processes_need_not_be_forked` | The first shares its body with a test of bad samples, and the second spawns its rank. | The same. |
+
+## Four seeds that still fail
+
+Each is past a limit of [the fault model](../docs/promises.md#where-that-ends) before its judge objects. None shows a loss or a wrong answer within the model. Times are in simulated seconds.
+
+**513460000976: a worker refuses a lease.** At 16.2 the ledger and two disks are restored, and the third is wiped. That is the first limit, and a confirmed drop is undone.
+Both lines of history then reach serial 8, epoch 20, with other drops. At 21.4 more restores bring the first line back, and w0's trainers get its slice. At 21.7 the ledger is wiped, w0 is restored to the second line, and the job is forced.
+w0 refuses the first line's lease, which is right, since the slice differs. The judge compares only the releases.
+
+**14220004392: a worker is told of a lower ballot.** At 3.8 every copy is lost, which is the third limit, and the job is founded again. Two disks and the ledger are then restored to the first run, which is the first limit.
+The second run has released nothing and confirmed no change, so w0 gives it up. The judge compares the numbers of two runs.
+
+**13470005009: a committed record is undone.** During a partition, at 9.9, the operator forces m0 to go on with w3 alone. m1 goes on with the other three, which still run. That is the second limit.
+m1 answered none of m0's forced ballots. But the judge counts a master as heard if it has ever reported another run, as m1 did until 6.7.
+The same shortcut in `judge/votes.rs` could let a cold or late quorum pass without such a master. It is as in 0.4.0.
+
+**513480001326: a worker refuses a lease.** An addition is confirmed at 8.2. At 8.4 etcd is restored and all workers are wiped, which is the first limit, and the job goes on to epoch 8 without the addition.
+At 13.4 two disks are restored that have it. The master takes the addition back in at its old place, so the slice of the running epoch changes, and w2 refuses the old lease. Again the judge compares only the releases.
+This seed comes from the third sweep, and was not run at 0.4.0.
