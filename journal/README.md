@@ -703,3 +703,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [What making room cost](what-making-room-cost.md)
 - [Tests that changed since 0.4.0](tests-that-changed-since-0-4-0.md)
+- [One judge for `run`, `up` and `master`](one-judge-for-run-up-and-master.md)
