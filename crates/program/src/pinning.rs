@@ -1,7 +1,7 @@
 //! A job is pinned to its manifest: it keeps its samples while its corpus grows, and while indexing changes.
 //!
-//! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored
-//! ([`resume`]), or failing both is made again ([`LostManifest`]).
+//! The manifest is the one that `--manifest` names ([`ManifestPlace`]), or the one that the job has stored,
+//! or failing both is made again ([`recover`]).
 
 use std::{
     ffi::{OsStr, OsString},
@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, Selection, SharedManifest, Strays, set_aside_from};
+use reshuffle_corpus::{CorpusError, Location, Manifest, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;
@@ -282,12 +282,6 @@ pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Resu
     Ok(())
 }
 
-/// Checks that a stored job may go on with the manifest that it has kept. New files stop it unless the line
-/// `is_named` with that job's `--job`. Flags that select other samples give [`CorpusError::OtherSelection`].
-pub fn resume(corpus: &CorpusSpec, kept: &Manifest, is_named: bool) -> Result<(), CorpusError> {
-    hold_to(corpus, kept, if is_named { Strays::Ignore } else { Strays::Refuse })
-}
-
 /// All of the corpus's manifests there, also those that were set aside.
 pub fn in_the_cache(corpus: &CorpusSpec) -> impl Iterator<Item = Manifest> {
     let earlier = corpus.earlier_manifest_paths().into_iter().flat_map(|path| Manifest::open(&path));
@@ -309,27 +303,15 @@ pub fn at_and_beside(usual: PathBuf) -> impl Iterator<Item = Manifest> {
     related.flat_map(|path| Manifest::open(&path))
 }
 
-/// What is known of a job whose manifest this machine has not kept.
-pub struct LostManifest<'a> {
-    /// The one that the job began with.
-    pub selection: &'a Selection,
-    /// Those for validation included.
-    pub samples: u64,
-    pub is_the_jobs: &'a dyn Fn(&Manifest) -> bool,
-}
-
-impl LostManifest<'_> {
-    pub fn find_in_cache(&self, corpus: &CorpusSpec) -> Option<Manifest> {
-        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        in_the_cache(&corpus).find(self.is_the_jobs)
-    }
-
-    /// Finds it in the cache, or makes it again from the oldest files. `None` if neither gives the job's.
-    pub fn recover(&self, corpus: &CorpusSpec) -> Result<Option<Manifest>, CorpusError> {
-        if let Some(manifest) = self.find_in_cache(corpus) {
-            return Ok(Some(manifest));
-        }
-        let corpus = CorpusSpec { selection: self.selection.clone(), ..corpus.clone() };
-        index_the_oldest(&corpus, self.samples, self.is_the_jobs)
+/// Finds a job's manifest in the cache, or makes it again from the oldest files that hold its `samples`, those for
+/// validation included. `corpus` has the selection that the job began with. `None` if neither gives the job's.
+pub fn recover(
+    corpus: &CorpusSpec,
+    samples: u64,
+    is_the_jobs: &dyn Fn(&Manifest) -> bool,
+) -> Result<Option<Manifest>, CorpusError> {
+    match in_the_cache(corpus).find(is_the_jobs) {
+        None => index_the_oldest(corpus, samples, is_the_jobs),
+        cached => Ok(cached),
     }
 }
