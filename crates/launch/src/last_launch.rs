@@ -1,41 +1,15 @@
-//! What a machine remembers of its last launch. It is stored as `launch.json`, so a new field needs a default.
+//! What a machine remembers of its last launch. It is stored as `launch.json`, so a new field is an `Option`,
+//! or has a default.
 
 use std::net::SocketAddr;
 
-use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
+use reshuffle_master::identity::{Evidence, Job, Origin};
+use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
     control::{JoiningId, LaunchId},
     record::JobName,
 };
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Job {
-    pub id: JobId,
-    pub scheme: SchemeKind,
-}
-
-impl Job {
-    pub fn of(spec: &JobSpec) -> Self {
-        Self { id: spec.id(), scheme: spec.scheme }
-    }
-}
-
-/// What the user typed to get a job. If that now gives another, the corpus has changed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Origin {
-    #[serde(default)]
-    pub name: Option<JobName>,
-    pub seed: u64,
-    pub spare: f64,
-    #[serde(default)]
-    pub grid: Option<GridKey>,
-    /// Its location and selection. Of the folders of 0.1.0, only a master's says.
-    pub corpus: Option<String>,
-    /// The same with no link followed, since one may lead to another corpus by now. No folder of 0.1.0 says.
-    #[serde(default)]
-    pub typed: Option<String>,
-}
 
 /// What it takes to make a job's manifest again once the corpus has grown. Most machines do not keep the manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +19,6 @@ pub struct Recipe {
     /// The flags that selected them. A job's record does not say.
     pub selection: Option<Vec<String>>,
     /// Of the manifest. No folder of 0.2.0 says.
-    #[serde(default)]
     pub digest: Option<[u8; 32]>,
 }
 
@@ -65,12 +38,21 @@ impl Recipe {
 pub struct EarlierJob {
     pub job: Job,
     pub origin: Option<Origin>,
-    #[serde(default)]
     pub recipe: Option<Recipe>,
     pub machines: usize,
     /// Another job's folder lists all of those launches in [`LastLaunch::given_up`].
     #[serde(default)]
     pub is_given_up: bool,
+}
+
+impl EarlierJob {
+    pub fn new(job: Job, origin: Option<Origin>, recipe: Option<Recipe>, machines: usize) -> Self {
+        Self { job, origin, recipe, machines, is_given_up: false }
+    }
+
+    pub fn evidence(&self) -> Evidence<'_> {
+        Evidence { scheme: self.job.scheme, origin: self.origin.as_ref() }
+    }
 }
 
 /// What a machine's folder remembers.
@@ -81,9 +63,7 @@ pub struct LastLaunch {
     pub worker: String,
     pub members: Membership,
     pub rank: Option<u32>,
-    #[serde(default)]
     pub origin: Option<Origin>,
-    #[serde(default)]
     pub recipe: Option<Recipe>,
     #[serde(default)]
     pub masters: Vec<SocketAddr>,
@@ -94,7 +74,6 @@ pub struct LastLaunch {
     #[serde(default)]
     pub came_late: bool,
     /// Tells it from the other machines that have had its worker's name in that launch.
-    #[serde(default)]
     pub joining: Option<JoiningId>,
     /// It gives the job its first name, and has yet to take effect. etcd may know only the former one.
     #[serde(default)]
@@ -105,7 +84,6 @@ pub struct LastLaunch {
     #[serde(default)]
     pub has_etcd: bool,
     /// Its name in etcd, if the user gave it one.
-    #[serde(default)]
     pub etcd_job: Option<String>,
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
@@ -114,10 +92,8 @@ pub struct LastLaunch {
     #[serde(default)]
     pub given_up: Vec<LaunchId>,
     /// The name of its link to the worker's socket. The next `run` to claim the folder removes that link.
-    #[serde(default)]
     pub socket: Option<String>,
     /// Its `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
-    #[serde(default)]
     pub pinned: Option<String>,
 }
 
@@ -152,13 +128,11 @@ impl LastLaunch {
 
     /// Its job, as so many machines hold it.
     pub fn as_earlier_job(&self, machines: usize) -> EarlierJob {
-        EarlierJob {
-            job: self.job,
-            origin: self.origin.clone(),
-            recipe: self.recipe.clone(),
-            machines,
-            is_given_up: false,
-        }
+        EarlierJob::new(self.job, self.origin.clone(), self.recipe.clone(), machines)
+    }
+
+    pub fn evidence(&self) -> Evidence<'_> {
+        Evidence { scheme: self.job.scheme, origin: self.origin.as_ref() }
     }
 
     /// Its `--job`.

@@ -9,11 +9,13 @@
 //! | modules | their part |
 //! |---|---|
 //! | `config`, `logbook` | what a master is given, and what it saves |
+//! | [`identity`] | which job a command line means, also for `run` and `up` |
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `change_keeping` | when the change files are read and written |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
-//! | `courier` | sending one order to many nodes |
+//! | `wish`, `seals` | what an operator asks for; whether a master made a record |
+//! | `courier`, `wording` | sending one order to many nodes; text that several parts use |
 //! | `standby` | what it answers while another master has etcd's lease |
 
 mod admission;
@@ -23,13 +25,17 @@ mod config;
 mod council;
 mod courier;
 mod director;
+pub mod identity;
 mod launch;
 mod logbook;
 mod motions;
 mod requests;
 mod roster;
+mod seals;
 mod standby;
 mod turned_away;
+mod wish;
+mod wording;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -56,8 +62,9 @@ use self::{
 pub use self::{
     change_keeping::Errand,
     config::{Expected, LinkFor, MasterConfig, difference},
-    council::{Ledger, Sealer},
+    council::Ledger,
     logbook::{Logbook, Saved},
+    seals::Sealer,
     standby::Standby,
 };
 
