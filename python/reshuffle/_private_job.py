@@ -15,8 +15,8 @@ from reshuffle._launch import LINES_IN_AN_ERROR, installed_program, show_log_lin
 from reshuffle.errors import Error
 
 # A shell outlives this process however that ends. It makes the folder, so that none is ever without a keeper.
-# Once its input is closed, it kills the job and deletes the folder. Its arguments are the folder, any manifest
-# to copy, and the job's command.
+# Once its input is closed, it kills the job and deletes the folder. Its arguments are the folder, any
+# manifest to copy, and the job's command.
 #
 # The job has nothing to save, and a starting process can lose any signal but KILL. The kernel kills the nodes
 # with `up`, but one of them may still finish making a file, so the deletion gets a second try.
