@@ -81,7 +81,8 @@ def test_nothing_is_left_when_the_program_ends(corpus, temporary, processes, end
         print(len(list(loader)), flush=True)
         sys.stdin.readline()"""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "start_new_session": True}
-    program = processes.start("program", [sys.executable, "-c", script], **pipes)
+    # A suite that runs as a background job ignores SIGINT, and the program would inherit that.
+    program = processes.start("program", ["env", "--default-signal", sys.executable, "-c", script], **pipes)
     assert int(program.stdout.readline()) == 26
     everyone = family(program.pid)
     assert len(everyone) > 5
