@@ -43,3 +43,23 @@ The first sweep, of 62,000 new seeds at the offset 210000000, ran beside these c
 | 13470005009 | yes | The second limit: `--force` during a partition. The judge counts the other master as heard, since that once had another run, as in seed 13442009424. |
 
 No judge was changed for the last three, so those seeds still fail.
+
+## A third sweep
+
+One seed of the sweep at the offset 230000000 fails, 513480001326: "w2 took its slice away before all its ranks had asked for another". It is past the first limit twice. Times are in simulated seconds.
+
+| time | what the trace shows |
+|---|---|
+| 8.2 | An addition is committed and confirmed, during release 3. It begins at epoch 2. |
+| 8.4 | etcd goes back to release 1, and all three workers say hello with no record. **That is the first limit:** no copy within reach has the addition. |
+| 9.2 to 13.4 | The job goes on without it, to release 5, of epoch 8. The trainer of w2 takes its slice. |
+| 13.4 | etcd goes back again, and w0 and w1 get their disks from 8.4, which have the addition. w2 stops, and keeps its disk. |
+| 21.6 | w2 is back. The master builds on its record, and takes the addition back in. Every worker has restarted, so it takes the job as started anew (`roster::started_anew`), and overrules release 5. |
+| 21.7 | The trainer still waits for a sample of that release, and is refused with `Expired`. It was given no wrong sample. |
+
+A master overrules a release for an addition only if the latest record lacks that. A script, `limits::bring_back_an_addition`, takes the same steps with and without the restore at 8.4. With the ledger intact, the same wipe, restarts and old disks overrule nothing.
+The script checks the overruling and not the refusal. Three attempts to script the refusal failed, since a simulated trainer gives up an overruled release by itself unless it is already waiting for a sample.
+
+We left the product as it is. It could put the addition off until the next epoch, as it does while some worker has kept running. But after a real relaunch that would change the epochs which the addition was confirmed for.
+
+No judge was changed. This seed and the three above are the cases of the ignored test `seeds_beyond_the_fault_model_keep_the_promises`. [A second reading](tests-that-changed-since-0-4-0.md#four-seeds-that-still-fail) traces all four.

@@ -92,6 +92,54 @@ pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
     world.run_for(4 * A_WHILE)
 }
 
+/// An addition is confirmed, every worker is wiped, and the next epoch begins. While trainers hold that, the master
+/// and all workers restart, and two workers come back with their disks from before the wipe.
+///
+/// Only if the ledger was restored along with the wipe has that epoch begun without the addition. The master then takes
+/// the addition back in, and overrules the release, since its slices lack the added samples.
+pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
+    let mut scenario = job_of_three();
+    scenario.spec = scenario.spec.with_readers(3);
+    scenario.spec.scheme = SchemeKind::Grid;
+    scenario.plan_changes();
+    scenario.faults.clear();
+    let mut world = World::resting_after_a_release(scenario)?;
+    let master = Host::Master(0);
+    let backup = world.ledger_store(master).saved.clone();
+    let addition = world.addition().ok_or("script: there is nothing to add")?;
+    world.request(master, ToMaster::ChangeCorpus(addition.into()));
+    world.run_for(A_WHILE)?;
+    let copies = [0, 1].map(|worker| world.folders[worker].disk.snapshot());
+
+    if is_ledger_restored {
+        world.ledger_store(master).backups = Vec::from_iter(backup);
+        world.lose_record(master, true, RESTART_AFTER);
+    } else {
+        world.stop(master, RESTART_AFTER, true);
+    }
+    for worker in 0..3 {
+        world.swap_disk(worker, &Default::default(), RESTART_AFTER)?;
+    }
+    world.run_for(A_WHILE)?;
+
+    world.launcher.borrow_mut().resting = false;
+    let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 2)?;
+    ensure!(is_released, "script: the second epoch did not begin");
+    world.launcher.borrow_mut().resting = true;
+    world.run_for(A_WHILE)?;
+
+    world.stop(master, RESTART_AFTER, true);
+    world.stop(Host::Worker(2), RESTART_AFTER, true);
+    for (worker, copy) in copies.iter().enumerate() {
+        world.swap_disk(worker, copy, RESTART_AFTER)?;
+    }
+    world.run_for(A_WHILE)?;
+    let launcher = world.launcher.borrow();
+    let is_overruled = launcher.release.as_ref().is_some_and(|it| launcher.launch.overrules(it));
+    ensure!(!is_overruled, "barrier: the release that trainers hold is overruled");
+    Ok(())
+}
+
 /// A named job with one rank on each worker, and no fault but those of the script.
 fn job_of_three() -> Scenario {
     let mut scenario =

@@ -95,7 +95,7 @@ impl Scenario {
     }
 
     /// The job begins with half of the corpus.
-    fn plan_changes(&mut self) {
+    pub fn plan_changes(&mut self) {
         if self.fault_mix != FaultMix::Random || self.long_pass.is_some() {
             return;
         }
@@ -151,24 +151,25 @@ impl Scenario {
 }
 
 impl World {
+    /// The change that adds the corpus's second source, if it has one.
+    pub fn addition(&self) -> Option<CorpusChange> {
+        let corpus = &self.scenario.corpus;
+        corpus.sources().get(1).map(|&samples| CorpusChange::Add {
+            name: "added".into(),
+            weight: Weight::ONE,
+            sizes: corpus.sizes_of(1),
+            addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
+            sources_before: 1,
+            not_before: 0,
+        })
+    }
+
     pub fn change_corpus(&mut self, master: Host) {
-        let (corpus, random) = (&self.scenario.corpus, &mut self.random);
-        let change = match corpus.sources().get(1).filter(|_| random.one_in(3)) {
-            Some(&samples) => CorpusChange::Add {
-                name: "added".into(),
-                weight: Weight::ONE,
-                sizes: corpus.sizes_of(1),
-                addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
-                sources_before: 1,
-                not_before: 0,
-            },
-            None => {
-                let samples = corpus.sources().iter().sum();
-                CorpusChange::Drop(
-                    (0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect(),
-                )
-            }
-        };
+        let (addition, random) = (self.addition(), &mut self.random);
+        let change = addition.filter(|_| random.one_in(3)).unwrap_or_else(|| {
+            let samples = self.scenario.corpus.sources().iter().sum();
+            CorpusChange::Drop((0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect())
+        });
         self.request(master, ToMaster::ChangeCorpus(change.into()));
     }
 

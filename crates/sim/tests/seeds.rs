@@ -211,3 +211,20 @@ fn a_worker_serves_an_earlier_slice_after_the_loss_of_the_ledger_only_if_disks_w
     let breach = limits::ask_again_after_the_ledger_is_lost(true).unwrap_err();
     assert!(breach.starts_with("barrier: w1 serves Release { serial: 1,"), "{breach}");
 }
+
+#[test]
+fn an_addition_that_comes_back_overrules_a_release_only_if_the_ledger_was_restored_with_the_wipe() {
+    assert_eq!(limits::bring_back_an_addition(false), Ok(()));
+    let breach = limits::bring_back_an_addition(true).unwrap_err();
+    assert_eq!(breach, "barrier: the release that trainers hold is overruled");
+}
+
+/// Each of these seeds goes past a limit of the fault model before a judge objects. `journal/seeds-name-their-situations.md`
+/// gives the causes.
+#[test]
+#[ignore = "a known issue"]
+fn seeds_beyond_the_fault_model_keep_the_promises() {
+    let seeds = [13_470_005_009, 14_220_004_392, 513_460_000_976, 513_480_001_326];
+    let failures = Vec::from_iter(seeds.into_iter().filter_map(|seed| Some((seed, run(seed).err()?))));
+    assert!(failures.is_empty(), "{failures:#?}");
+}
