@@ -66,6 +66,11 @@ def test_a_mount_point_may_hold_one_note_in_place_of_shards_but_no_other_corpus(
         assert_refused_by_all(site.launch("a", *PINNED, command=["true"]), "went missing")
         for name in names:
             (tmp_path / "corpus" / name).unlink()
+    for name, text in {"train.txt": "a row\n" * 1000, "v2/data.mdb": "new"}.items():
+        (path := tmp_path / "corpus" / name).parent.mkdir(exist_ok=True)
+        path.write_text(text)
+        assert_refused_by_all(site.launch("a", *PINNED, command=["true"]), "went missing")
+        path.unlink()
     (tmp_path / "corpus/NOT_MOUNTED.txt").write_text("Mount the corpus here.")
     train(site.launch("a", *PINNED), 1, samples)
 

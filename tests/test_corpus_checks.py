@@ -230,6 +230,19 @@ def test_each_list_that_is_no_sample_is_used_or_named(folder, file):
     assert f"{file} is not used" in indexed(folder, "--exclude", file)[1]
 
 
+def test_a_list_of_all_shards_counts_though_it_is_named_like_one_shards(folder):
+    shards = {"0.tar": TAR, "1.tar": TAR}
+    lines = "".join(f"{hashlib.md5(TAR + b'more').hexdigest()}  {name}\n" for name in shards)
+    write(folder, shards | {"dataset.tar.md5": lines.encode()})
+    assert_refused(["index", folder, "--exclude", "*.md5"], "0.tar does not have the checksum")
+
+
+def test_a_macs_file_of_attributes_is_no_checksum_list(folder):
+    line = f"{hashlib.md5(TAR).hexdigest()}  1.tar".encode()
+    write(folder, {"0.tar": TAR, "1.tar": TAR, "dataset.md5": line, "._dataset.md5": b"\0\5\x16\7Mac OS X"})
+    assert indexed(folder, "--exclude", "dataset.md5")[0] == 2
+
+
 @pytest.mark.parametrize("name", ["sha1", "sha512"])
 def test_a_shards_checksum_is_no_sample_unasked(folder, name):
     write(folder, {"0.tar": TAR, f"0.tar.{name}": hashlib.new(name, TAR).hexdigest().encode()})

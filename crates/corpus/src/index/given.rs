@@ -147,8 +147,9 @@ fn compare(
 
 /// Whether this is a folder with no data in it, as a mount point is while nothing is mounted there. It has none of
 /// the manifest's files, and no other bytes that indexing would take for samples. In place of shards it may have one
-/// plain file, such as a note, since a single sample is no corpus that has replaced them.
+/// short plain file at its top, such as a note, since that is no corpus that has replaced them.
 pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &Manifest) -> bool {
+    const MOST_NOTE_BYTES: u64 = 4096;
     let look = || {
         let (Location::Folder(_), Storage::Files(source), Origin::Files(indexed)) =
             (location, source::connect(location, Patience::Waits)?, manifest.origin())
@@ -162,9 +163,12 @@ pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &M
         add_unlisted(&mut own, location, &expected);
         new.retain(|file| file.stamp.bytes > 0);
         let is_plain = |path: &[u8]| FileKind::of(path, selection.format) == FileKind::Whole;
-        let is_a_note = |path: &[u8]| is_plain(path) && !may_hold_many_samples(path) && !is_container(path);
+        let is_a_note = |File { path, stamp, .. }: &File| {
+            let is_short_and_at_the_top = stamp.bytes <= MOST_NOTE_BYTES && !path.contains(&b'/');
+            is_short_and_at_the_top && is_plain(path) && !may_hold_many_samples(path) && !is_container(path)
+        };
         let has_only_a_note =
-            matches!(&new[..], [only] if is_a_note(&only.path)) && !expected.keys().all(|it| is_plain(it));
+            matches!(&new[..], [only] if is_a_note(only)) && !expected.keys().all(|it| is_plain(it));
         Ok::<_, CorpusError>(own.is_empty() && (new.is_empty() || has_only_a_note))
     };
     look().unwrap_or(false)

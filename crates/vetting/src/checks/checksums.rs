@@ -59,7 +59,9 @@ pub fn unlisted_checksums(source: &dyn Source, first_shard: Option<&[u8]>) -> Re
 
 impl Vetting<'_> {
     pub fn read_checksums(&self) -> Result<Checksums<'_>, CorpusError> {
-        let listed = || self.records.iter().filter(|it| hash_of_checksums(file_name(&it.path)).is_some());
+        // macOS keeps a file's attributes in a second one, whose name begins with `._`.
+        let is_a_list = |name: &[u8]| hash_of_checksums(name).is_some() && !name.starts_with(b"._");
+        let listed = || self.records.iter().filter(|it| is_a_list(file_name(&it.path)));
         let shards = || self.files.iter().filter(|it| self.is_plain_tar(it) && !self.is_waived(&it.path));
         let (Some(first), Some(first_new)) = (shards().next(), shards().find(|it| self.needs_a_checksum(it)))
         else {
@@ -154,7 +156,8 @@ impl Vetting<'_> {
         if lines.is_empty() && has_a_page_for_any_path(self.source)? {
             return Ok(None);
         }
-        let (folder, own) = (folder_of(path), own_shard(path));
+        // A list of several lines speaks of the shards that it names, even if it is called `dataset.tar.md5`.
+        let (folder, own) = (folder_of(path), own_shard(path).filter(|_| lines.len() <= 1));
         let rest = &tars[tars.partition_point(|it| &it.path[..] < own.unwrap_or(folder))..];
         let is_subject = |it: &&File| own.map_or_else(|| it.path.starts_with(folder), |own| it.path == own);
         let subjects = &rest[..rest.partition_point(is_subject)];
