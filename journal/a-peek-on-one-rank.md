@@ -35,7 +35,7 @@ These were weighed by reading, and not built:
 | Ranks that all peeked from different checkpoints waited | The comparison had been left to the pass | A waiting peek compares its request with the one in the store |
 | A stack trace from a rank that outlived rank 0 | Its thread looked in a store that had gone | If the store ends with rank 0, that stops the other threads first, which delays its exit by 0.75 s |
 
-A thread that cannot ask, on a rank that waits in such a call, now says so, and the peek raises. That replaces the remaining hangs between passes with an error.
+A thread that cannot ask, on a rank that waits in such a call, now says so, and the peek raises. That replaces the hangs between passes with an error, except when a rank has exited. That rank leaves no note, and the peek waits until the dataset's `timeout`. A note at exit was not tried: it would have to tell a rank that has already asked from one that has not, in a store that may be gone.
 We weighed deleting the thread, and raising for any peek at an epoch that is not yet open. That would break programs in which every rank peeks, as the Lightning guide advises: a peek cannot tell whether the others are about to make it too.
 
 ## Past the batches that a resume owes

@@ -22,3 +22,20 @@ A refusal stands: each of those raises it again, and if the program never names 
 A longer list of refusals would have left out `Timeout` and a loader process that dies. So the pass now keeps whatever error ended it, and neither a later epoch nor `end_epoch()` is allowed until a new iterator has handed out a batch, or the same epoch has been named again.
 `EpochRepeated` on the main thread is exempt, since its advice is to name the next epoch; a test that follows that advice showed it.
 The last epoch has no later call. There a refusal or a `Timeout` fails the process at exit, if it was raised off the main thread. Other errors do not, since a thread that reads ahead can meet them while a right program destroys its process group.
+
+**Later still: part of that was taken back.** A tester found three right programs that it broke.
+
+| the program | the cause | now |
+|---|---|---|
+| A `break` out of a prefetcher, then `dataset.set_epoch(e + 1)` | The abandoned thread's error stood | The dataset counts the program's calls before it moves, and a pass keeps no error from after such a call |
+| It handles `Timeout` behind a prefetcher, and exits with 75 | The exit status became 1 | `Timeout` no longer fails the exit |
+| A trainer on a thread follows `EpochRepeated`'s advice | The exemption was only for the main thread | It holds on any thread |
+
+The advice to try again with `set_epoch(e)` repeated the committed batches. It now loads the loader's own state first, and a test follows it.
+
+`TooManyErrors` was still lost, since the error of one batch does not end the iterator. It now stands until the iterator is asked again, and off the main thread it fails the exit. No program of 0.4.0 can meet it.
+
+## An error that a prefetcher swallows
+
+A transform's error does not stand. A thread that reads ahead can meet one beyond the batch at which a right loop breaks, and a right loop may catch one and give up the pass. The loader sees the same calls as when a prefetcher swallows it: a batch that raises, no further read, and the next `set_epoch`.
+The same holds for `EpochRepeated`, and for a `Timeout` in the last epoch. A prefetcher must pass errors on.

@@ -42,6 +42,7 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | A tar download that stopped between entries | [That the file is the shard](bug-faults-that-only-a-neighbour-shows.md). It is a valid tar. | `test_a_download_that_stopped_within_its_last_record_is_refused`, `test_a_download_that_stopped_before_its_last_caption_is_refused` | `test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count` |
 | Wrong bytes under the right headers, while indexing | That those bytes are the corpus. The first reading defines it. | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | `test_a_shard_is_held_to_the_checksum_beside_it` |
 | A fault that no file shows | That these files are the corpus. A right one may have the same. | `test_a_fault_that_no_file_shows_is_refused` | `test_an_index_shows_that_the_last_shard_is_missing` |
+| A prefetcher swallows a transform's error, `EpochRepeated`, or the last epoch's `Timeout` | [That the loop gave up the pass](a-resumed-loop-names-its-epoch.md#an-error-that-a-prefetcher-swallows). A right program that does so makes the same calls. | `test_a_transforms_error_that_a_prefetcher_swallows_skips_no_batch` | `test_too_many_errors_stands_though_a_prefetcher_swallows_it`, `test_no_epoch_is_left_after_an_error_has_ended_its_pass` |
 | A commit ahead of a buffer | That those batches have reached the weights. | `test_a_resume_misses_no_sample_that_a_commit_passed_over` | `test_a_loop_that_commits_marks_and_names_no_epoch_is_exact_or_raises` |
 | A first batch with several steps, under Accelerate | [That one step used it up](bug-a-first-step-did-not-finish-its-batch.md). | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | `test_a_resume_is_exact_with_its_commit_and_else_exact_or_refused` |
 | A shuffled division by hand in a job's only epoch | [That the pass ended early](trainers-open-bugs.md#three-mistakes-that-show-only-at-the-exit). The process fails at its exit. | `test_a_shuffled_division_in_a_jobs_only_epoch_shows_before_the_exit` | `test_a_division_by_hand_raises_in_a_jobs_only_epoch` |

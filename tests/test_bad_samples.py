@@ -59,6 +59,21 @@ def in_eights(keys):
     return [keys[at : at + 8] for at in range(0, len(keys), 8)]
 
 
+@pytest.mark.parametrize("processes", [0, 1])
+def test_a_count_of_batches_is_refused_after_a_look_with_another_batch_size(job, processes):
+    (dataset := open_dataset(job, [], discard=False)).set_epoch(0)
+    list(islice(DataLoader(dataset, 4, num_workers=processes), 5))
+    next(iter(DataLoader(dataset, 4, drop_last=True)))
+    assert (state := dataset.state_dict(batches=5)) == dataset.state_dict(20)
+    next(iter(DataLoader(dataset, 16, num_workers=processes)))
+    with pytest.raises(reshuffle.Error, match="must have the same batch_size"):
+        dataset.state_dict(batches=5)
+    assert dataset.state_dict(20) == state
+    dataset.set_epoch(1)
+    next(iter(DataLoader(dataset, 16)))
+    assert dataset.state_dict(batches=1) == dataset.state_dict(16)
+
+
 class Subclass(Dataset):
     def __getitem__(self, index):
         return super().__getitem__(index)
@@ -305,6 +320,27 @@ def test_validation_never_repeats_a_sample(split):
     for loader in *loaders, ValidationLoader(loaders[1]), DataLoader(ConcatDataset([dataset]), 8):
         with pytest.raises(reshuffle.TooManyErrors, match=r"(?s)larger batch_size.*cannot decode"):
             list(loader)
+
+
+def test_a_validation_loader_leaves_no_bad_sample_alone_in_a_last_batch(split):
+    keys, open_split = split
+    loader = DataLoader(open_split(keys[-1:]), len(keys) - 1)
+    with pytest.raises(reshuffle.TooManyErrors, match="ValidationLoader if a short last batch"):
+        list(loader)
+    assert flat(ValidationLoader(loader)) == keys[:-1]
+
+
+class ShoutingBatches(ValidationDataset):
+    def __getitems__(self, indices):
+        return [it.upper() for it in super().__getitems__(indices)]
+
+
+@pytest.mark.parametrize("on_error", ["raise", "skip"])
+def test_a_validation_subclass_may_build_on_the_read_of_a_batch(split, on_error):
+    keys, open_split = split
+    bad = keys[:1] if on_error == "skip" else []
+    dataset = ShoutingBatches(open_split([])._socket, transform=partial(key_unless, bad), on_error=on_error)
+    assert flat(DataLoader(dataset, 4)) == [it.upper() for it in keys[len(bad) :]]
 
 
 class Shouting:

@@ -135,3 +135,22 @@ def test_one_rank_of_a_split_model_may_peek_before_the_others_have_come_to_the_e
     run_group(tmp_path, partial(peek_in_a_split_model, tmp_path), [up(1).socket("w0")] * 2)
     with bug_shows():
         assert (tmp_path / "alone").exists()
+
+
+def peek_after_the_other_has_left(folder, rank, socket):
+    train(loader := new_loader(socket))
+    dist.barrier()
+    if not rank:
+        loader.dataset._timeout = 3
+        try:
+            loader.peek()
+        except reshuffle.Error as error:
+            (folder / type(error).__name__).touch()
+    dist.destroy_process_group()
+    dist.init_process_group("gloo", f"file://{folder}/again", rank=rank, world_size=2)  # for the rig's end
+
+
+def test_a_lone_peek_does_not_wait_for_a_rank_that_has_left(up, tmp_path):
+    run_group(tmp_path, partial(peek_after_the_other_has_left, tmp_path), sockets_of(up(2)))
+    with bug_shows():
+        assert not (tmp_path / "Timeout").exists()

@@ -9,7 +9,7 @@ from typing import NoReturn
 from reshuffle import _exit
 from reshuffle._marks import PEEK_BATCHES, Mark, Tally
 from reshuffle._position import Position, Saved, Span
-from reshuffle.errors import EpochRepeated, Error, PositionUnknown, StateMismatch, Timeout
+from reshuffle.errors import EpochRepeated, Error, PositionUnknown, StateMismatch, TooManyErrors
 
 _REFUSED_PASS = "a refused pass"
 
@@ -54,6 +54,8 @@ class Pass:
     """Whether `end_epoch` has been called for it."""
     error: str | None = None
     """What ended its last iterator, unless a batch has been handed out since."""
+    has_too_many_errors: bool = False
+    """Whether that error is `TooManyErrors`, which also stands if it took the place of the last batch."""
 
     @property
     def furthest(self) -> Reading:
@@ -172,26 +174,35 @@ class Course:
         """Keeps the error that has ended an iterator, since a prefetcher may take it for the pass's end."""
         if ended is not self.current or self.is_led or self._refusal:
             return
-        is_aside = threading.current_thread() is not threading.main_thread()
-        if isinstance(error, EpochRepeated) and not is_aside:
+        if isinstance(error, EpochRepeated):
             return  # its remedy may be to name the next epoch
         ended.error = f"the pass over epoch {ended.epoch} ended in {type(error).__name__}: {error}"
+        ended.has_too_many_errors = isinstance(error, TooManyErrors)
         # The last epoch has no later call to raise in, and no code of the program may have seen the error.
-        # Other errors can also come from reading ahead while the program ends.
-        is_late = isinstance(error, Timeout) and ended.is_named
-        is_refusal = isinstance(error, StateMismatch | PositionUnknown)
-        if (is_late or is_refusal) and is_aside:
+        # A right program can meet other errors, such as `Timeout`, and then chooses its own exit status.
+        is_refusal = isinstance(error, StateMismatch | PositionUnknown | TooManyErrors)
+        if is_refusal and threading.current_thread() is not threading.main_thread():
             _exit.owe((_REFUSED_PASS, self.job), ended.error)
+
+    def forget_error(self, read: Pass) -> None:
+        """Says that the program has gone on with this pass, so it has seen the error."""
+        if read.error and read is self.current:
+            read.error = None
+            _exit.forget((_REFUSED_PASS, self.job))
 
     def skips_after_error(self, epoch: int) -> bool:
         """Whether going to this epoch would give up batches that an error has kept from the loop."""
-        return bool(self.current.error) and epoch > self.epoch and not self.is_read_through
+        current = self.current
+        has_rest = current.has_too_many_errors or not current.is_read_through
+        return bool(current.error) and epoch > self.epoch and has_rest
 
     def check_may_go_to(self, epoch: int) -> None:
         if self.skips_after_error(epoch):
             raise PositionUnknown(
-                f"going on would skip the rest of an epoch, since {self.current.error}. To try again, or to "
-                f"give those batches up on purpose, first call loader.set_epoch({self.epoch})"
+                f"going on would skip the rest of an epoch, since {self.current.error}. To go on from the "
+                "last commit, call loader.load_state_dict(loader.state_dict()) and "
+                f"loader.set_epoch({self.epoch}) on every rank, and make a new pass. To give the rest up, "
+                f"call loader.set_epoch({self.epoch}) and make no pass before the next epoch"
             )
 
     def commit(self, mark: Mark) -> None:
@@ -336,9 +347,7 @@ class Course:
 
     def hand_out(self, reading: Reading, mark: Mark, *, has_failed: bool) -> None:
         current = self.current
-        if current.error:
-            current.error = None
-            _exit.forget((_REFUSED_PASS, self.job))
+        self.forget_error(current)
         if mark.batches == 1:
             reading.spans.append(mark.span)
         if not has_failed:

@@ -92,6 +92,9 @@ class Dataset(WorkerDataset[T]):
             `state_dict` still refuses a count of samples that were read out of order.
     """
 
+    # How often the program itself has called `set_epoch`, which gives up an `EpochLoader`'s open pass.
+    _times_named = 0
+
     def __init__(
         self,
         socket: str | os.PathLike[str] | None = None,
@@ -173,6 +176,7 @@ class Dataset(WorkerDataset[T]):
         """
         self._part_from_other_ranks()
         self._checks.check_epoch(epoch)
+        self._times_named += not self._is_beginning
         self._set_epoch(epoch, members)
         self._asked_epoch = None if self._is_beginning else epoch
 
@@ -347,7 +351,8 @@ class Dataset(WorkerDataset[T]):
         if batches is not None and (consumed := self._indices_in(view, batches)) is None:
             raise Error(
                 "state_dict(batches=) needs a DataLoader that has read this dataset since set_epoch(), with "
-                "no wrapper, and with a batch_size or the dataset's batch_sampler. Otherwise pass consumed=, "
+                "no wrapper, and with a batch_size or the dataset's batch_sampler. Any other loader that has "
+                "read it since, as for a look, must have the same batch_size. Otherwise pass consumed=, "
                 'with on_error="replace" in place of "skip"'
             )
         if consumed is None:
@@ -368,16 +373,19 @@ class Dataset(WorkerDataset[T]):
         return state
 
     def _indices_in(self, view: View, batches: int) -> int | None:
-        """How many indices the pass's first batches have, or None if the loader does not say."""
+        """How many indices the pass's first batches have, or None unless all loaders say the same."""
         if self._batches:
             return view.batch_share.samples_before(min(batches, view.batch_share.batches))
-        loader, left = self._checks.latest_loader(), len(view.remaining)
         if not batches:
             return 0
-        if loader and (size := loader.batch_size):
-            whole = left // size if loader.drops_last else -(-left // size)
-            return batches * size if loader.planned_batches == whole else None
-        return None
+        left, sizes = len(view.remaining), set()
+        for loader in self._checks.all_loaders():
+            if not (loader and (size := loader.batch_size)):
+                return None
+            if loader.planned_batches != (left // size if loader.drops_last else -(-left // size)):
+                return None
+            sizes.add(size)
+        return batches * sizes.pop() if len(sizes) == 1 else None
 
     def _indices_of_samples(self, view: View, consumed: int, left: int) -> int:
         """Under "skip", the count may be a sum of lengths, or take each batch for full. It never guesses."""

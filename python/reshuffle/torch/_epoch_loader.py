@@ -12,7 +12,7 @@ from typing import Any
 
 from torch.utils.data import DataLoader
 
-from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch
+from reshuffle import EpochRepeated, Error, PositionUnknown, StateMismatch, TooManyErrors
 from reshuffle._as_saved import require_as_saved
 from reshuffle._course import Course, Pass, Reading, is_repeat
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged
@@ -351,15 +351,22 @@ class EpochLoader:
 
     def _read_pass(self, reading: Reading) -> Generator[Any, None, None]:
         # A generator, so that nothing waits for an epoch before its first batch is wanted.
-        last, current = self._course.current, None
+        last, current, times_named = self._course.current, None, self.dataset._times_named
         try:
             current = self._open_pass()
-            yield from self._batches_of(current, last, reading)
+            yield from self._batches_of(current, last, reading, times_named)
         except Exception as error:
-            self._course.note_error(current or self._course.current, error)
+            self._note_error(current or self._course.current, error, times_named)
             raise
 
-    def _batches_of(self, current: Pass, last: Pass, reading: Reading) -> Generator[Any, None, None]:
+    def _note_error(self, ended: Pass, error: Exception, times_named: int) -> None:
+        """A pass that the dataset's `set_epoch` has given up may fail in any way, on an abandoned thread."""
+        if times_named == self.dataset._times_named:
+            self._course.note_error(ended, error)
+
+    def _batches_of(
+        self, current: Pass, last: Pass, reading: Reading, times_named: int
+    ) -> Generator[Any, None, None]:
         course = self._course
         if last is not current and not (current.is_named or reading.is_marked):
             self._lengths.check_end(*self._end_of(last), has_gone_on=True)
@@ -382,12 +389,15 @@ class EpochLoader:
                         batch, mark = next(batches), course.mark(span, number)
                         has_failed = isinstance(batch, Failure)
                         course.hand_out(reading, mark, has_failed=has_failed)
+                        if has_failed and isinstance(batch.error, TooManyErrors):
+                            self._note_error(current, batch.error, times_named)
                         if mark.is_last:
                             _read_through.add(self._samples())
                         if reading.is_marked and not has_failed:
                             batch = batch, replace(mark, _keys=self._reader.keys_of(number))
                         yield batch
                         if has_failed:  # and the loop goes on
+                            course.forget_error(current)
                             self._raised.add(span.epoch)
         finally:
             reading.is_open = False

@@ -113,18 +113,21 @@ class ValidationDataset(WorkerDataset[T]):
             self._bad.record(self._ranks.local_rank, None, failed)
             raise NoGoodSample(
                 f"{failed.key} is a bad sample, and this validation read has no good one to return. To fix "
-                "it, use a larger batch_size, and give the DataLoader the dataset or a subclass with no "
-                f"wrapper; or fix the transform or the file. The transform raised:\n{failed.traceback}"
+                "it, use a larger batch_size, or a ValidationLoader if a short last batch has only bad ones. "
+                "Give the DataLoader the dataset or a subclass with no wrapper. Or fix the transform or the "
+                f"file. The transform raised:\n{failed.traceback}"
             )
         return item
 
     @property
     def __getitems__(self) -> Callable[[Sequence[int]], list[T]] | None:
-        """Only for PyTorch's own readers of this very object. Others get None, as if it were not there.
+        """Only for a subclass, and for PyTorch's own readers of this very object. Others get None.
 
         A wrapper that forwards attributes would offer it as its own, and a loader would then bypass that.
         """
-        return self._read_batch if self._bad.are_allowed and stack.is_asked_by_its_reader(self) else None
+        asker = stack.asking_object()
+        is_offered = asker is self or (self._bad.are_allowed and stack.is_reader_of(asker, self))
+        return self._read_batch if is_offered else None
 
     def _read_batch(self, indices: Sequence[int]) -> list[T]:
         items: list[T] = []

@@ -47,6 +47,8 @@ class Turn:
     passes: dict[object, int] = field(default_factory=dict)
     """The samples of each that has gone beyond a peek."""
     latest: Reader | None = None
+    loaders: list[stack.Loader | None] = field(default_factory=list)
+    """Each kind of loader that has given the trainer a batch."""
     open_ended: Reader | DirectPass | None = None
     """A pass that may be one rank's share, and whose end has not been seen."""
     given_up_from: int | None = None
@@ -207,6 +209,10 @@ class ReadChecks:
         """The one that last gave the trainer a batch, since `set_epoch`."""
         return reader.loader if (reader := self._turn().latest) else None
 
+    def all_loaders(self) -> list[stack.Loader | None]:
+        """Each kind that has given the trainer a batch since `set_epoch`, also in a look."""
+        return [*self._turn().loaders, self.latest_loader()]
+
     def batches_taken(self) -> int:
         """How many the latest loader has given the trainer in its pass. A prefetcher may still hold some."""
         return reader.taken if (reader := self._turn().latest) else 0
@@ -292,6 +298,8 @@ class ReadChecks:
             if self.count_note and not has_ended:
                 self.count_note.note_in(stack.current_iterator(top))
             reader.loader, reader.number, reader.taken = stack.current_loader(top), seen.number, 0
+            if reader.loader not in turn.loaders:
+                turn.loaders.append(reader.loader)
         loader, reader.taken, turn.latest = reader.loader, reader.taken + (not has_ended), reader
         # An EpochLoader has no sampler or wrapper, and judges repeats itself.
         if not (loader and self.is_on) or loader.framework == EPOCH_LOADER:

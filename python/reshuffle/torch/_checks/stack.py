@@ -146,9 +146,13 @@ def fetcher_in_mid_pass() -> Any:
     return getattr(it, "_dataset_fetcher", None) if is_in_mid_pass else None
 
 
-def is_asked_by_its_reader(dataset: object) -> bool:
-    """Whether the dataset's method that calls this was called by PyTorch's reader of that very dataset."""
-    asker = sys._getframe(2).f_locals.get("self")
+def asking_object() -> object:
+    """The object whose method has called the function that calls this."""
+    return sys._getframe(2).f_locals.get("self")
+
+
+def is_reader_of(asker: object, dataset: object) -> bool:
+    """Whether the asker is PyTorch's reader of that very dataset."""
     return isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is dataset
 
 
