@@ -121,13 +121,12 @@ class ValidationDataset(WorkerDataset[T]):
 
     @property
     def __getitems__(self) -> Callable[[Sequence[int]], list[T]] | None:
-        """Only for a subclass, and for PyTorch's own readers of this very object. Others get None.
+        """Only for an override, and for PyTorch's own readers of this very object. Others get None.
 
         A wrapper that forwards attributes would offer it as its own, and a loader would then bypass that.
         """
-        asker = stack.asking_object()
-        is_offered = asker is self or (self._bad.are_allowed and stack.is_reader_of(asker, self))
-        return self._read_batch if is_offered else None
+        is_for_a_reader = self._bad.are_allowed and stack.is_asked_by_its_reader(self)
+        return self._read_batch if is_for_a_reader or stack.is_asked_by_its_override(self) else None
 
     def _read_batch(self, indices: Sequence[int]) -> list[T]:
         items: list[T] = []

@@ -146,14 +146,17 @@ def fetcher_in_mid_pass() -> Any:
     return getattr(it, "_dataset_fetcher", None) if is_in_mid_pass else None
 
 
-def asking_object() -> object:
-    """The object whose method has called the function that calls this."""
-    return sys._getframe(2).f_locals.get("self")
-
-
-def is_reader_of(asker: object, dataset: object) -> bool:
-    """Whether the asker is PyTorch's reader of that very dataset."""
+def is_asked_by_its_reader(dataset: object) -> bool:
+    """Whether the dataset's method that calls this was called by PyTorch's reader of that very dataset."""
+    asker = sys._getframe(2).f_locals.get("self")
     return isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is dataset
+
+
+def is_asked_by_its_override(dataset: object) -> bool:
+    """Whether the dataset's method that calls this was called by a subclass's method of the same name."""
+    code = (asker := sys._getframe(2)).f_code
+    has_same_name = code.co_name == sys._getframe(1).f_code.co_name
+    return has_same_name and any(asker.f_locals.get(it) is dataset for it in code.co_varnames[:1])
 
 
 def current_loader(top: FrameType | None = None) -> Loader | None:
