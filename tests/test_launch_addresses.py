@@ -1,11 +1,13 @@
 """Machines meet and train under any address by which torchrun would find the head."""
 
+import re
 import subprocess
 
 import pytest
 
 from cluster import wait_until
 from launches import finish, train
+from open_bugs import bug_shows
 
 pytestmark = pytest.mark.usefixtures("corpus")
 
@@ -102,3 +104,64 @@ def test_the_machine_with_is_host_is_the_head_behind_a_translated_address(networ
     place = {"PET_NNODES": 2, "PET_RDZV_BACKEND": "c10d", "PET_RDZV_ENDPOINT": "10.9.0.100"}
     machines = [network.start(host, PET_RDZV_CONF=f"is_host={host == 'a'}", **place) for host in "ab"]
     assert_peers_exchange(machines, corpus)
+
+
+@pytest.mark.parametrize("family", ["IPv4", "IPv6"])
+def test_a_head_whose_name_is_loopback_is_reached_in_either_family_under_bindv6only(network, corpus, family):
+    if family == "IPv6":
+        use_only_ipv6(network, *CLUSTERS["own name is only loopback"])
+    for host in HOSTS:
+        network.sh(host, "echo 1 > /proc/sys/net/ipv6/bindv6only")
+    network.set_names("a", a="127.0.1.1")
+    assert_peers_exchange(machines := network.launch(HOSTS, "--senders", 2), corpus)
+    finish(machines)
+
+
+@pytest.mark.parametrize("cluster", ["plain", "own name is only loopback"])
+def test_a_cluster_with_no_ipv4_on_loopback_trains(network, corpus, cluster):
+    use_only_ipv6(network, *CLUSTERS[cluster])
+    for host in HOSTS:
+        network.sh(host, "ip -4 addr flush dev lo")
+    assert_peers_exchange(machines := network.launch(HOSTS, "--senders", 2), corpus)
+    finish(machines)
+
+
+def test_a_machine_alone_with_no_ipv4_on_loopback_trains_without_credentials(network, corpus):
+    network.sh("a", "ip -4 addr flush dev eth0; ip -4 addr flush dev lo")
+    machines = [network.site.start("a", prefix=network.prefix("a"))]
+    train(machines, 0, corpus)
+    finish(machines)
+
+
+def join_one_by_one(network, corpus, hosts):
+    """Host b has only IPv6, and the others have both families."""
+    both = ["10.8.0.1", "fd00::a"]
+    use_only_ipv6(network, both, both, "")
+    for number, host in enumerate("ac", 1):
+        network.sh(host, f"ip addr add 10.8.0.{number}/24 dev eth0")
+    place = {"PET_NNODES": "1:3", "PET_RDZV_BACKEND": "c10d", "PET_RDZV_ENDPOINT": "a"}
+    place["PET_RDZV_CONF"] = "last_call_timeout=0"
+    machines = []
+    for epoch, host in enumerate(hosts):
+        machines.append(network.start(host, **place))
+        if epoch:
+            wait_until(lambda: len(machines[0].status()["members"]) == len(machines), f"{host} is a member")
+        train(machines, epoch, corpus)
+    return machines
+
+
+def assert_workers_listen_on_ipv6(machines):
+    """A machine with only IPv6 waits in each epoch for any worker that does not, and then asks a sender."""
+    for machine in machines:
+        [log] = machine.dir.glob("*/logs/w*.log")
+        assert re.findall('listening for workers address="(.*)"', log.read_text())[-1].startswith("[fd00::")
+
+
+def test_a_late_machine_with_both_families_follows_one_that_has_only_ipv6(network, corpus):
+    assert_workers_listen_on_ipv6(join_one_by_one(network, corpus, "abc"))
+
+
+def test_machines_that_met_over_ipv4_turn_to_ipv6_for_a_late_one_that_has_only_that(network, corpus):
+    machines = join_one_by_one(network, corpus, "acb")
+    with bug_shows():
+        assert_workers_listen_on_ipv6(machines)

@@ -120,7 +120,8 @@ impl Launch {
     /// Whether a head that has this address is kept from other machines. It may stand for loopback here, and for a
     /// real address on those: torchrun's first machine is often given `localhost`.
     pub(super) fn stays_local(&self, head: IpAddr) -> bool {
-        let is_named_so = self.place.head == "localhost" || self.place.head.parse() == Ok(head);
+        let is_named_so = self.place.head == "localhost"
+            || self.place.head.parse().is_ok_and(|it: IpAddr| it.is_loopback());
         head.is_loopback()
             && match self.security {
                 Security::Loopback => true,

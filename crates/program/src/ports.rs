@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
+use reshuffle_shell::addresses;
 
 use crate::host;
 
@@ -27,7 +28,7 @@ pub fn claim_port(preferred: u16) -> Result<u16> {
 }
 
 fn claim_if_free(port: u16) -> bool {
-    claim(port) && TcpListener::bind(("127.0.0.1", port)).is_ok()
+    claim(port) && TcpListener::bind((addresses::loopback(), port)).is_ok()
 }
 
 /// Reserves the port among the jobs on this machine, by a name that the kernel frees when this process ends.

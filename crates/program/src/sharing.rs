@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{SocketAddr, TcpStream},
     sync::{Arc, LazyLock},
 };
 
@@ -58,10 +58,9 @@ impl SendersFlag {
 /// `security` must be a sender's.
 pub fn serve(address: SocketAddr, corpus: &CorpusSpec, security: &Security) -> io::Result<ShareServer> {
     security.permit(address)?;
-    let listener =
-        host::retry_while_busy(|| TcpListener::bind(address), |it| it.kind() == ErrorKind::AddrInUse)?;
     // Every sender may open dozens of links at once.
-    rustix::net::listen(&listener, i32::MAX)?;
+    let listen = || addresses::listen(address, i32::MAX);
+    let listener = host::retry_while_busy(listen, |it| it.kind() == ErrorKind::AddrInUse)?;
     let root = corpus.staging_root.clone().unwrap_or_else(default_staging_root);
     Ok(ShareServer::start(listener, Arc::new(Secured::new(security)), &corpus.location, &root))
 }

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket},
 };
 
 use socket2::{Domain, Socket, Type};
@@ -35,10 +35,28 @@ pub fn any_address_like(address: IpAddr) -> IpAddr {
     if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
-/// The address that stands for all of this machine's in both families, if the kernel lets one socket take both.
+/// The address that stands for all of this machine's in both families when given to [`listen`], if the kernel has IPv6.
 pub fn any_address_of_both_families() -> Option<IpAddr> {
-    let is_ipv6_only = Socket::new(Domain::IPV6, Type::STREAM, None).and_then(|it| it.only_v6()).ok()?;
-    (!is_ipv6_only).then_some(Ipv6Addr::UNSPECIFIED.into())
+    let socket = Socket::new(Domain::IPV6, Type::STREAM, None);
+    socket.and_then(|it| it.set_only_v6(false)).ok().map(|()| Ipv6Addr::UNSPECIFIED.into())
+}
+
+/// Opens a blocking listener. One on `[::]` takes IPv4 too, whatever `net.ipv6.bindv6only` says.
+pub fn listen(address: SocketAddr, backlog: i32) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    if address.ip() == Ipv6Addr::UNSPECIFIED {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(backlog)?;
+    Ok(socket.into())
+}
+
+/// The address at which this machine reaches itself: 127.0.0.1, unless it has only `::1`.
+pub fn loopback() -> IpAddr {
+    let both = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+    both.into_iter().find(|&it| is_own(it)).unwrap_or(both[0])
 }
 
 /// The address at which others reach the interface: IPv4 if it has that, and else IPv6.

@@ -10,6 +10,7 @@ use reshuffle_folder::Folder;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::{
+    addresses,
     resolver::{Dial, resolve},
     security::Security,
     stream::Stream,
@@ -31,11 +32,9 @@ impl Listener {
     pub fn tcp(address: &str, security: &Security) -> io::Result<(Self, SocketAddr)> {
         let address = resolve(address)?;
         security.permit(address)?;
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(BACKLOG)?;
-        let listener = TcpListener::from_std(socket.into());
+        let listener = addresses::listen(address, BACKLOG)?;
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener);
         listener.local_addr().map(|address| (Self::Tcp(listener), address))
     }
 

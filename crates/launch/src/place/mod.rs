@@ -23,7 +23,13 @@ mod processes;
 mod tests;
 mod torchrun;
 
-use std::{ffi::OsString, fmt, net::SocketAddr, str::FromStr, time::Duration};
+use std::{
+    ffi::OsString,
+    fmt,
+    net::{IpAddr, SocketAddr},
+    str::FromStr,
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_plan::Membership;
@@ -244,7 +250,13 @@ impl Place {
 
     /// Where the machines may meet, with the preferred address first. Empty while the head's name does not resolve.
     pub fn head_addresses(&self) -> Vec<SocketAddr> {
-        addresses::look_up((&*self.head, self.rendezvous_port())).unwrap_or_default()
+        let mut found = addresses::look_up((&*self.head, self.rendezvous_port())).unwrap_or_default();
+        // A hosts file may say 127.0.1.1 on a machine whose loopback interface has only IPv6.
+        let is_missing = |ip: IpAddr| ip.is_ipv4() && ip.is_loopback() && !addresses::is_own(ip);
+        for address in found.iter_mut().filter(|it| is_missing(it.ip())) {
+            address.set_ip(addresses::loopback());
+        }
+        found
     }
 
     /// Tells a torchrun of this place, so that it needs no flags for it. Those that it has take precedence.

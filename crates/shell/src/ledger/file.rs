@@ -101,8 +101,8 @@ impl FileLedger {
     pub fn posted_address(dir: &Path) -> Option<String> {
         let posted = posted_line(dir, 0).filter(|_| was_posted_in(dir) != Some(false))?;
         // Use loopback for this machine's own name, which need not resolve, least of all in a container.
-        let own_port = posted.strip_prefix(&format!("{}:", host_name()));
-        Some(own_port.map_or(posted.clone(), |port| format!("127.0.0.1:{port}")))
+        let own_port = posted.strip_prefix(&format!("{}:", host_name())).and_then(|it| it.parse().ok());
+        Some(own_port.map_or(posted, |port| SocketAddr::new(crate::addresses::loopback(), port).to_string()))
     }
 
     pub fn posted_incarnation(dir: &Path) -> Option<Incarnation> {

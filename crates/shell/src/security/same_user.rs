@@ -116,7 +116,7 @@ fn kernel_answers() -> io::Result<bool> {
     if let Some(&answers) = ANSWERS.get() {
         return Ok(answers);
     }
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let listener = TcpListener::bind((crate::addresses::loopback(), 0))?;
     let address = listener.local_addr()?;
     Ok(*ANSWERS.get_or_init(|| matches!(ask_kernel(address, nowhere(address)), Ok(Some(_)))))
 }
