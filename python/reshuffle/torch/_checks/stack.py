@@ -152,6 +152,13 @@ def is_asked_by_its_reader(dataset: object) -> bool:
     return isinstance(asker, _MapDatasetFetcher | Subset) and asker.dataset is dataset
 
 
+def is_asked_by_its_override(dataset: object) -> bool:
+    """Whether the dataset's method that calls this was called by a subclass's method of the same name."""
+    code = (asker := sys._getframe(2)).f_code
+    has_same_name = code.co_name == sys._getframe(1).f_code.co_name
+    return has_same_name and any(asker.f_locals.get(it) is dataset for it in code.co_varnames[:1])
+
+
 def current_loader(top: FrameType | None = None) -> Loader | None:
     """Describes the DataLoader on the call stack, or on the one below `top`, if there is one.
 
