@@ -6,7 +6,7 @@ Developers and testers who had written none of these changes read each one. The 
 
 | Test | How | Now |
 |---|---|---|
-| `etcd_stays_down`, a new round of the check of promises | After a breach, it got a wait of 5 s before its outage. That changes a fault test's timing so that it passes. See below. | **Open.** |
+| `etcd_stays_down`, a new round of the check of promises | After a breach, it got a wait of 5 s before its outage. That changes a fault test's timing so that it passes. See below. | Undone, and the product is fixed. |
 | The check of promises, in one job of five | Its corpus is JSONL with malformed lines. Rows compress by a fifth, so the limits on bytes and disks are that much looser there. No rule changed. | Left so, and its README says it. |
 | Two limits that `seeds.rs` showed | Scripts replace the seeds 413195002658, 13196008529 and 513445001076, which no test runs now. The seeds still fail, with the scripts' two breaches. | As strict on those limits. Each script also has a control, and asserts its breach. |
 | `test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop` | It demands the refusal. With the switch, it checks only that nothing is lost. | Weaker by the new rule itself. |
@@ -15,6 +15,7 @@ Developers and testers who had written none of these changes read each one. The 
 **The two outages of etcd.** They lasted 19 s and 18 s, under a `--launch-timeout` of 30 s. Between them a master led for under 2 s, and training finished two epochs.
 Three machines still exited with "no master of the launch has answered for --launch-timeout", since they look only every 5 s. That message was false, and no guide says that outages add up.
 Nothing is lost, and under the default timeout the outages must last 15 minutes together. But it is a fault of the product, and with the wait no test shows it.
+The wait is now gone, and a machine that finds no leader looks every second. Outages that are under a second apart can still count as one.
 
 ## The simulation and the model
 

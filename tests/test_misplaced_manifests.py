@@ -238,6 +238,11 @@ def test_a_master_goes_on_beside_a_manifest_that_0_4_0_made_of_a_grown_corpus(tm
         assert nodes.processes["m0"].poll() is None
         assert len(keys_in(nodes, 1)) == 101
 
+        nodes.stop("m0")
+        output_of("index", tmp_path / "corpus", "--manifest", own)  # now the user has chosen it
+        start_master(nodes, own)
+        assert nodes.processes["m0"].exit_code() == 2
+
 
 def test_a_launch_advises_no_new_manifest_for_a_job_that_may_have_changed(tmp_path):
     line = [

@@ -454,9 +454,6 @@ def etcd_restarts(site):
 
 def etcd_stays_down(site):
     """The outage is long enough for `run` to pause every command. They must go on after it."""
-    # Most machines look for a leader only every 5 s. Two outages with no look between them count as one,
-    # which rightly ends the launch after --launch-timeout.
-    time.sleep(5)
     site.note("fault", what="kill etcd", hosts=["etcd"])
     site.kill_etcd()
     time.sleep(site.rng.uniform(13, 20))

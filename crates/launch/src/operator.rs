@@ -30,7 +30,7 @@ use super::{
 /// The first looks come sooner, since the command waits for them.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A machine that has no master and hears the head looks only at each so many turns.
+/// A machine that has no master, and hears the head and a leader, looks only at each so many turns.
 const TURNS_BETWEEN_IDLE_LOOKS: u32 = 5;
 
 /// How things stand on this machine.
@@ -71,12 +71,14 @@ impl Lookout {
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
         thread::spawn(move || {
-            let (mut pause, mut has_told_of_end) = (FIRST_PAUSE, false);
+            let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
                 thread::sleep(record.pause(pause));
                 pause = (pause * 5 / 4).min(LOOK_EVERY);
                 let now = shared.lock().expect("nothing panics under it").clone();
+                // Without a leader it looks at each turn. Otherwise two outages could pass for one long one.
                 let is_needed = operator.is_some()
+                    || !is_led
                     || !now.has_begun
                     || now.is_rejoining
                     || now.is_head_silent
@@ -93,6 +95,7 @@ impl Lookout {
                     leader: replies.iter().position(|it| it.report().is_some_and(|report| report.leads)),
                     status: operator.as_mut().and_then(|operator| operator.look(&now.roll)),
                 };
+                is_led = look.leader.is_some();
                 if send.send(look).is_err() {
                     return;
                 }

@@ -85,6 +85,11 @@ pub fn was_left_by_an_old_node(manifest: &Manifest) -> bool {
     note.is_ok_and(|digest| digest == manifest.digest())
 }
 
+/// The user has now asked for the manifest at this path, so a job may be pinned to it, whoever made it.
+pub fn note_as_chosen(path: &Path) {
+    _ = std::fs::remove_file(path.with_added_extension("as-found"));
+}
+
 /// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
 /// It may only return to where it was, and only until another job has changes there.
 pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {

@@ -37,7 +37,11 @@ pub fn run(args: Args) -> Result<()> {
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
     let manifest = match &place {
-        ManifestPlace::Path(path) => indexing::index_again(&corpus.location, path, &options)?,
+        ManifestPlace::Path(path) => {
+            let made = indexing::index_again(&corpus.location, path, &options)?;
+            indexing::note_as_chosen(path);
+            made
+        }
         ManifestPlace::Url(shared) => {
             shared.refuse_inside(&corpus.location)?;
             let found = shared.fetch_before_writing()?;
