@@ -24,7 +24,7 @@ def test_a_lost_manifest_is_made_again_though_a_copy_has_kept_no_time(site, corp
     write_later(tmp_path / "corpus/class3/new.bin", b"new")
     write_later(copy := tmp_path / "copy", corpus[min(corpus)])
     copy.rename(tmp_path / "corpus" / min(corpus))
-    with bug_shows(RigError, saying="no longer gives the samples"):
+    with bug_shows(saying="no longer gives the samples"):
         resume_with_no_manifest(site)
 
 
