@@ -1,5 +1,6 @@
 """Fixtures for tests on real processes. `make test-python` builds what they run and puts it on PATH."""
 
+import gc
 import multiprocessing
 import os
 import shutil
@@ -36,6 +37,14 @@ def _forget_what_is_owed():
     """A test may drop a loader with work undone, for which a training program's process would fail."""
     yield
     _exit._owed.clear()
+
+
+@pytest.fixture(autouse=True)
+def _end_loader_processes():
+    """A DataLoader's finalizer waits up to 5 s for each process, which would stall a later test."""
+    yield
+    if multiprocessing.active_children():
+        gc.collect()
 
 
 @pytest.fixture(autouse=True)
