@@ -5,7 +5,10 @@ use std::ops::Range;
 
 use reshuffle_plan::{Cohort, Departure};
 
-use crate::space::{Extents, Space};
+use crate::{
+    disk::DEVICE_BLOCK_BYTES,
+    space::{Extents, Space},
+};
 
 /// Disks gain nothing from longer runs.
 const MAX_RUN_BYTES: u64 = 16 << 20;
@@ -25,6 +28,16 @@ impl Runs {
 
     pub fn goes_on_at(&self, offset: u64) -> bool {
         self.open.iter().any(|(_, run)| run.start == offset && !run.is_empty())
+    }
+
+    /// The rest of the page in which each run goes on, where the run has all of that. In ascending order.
+    pub fn page_ends(&self) -> Vec<Range<u64>> {
+        let page_end = |(_, run): &(_, Range<u64>)| {
+            Some(run.start..run.start.next_multiple_of(DEVICE_BLOCK_BYTES)).filter(|it| it.end <= run.end)
+        };
+        let mut ends = Vec::from_iter(self.open.iter().filter_map(page_end).filter(|it| !it.is_empty()));
+        ends.sort_unstable_by_key(|it| it.start);
+        ends
     }
 
     /// Takes `size` bytes, behind the cohort's last sample where there is room. The holes and all runs

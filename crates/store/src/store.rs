@@ -426,6 +426,7 @@ impl Store {
             let sequence_of = |sample| Some(self.sequence_of(self.held.peek(sample)?.copy));
             task.records.retain(|(_, record)| sequence_of(record.sample) == Some(record.sequence));
         }
+        task.padding = self.runs.page_ends();
         task.to_erase = mem::take(&mut self.index.to_erase);
         task.extend_index_to = self.index.extend_to.take();
         task

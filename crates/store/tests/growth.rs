@@ -93,3 +93,20 @@ fn long_records_of_unequal_length_leave_no_scraps_in_the_index() {
     };
     assert_eq!(index_bytes(one_of_three), index_bytes(|_| Cohort::OF_ONE));
 }
+
+#[test]
+fn a_run_is_padded_to_the_end_of_its_page_and_no_further() {
+    let (disk, mut found) = (MemoryDisk::new(), vec![0; 8192]);
+    let mut store = open(&disk);
+    store.grow_to(1 << 20).unwrap();
+    disk.write_at(File::Data, 0, &[9; 8192]).unwrap();
+    let mut put = |id, bytes_to_come| {
+        let cohort = Cohort { departure: Departure { epochs: id, part: 0, next_owner: 0 }, bytes_to_come };
+        store.put_among(cohort, &Label::of(SampleId(id.into()), "k", &[7; 1000]), &[7; 1000]).unwrap();
+        disk.read_at(File::Data, 0, &mut found).unwrap();
+        Vec::from_iter(found.chunk_by(PartialEq::eq).map(|same| (same[0], same.len())))
+    };
+    // The first run ends within its page, so the rest of that is not its own.
+    assert_eq!(put(1, 1000), [(7, 1000), (9, 7192)]);
+    assert_eq!(put(2, 10_000), [(7, 1000), (9, 1000), (7, 1000), (0, 1096), (9, 4096)]);
+}

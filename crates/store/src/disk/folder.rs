@@ -19,7 +19,7 @@ use super::{
     bad_sectors::BadSectors,
     btrfs, hints, huge_pages,
     interface::{DEVICE_BLOCK_BYTES, Disk, File, read_present},
-    room,
+    room, vectored,
 };
 use crate::error::OpenError;
 
@@ -191,6 +191,15 @@ impl Disk for FolderDisk {
         self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
     }
 
+    fn write_pieces(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        match self.files[File::Data as usize].change(|handle| vectored::write_at(handle, offset, pieces)) {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                self.write_at(File::Data, offset, &pieces.concat())
+            }
+            outcome => outcome,
+        }
+    }
+
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {
         let old_len = self.len(file)?;
         self.files[file as usize].change(|handle| {
@@ -227,6 +236,19 @@ impl Disk for FolderDisk {
 
     fn start_writeback(&self, file: File, bytes: Range<u64>) {
         hints::start_writeback(self.handle(file), bytes);
+    }
+
+    fn read_ahead(&self, file: File, stretches: &mut dyn Iterator<Item = (u64, u64)>) {
+        if self.is_on_tmpfs {
+            return;
+        }
+        let mut stretches = Vec::from_iter(stretches);
+        stretches.sort_unstable();
+        let groups = stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + DEVICE_BLOCK_BYTES);
+        for group in groups {
+            let (last, len) = group[group.len() - 1];
+            hints::read_ahead(self.handle(file), group[0].0..last + len);
+        }
     }
 
     fn drop_cached(&self, file: File) {

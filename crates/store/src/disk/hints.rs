@@ -4,7 +4,7 @@ use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
     allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, open_direct,
-    punch_hole, start_writeback, sync_file_system,
+    punch_hole, read_ahead, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -31,6 +31,9 @@ mod system {
 
     /// The kernel caches a file in aligned pieces of up to this size, and drops none that a range covers only in part.
     const FOLIO_BYTES: u64 = 2 << 20;
+
+    /// The kernel cuts a longer hint short, unless the device's read-ahead has been raised.
+    const READ_AHEAD_BYTES: u64 = 128 << 10;
 
     const FS_NOCOW_FL: libc::c_int = 0x0080_0000;
     /// Neither may be set beside that one.
@@ -95,6 +98,15 @@ mod system {
         unsafe { libc::sync_file_range(file.as_raw_fd(), offset, len, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
+    /// Does not wait for the reads to end.
+    pub fn read_ahead(file: &File, bytes: Range<u64>) {
+        for start in bytes.clone().step_by(READ_AHEAD_BYTES as usize) {
+            let (offset, len) = signed(start..bytes.end.min(start + READ_AHEAD_BYTES));
+            // SAFETY: as above.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, libc::POSIX_FADV_WILLNEED) };
+        }
+    }
+
     /// Drops the clean cached pages that the range touches, and some around them.
     pub fn drop_cached(file: &File, bytes: Range<u64>) {
         let (offset, len) =
@@ -137,6 +149,8 @@ mod system {
     pub fn sync_file_system(_: &File) {}
 
     pub fn start_writeback(_: &File, _: Range<u64>) {}
+
+    pub fn read_ahead(_: &File, _: Range<u64>) {}
 
     pub fn drop_cached(_: &File, _: Range<u64>) {}
 

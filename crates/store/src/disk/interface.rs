@@ -33,6 +33,12 @@ pub trait Disk: Send + Sync {
     /// Extends the file if need be. A failed write may have been done in part.
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// As [`Self::write_at`], for pieces that lie end to end in the data file. The disk need not read the pages that
+    /// they cover together, as it would if each were written alone.
+    fn write_pieces(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.write_at(File::Data, offset, &pieces.concat())
+    }
+
     /// What a file gains is zeros, and takes up room at once.
     fn set_len(&self, file: File, len: u64) -> io::Result<()>;
 
@@ -50,6 +56,9 @@ pub trait Disk: Send + Sync {
 
     /// Begins to write out the changes in this range, and promises nothing.
     fn start_writeback(&self, _file: File, _bytes: Range<u64>) {}
+
+    /// Begins to read these (offset, length) stretches into the cache, all at once, and promises nothing.
+    fn read_ahead(&self, _file: File, _stretches: &mut dyn Iterator<Item = (u64, u64)>) {}
 
     /// Makes the next reads of the file come from the device, so that no cache vouches for bytes that the
     /// device has lost or never got.

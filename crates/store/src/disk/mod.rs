@@ -11,6 +11,7 @@ mod huge_pages;
 mod interface;
 mod memory;
 mod room;
+mod vectored;
 
 #[cfg(not(target_os = "linux"))]
 mod aio {

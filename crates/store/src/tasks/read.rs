@@ -8,7 +8,7 @@ use reshuffle_plan::Label;
 
 use crate::{
     data,
-    disk::Disk,
+    disk::{Disk, File},
     holdings::{Held, Round},
     index_file::Reader,
     read_back::DeviceReader,
@@ -39,6 +39,9 @@ impl ReadTask {
     }
 }
 
+/// From this size on, one read keeps a device busy enough.
+const LONG_SAMPLE_BYTES: u64 = 256 << 10;
+
 /// Reads the labels of samples from their records, so that they can be passed on.
 #[derive(Debug)]
 pub struct LabelTask {
@@ -46,6 +49,13 @@ pub struct LabelTask {
 }
 
 impl LabelTask {
+    /// Sets the disk to work on all the records and short samples at once. Their reads would otherwise wait one by one.
+    pub fn read_ahead(&self, disk: &dyn Disk) {
+        let short = || self.copies.iter().filter(|held| total_len(&held.extents) < LONG_SAMPLE_BYTES);
+        disk.read_ahead(File::Index, &mut short().map(|held| (held.slot.offset(), held.slot.len())));
+        disk.read_ahead(File::Data, &mut short().flat_map(|held| held.extents.iter().copied()));
+    }
+
     /// Each label, with how to read its sample. Those that cannot be read are left out.
     pub fn run(mut self, disk: &dyn Disk) -> Vec<(Label, ReadTask)> {
         self.copies.sort_unstable_by_key(|held| held.slot);

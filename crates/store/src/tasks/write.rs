@@ -6,22 +6,23 @@ use bytes::Bytes;
 
 use crate::{
     data,
-    disk::{Disk, File},
+    disk::{DEVICE_BLOCK_BYTES, Disk, File},
     holdings::CopyId,
     index_file,
     record::{IndexRecord, Slot},
     space::Extents,
 };
 
-const SHORT_PIECE_BYTES: usize = 32 << 10;
-/// Joined pieces should still be in the core's cache when they are written.
-const JOINED_BYTES: usize = 256 << 10;
+static ZEROS: [u8; DEVICE_BLOCK_BYTES as usize] = [0; _];
 
 /// Writes a batch of samples and their records.
 #[derive(Debug, Default)]
 pub struct WriteTask {
     /// In the order in which they were placed, since a later one may have taken an earlier one's room.
     pub(crate) chunks: Vec<Chunk>,
+    /// Unused room from the end of a run's samples to the end of that page, in ascending order. A write that ends there
+    /// goes on with zeros, or else the kernel would first read the page.
+    pub(crate) padding: Vec<Range<u64>>,
     pub(crate) records: Vec<(Slot, IndexRecord)>,
     pub(crate) to_erase: Vec<Slot>,
     /// Stretches of the data file, as offset and length.
@@ -60,7 +61,7 @@ impl WriteTask {
         Written { outcome, to_erase: self.to_erase, index_bytes }
     }
 
-    /// Short pieces that lie end to end are joined, since a copy costs less than a system call.
+    /// Pieces that lie end to end are written together.
     fn write_data(&self, disk: &dyn Disk) -> io::Result<()> {
         let as_placed = || self.chunks.iter().flat_map(Chunk::pieces);
         let end_of = |&(offset, bytes): &(u64, &[u8])| offset + bytes.len() as u64;
@@ -69,20 +70,10 @@ impl WriteTask {
         if pieces.windows(2).any(|pair| end_of(&pair[0]) > pair[1].0) {
             return as_placed().try_for_each(|(offset, bytes)| disk.write_at(File::Data, offset, bytes));
         }
-        let runs = pieces.chunk_by(|a, b| end_of(a) == b.0 && a.1.len().max(b.1.len()) < SHORT_PIECE_BYTES);
-        let mut joined = Vec::new();
-        for run in runs {
-            if let &[(offset, bytes)] = run {
-                disk.write_at(File::Data, offset, bytes)?;
-                continue;
-            }
-            for (number, piece) in run.iter().enumerate() {
-                joined.extend_from_slice(piece.1);
-                if joined.len() >= JOINED_BYTES || number + 1 == run.len() {
-                    disk.write_at(File::Data, end_of(piece) - joined.len() as u64, &joined)?;
-                    joined.clear();
-                }
-            }
+        for run in pieces.chunk_by(|a, b| end_of(a) == b.0) {
+            let padded = self.padding.binary_search_by_key(&end_of(&run[run.len() - 1]), |it| it.start);
+            let zeros = padded.ok().map(|at| &ZEROS[..(self.padding[at].end - self.padding[at].start) as usize]);
+            disk.write_pieces(run[0].0, &Vec::from_iter(run.iter().map(|&(_, bytes)| bytes).chain(zeros)))?;
         }
         Ok(())
     }

@@ -33,6 +33,7 @@ impl ServeTask {
     pub fn run(self, disk: &dyn Disk) -> Served {
         let (mut heads, mut to_read) = (Vec::new(), Vec::new());
         let vouchers = FxHashMap::from_iter(self.vouchers);
+        self.labels.read_ahead(disk);
         for (label, read) in self.labels.run(disk) {
             let voucher = vouchers.get(&label.sample).copied().unwrap_or_default();
             let header = Header::new(vec![label], smallvec![1], self.stripe);
