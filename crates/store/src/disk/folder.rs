@@ -244,7 +244,8 @@ impl Disk for FolderDisk {
         }
         let mut stretches = Vec::from_iter(stretches);
         stretches.sort_unstable();
-        let groups = stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + DEVICE_BLOCK_BYTES);
+        let groups =
+            stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + DEVICE_BLOCK_BYTES);
         for group in groups {
             let (last, len) = group[group.len() - 1];
             hints::read_ahead(self.handle(file), group[0].0..last + len);

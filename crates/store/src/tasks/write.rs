@@ -72,7 +72,8 @@ impl WriteTask {
         }
         for run in pieces.chunk_by(|a, b| end_of(a) == b.0) {
             let padded = self.padding.binary_search_by_key(&end_of(&run[run.len() - 1]), |it| it.start);
-            let zeros = padded.ok().map(|at| &ZEROS[..(self.padding[at].end - self.padding[at].start) as usize]);
+            let zeros =
+                padded.ok().map(|at| &ZEROS[..(self.padding[at].end - self.padding[at].start) as usize]);
             disk.write_pieces(run[0].0, &Vec::from_iter(run.iter().map(|&(_, bytes)| bytes).chain(zeros)))?;
         }
         Ok(())
