@@ -47,7 +47,7 @@ pub fn stage(
     };
     let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(&progress));
     folder.close();
-    let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files)));
+    let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files, sharing.sender_count())));
     let is_own =
         |it: &&StagedFile| share.as_ref().is_none_or(|(sharing, deal)| sharing.is_own(deal, &it.file.path));
     let needed = || files.staged.iter().filter(is_own).filter(|staged| !manifest.is_spent(&staged.file.path));

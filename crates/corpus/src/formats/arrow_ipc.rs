@@ -20,6 +20,7 @@ use super::{
     arrow_rows::RowWriter,
     error::FormatError,
     input::{Input, read_u32, read_vec},
+    ranges::{Ranges, tail_bytes},
     schema::RowSchema,
     sink::Sink,
 };
@@ -31,38 +32,56 @@ const TRAILER_BYTES: u64 = 10;
 const CONTINUATION: u32 = u32::MAX;
 
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Option<RowSchema>, FormatError> {
-    if input.read(0..FILE_MAGIC.len() as u64)? == FILE_MAGIC {
-        divide_file(input, context, sink)
+    // Both formats are read whole, so a store is asked for all of the file before it is known which this is.
+    let whole = input.store().map(|_| 0..input.size());
+    let mut file = Ranges::new(input, whole.clone());
+    if file.look_at(0..FILE_MAGIC.len() as u64)? == FILE_MAGIC {
+        divide_file(input, file, context, sink)
     } else {
-        divide_stream(input, context, sink)
+        let reader = if whole.is_some() { input.decompress(file)? } else { input.decompressed()? };
+        divide_stream(input, reader, context, sink)
     }
 }
 
 fn divide_file(
     input: Input,
+    mut file: Ranges,
     context: Context,
     sink: &mut dyn Sink,
 ) -> Result<Option<RowSchema>, FormatError> {
-    let trailer = input.read_before(input.size(), TRAILER_BYTES)?.try_into().expect("it has this length");
+    let tail = file.look_before(input.size(), tail_bytes(input).max(TRAILER_BYTES))?;
+    let trailer = *tail.last_chunk().expect("it has this length");
     let footer_bytes = read_footer_length(trailer).map_err(|_| FormatError::Truncated)?;
-    let footer = input.read_before(input.size() - TRAILER_BYTES, footer_bytes as u64)?;
+    let footer = match (tail.len() - trailer.len()).checked_sub(footer_bytes) {
+        Some(start) => tail.slice(start..start + footer_bytes),
+        None => file.look_before(input.size() - TRAILER_BYTES, footer_bytes as u64)?,
+    };
     let footer = root_as_footer(&footer).map_err(FormatError::damaged)?;
     let mut decoder = Decoder::new(input, footer.schema(), context, sink)?;
-    for block in [footer.dictionaries(), footer.recordBatches()].into_iter().flatten().flatten() {
+    let range_of = |block: &arrow_ipc::Block| {
         let bytes = (block.bodyLength() as u64).saturating_add(block.metaDataLength() as u64);
-        let start = block.offset() as u64;
-        let message = Message::read(&mut &input.read(start..start.saturating_add(bytes))?[..])?;
-        decoder.decode(message.ok_or_else(|| FormatError::damaged("its footer lists an empty block"))?)?;
+        block.offset() as u64..(block.offset() as u64).saturating_add(bytes)
+    };
+    let mut decode = |block: &[u8]| {
+        let message = Message::read(&mut &block[..])?;
+        decoder.decode(message.ok_or_else(|| FormatError::damaged("its footer lists an empty block"))?)
+    };
+    // Dictionaries come first, wherever they lie.
+    for block in footer.dictionaries().into_iter().flatten() {
+        decode(&file.look_at(range_of(block))?)?;
+    }
+    for block in footer.recordBatches().into_iter().flatten() {
+        decode(&file.read(range_of(block))?)?;
     }
     Ok(decoder.writer.schema(decoder.projection))
 }
 
 fn divide_stream(
     input: Input,
+    mut reader: impl BufRead,
     context: Context,
     sink: &mut dyn Sink,
 ) -> Result<Option<RowSchema>, FormatError> {
-    let mut reader = input.decompressed()?;
     let first = Message::read(&mut reader)?.ok_or_else(|| FormatError::damaged("it has no schema"))?;
     let schema = root_as_message(&first.header).map_err(FormatError::damaged)?.header_as_schema();
     let mut decoder = Decoder::new(input, schema, context, sink)?;

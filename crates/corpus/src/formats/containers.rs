@@ -64,7 +64,7 @@ impl Contents {
     pub fn of(input: Input) -> Result<Option<Self>, FormatError> {
         let path = &input.file.path[..];
         let start = input.read(0..input.size().min(EDGE_BYTES))?;
-        let text = || input.decompressed().map(|it| it.take(TEXT_BYTES));
+        let text = || input.on_demand().decompressed().map(|it| it.take(TEXT_BYTES));
         Ok(match (&extension(split_compression(path).0).to_ascii_lowercase()[..], &start[..]) {
             (_, start) if start.starts_with(NPY_MAGIC) => {
                 npy_shape(&String::from_utf8_lossy(start).replace(' ', "")).map(Self::Array)

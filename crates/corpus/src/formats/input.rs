@@ -6,12 +6,12 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use super::{error::FormatError, gzip::GzipMembers};
+use super::{error::FormatError, gzip::GzipMembers, ranges::Ranges};
 use crate::{
     CorpusError,
     file_kind::split_compression,
     progress::ProgressMeter,
-    source::{File, Source},
+    source::{File, RemoteSource, Source},
 };
 
 /// A file may unpack to so many times its size, plus the largest sample. Text reaches about 10, and gzip's
@@ -33,11 +33,22 @@ pub struct Input<'a> {
     /// Is set by a read that may have been of another version than was listed.
     pub is_in_question: Option<&'a AtomicBool>,
     pub on_read: Option<OnRead<'a>>,
+    pub reads_ahead: bool,
 }
 
 impl<'a> Input<'a> {
     pub fn new(source: &'a dyn Source, file: &'a File, meter: &'a ProgressMeter<'a>) -> Self {
-        Self { source, file, meter, is_in_question: None, on_read: None }
+        Self { source, file, meter, is_in_question: None, on_read: None, reads_ahead: true }
+    }
+
+    /// For a reader that may stop early. It asks a store for nothing before that is needed.
+    pub fn on_demand(self) -> Self {
+        Self { reads_ahead: false, ..self }
+    }
+
+    /// The store from which to read ahead, if there is one.
+    pub(super) fn store(self) -> Option<&'a dyn RemoteSource> {
+        self.source.remote().filter(|_| self.reads_ahead)
     }
 
     pub fn size(self) -> u64 {
@@ -59,9 +70,12 @@ impl<'a> Input<'a> {
         self.read(end.checked_sub(bytes).ok_or(FormatError::Truncated)?..end)
     }
 
-    pub fn reader(self) -> impl BufRead + 'a {
+    pub fn reader(self) -> Box<dyn BufRead + 'a> {
+        if self.store().is_some() {
+            return Box::new(Ranges::new(self, std::iter::once(0..self.size())));
+        }
         let capacity = self.size().min(self.source.scan_bytes() as u64) as usize;
-        BufReader::with_capacity(capacity, Sequential { input: self, position: 0 })
+        Box::new(BufReader::with_capacity(capacity, Sequential { input: self, position: 0 }))
     }
 
     /// Like [`reader`](Self::reader), through gzip or zstd if the file starts as they do.
@@ -104,17 +118,21 @@ impl<'a> Input<'a> {
         ))
     }
 
-    fn read_into(self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
-        if !self.source.read_at(self.file, offset, into)?
-            && let Some(is_in_question) = self.is_in_question
-        {
+    pub(super) fn read_into(self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+        let is_as_listed = self.source.read_at(self.file, offset, into)?;
+        self.note_read(offset, into, is_as_listed);
+        self.meter.add(0, into.len() as u64);
+        Ok(())
+    }
+
+    /// Passes on bytes that have come from the storage. The meter is the caller's to tell.
+    pub(super) fn note_read(self, offset: u64, bytes: &[u8], is_as_listed: bool) {
+        if !is_as_listed && let Some(is_in_question) = self.is_in_question {
             is_in_question.store(true, Relaxed);
         }
         if let Some(on_read) = self.on_read {
-            on_read(offset, into);
+            on_read(offset, bytes);
         }
-        self.meter.add(0, into.len() as u64);
-        Ok(())
     }
 }
 

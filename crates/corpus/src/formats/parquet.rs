@@ -1,4 +1,4 @@
-//! Parquet, a row group at a time. Only the footer and the chosen columns are read, each byte once.
+//! Parquet, a row group at a time. Only the footer and the chosen columns are read, and small gaps between those.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +17,7 @@ use parquet::{
 
 use super::{
     Context, arrow_columns::Projection, arrow_rows::RowWriter, error::FormatError, input::Input,
-    parquet_depth, parquet_pages, parquet_types, schema::RowSchema, sink::Sink,
+    parquet_depth, parquet_pages, parquet_types, ranges::Ranges, schema::RowSchema, sink::Sink,
 };
 
 /// The footer's length, and the magic bytes.
@@ -27,7 +27,8 @@ const BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_ROWS: u64 = 256;
 
 pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Option<RowSchema>, FormatError> {
-    let footer = with_true_total(read_footer(input.size(), |end, bytes| input.read_before(end, bytes))?);
+    let mut file = Ranges::from_footer(input);
+    let footer = with_true_total(read_footer(input.size(), |end, bytes| file.look_before(end, bytes))?);
     let has_values = |group: &RowGroupMetaData| group.columns().iter().any(|chunk| chunk.num_values() > 0);
     if !context.is_indexed
         && footer.row_groups().iter().any(|group| group.num_rows() <= 0 && has_values(group))
@@ -55,6 +56,9 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Opt
         Some(mem::replace(next, next.saturating_add(group.num_rows().max(0) as u64)))
     }));
     let skipped = sink.row_groups_to_skip(&first_rows);
+    let unread = footer.row_groups().iter().skip(skipped).flat_map(|it| it.columns().iter().enumerate());
+    let unread = unread.filter(|&(leaf, _)| mask.leaf_included(leaf)).map(|(_, chunk)| chunk.byte_range());
+    file.announce(unread.map(|(start, bytes)| start..start.saturating_add(bytes)));
     let builder = builder.with_row_groups((skipped..first_rows.len()).collect());
     let mut decoder = builder.with_projection(mask).with_batch_size(batch_rows as usize).build()?;
     let mut writer = RowWriter::new(sink);
@@ -69,7 +73,7 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Opt
                     Ok(input.check_expansion(reserved_bytes)?)
                 };
                 for range in joined(ranges) {
-                    let bytes = Bytes::from(input.read(range.clone())?);
+                    let bytes = file.read(range.clone())?;
                     for (&(start, _), chunk) in chunks.range((range.start, 0)..(range.end, 0)) {
                         parquet_pages::check(
                             chunk,
@@ -93,7 +97,7 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Opt
 pub fn summary(file: &[u8]) -> Option<BTreeSet<String>> {
     let before = |end: u64, bytes: u64| {
         let start = end.checked_sub(bytes).ok_or(FormatError::Truncated)?;
-        Ok(file[start as usize..end as usize].to_vec())
+        Ok(Bytes::copy_from_slice(&file[start as usize..end as usize]))
     };
     let footer = catch_unwind(|| read_footer(file.len() as u64, before).ok()).ok()??;
     let chunks = footer.row_groups().iter().filter_map(|group| group.columns().first());
@@ -122,7 +126,7 @@ fn with_true_total(footer: ParquetMetaData) -> ParquetMetaData {
 /// `read_before` is as [`Input::read_before`].
 fn read_footer(
     size: u64,
-    read_before: impl Fn(u64, u64) -> Result<Vec<u8>, FormatError>,
+    mut read_before: impl FnMut(u64, u64) -> Result<Bytes, FormatError>,
 ) -> Result<ParquetMetaData, FormatError> {
     let footer_bytes = match read_before(size, TRAILER_BYTES)?[..] {
         [a, b, c, d, b'P', b'A', b'R', b'1'] => u32::from_le_bytes([a, b, c, d]),
@@ -159,7 +163,7 @@ fn unpacked_bytes(metadata: &ParquetMetaData, mask: &ProjectionMask) -> Result<u
     Ok(bytes)
 }
 
-/// Joins ranges that touch, since each costs a request.
+/// Joins ranges that touch, so that each is checked and handed over in one piece.
 fn joined(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
     ranges.sort_by_key(|range| range.start);
     ranges.dedup_by(|next, last| {

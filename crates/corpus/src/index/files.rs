@@ -166,7 +166,10 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         is_indexed: false,
         max_bad_rows: budget.most_in(&file.path),
     };
-    let shares = options.sharing.as_ref().map(|sharing| (sharing, Deal::new(files.iter(), selection.format)));
+    let shares = options
+        .sharing
+        .as_ref()
+        .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.sender_count())));
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);

@@ -210,7 +210,7 @@ fn as_indexed(source: Arc<dyn Source>, files: Arc<Files>) -> Divide {
     let partitioning = files.partitioning();
     Arc::new(move |file, sink| {
         let meter = ProgressMeter::new(&|_| ());
-        let input = Input::new(&*source, file, &meter);
+        let input = Input::new(&*source, file, &meter).on_demand();
         formats::divide(input, files.context(&partitioning), &mut sink.for_input(input)).map(drop)
     })
 }

@@ -42,7 +42,8 @@ pub(super) fn open(location: &Location, options: &IndexOptions) -> Result<Box<dy
     let (own_source, own_outline) = (source.clone(), outline.clone());
     let unpacked = UnpackedFiles::new(Arc::new(move |file, sink| {
         let meter = ProgressMeter::new(&|_| ());
-        let (input, context) = (Input::new(&*own_source, file, &meter), own_outline.context(file));
+        let (input, context) =
+            (Input::new(&*own_source, file, &meter).on_demand(), own_outline.context(file));
         let mut sink = sink.for_input(input).without(context.exclusions.get(&file.path));
         formats::divide(input, context, &mut sink).map(drop)
     }));

@@ -64,7 +64,7 @@ impl Gathering<'_> {
             );
             let mut is_newly_lost = vec![false; peers.len()];
             for file in files.drain(..) {
-                match self.deal.holder(&file.path, peers.len(), |sender| is_live[sender]) {
+                match self.deal.holder(&file.path, |sender| is_live[sender]) {
                     Some(holder) => shares.entry(holder).or_default().push(file),
                     None => declined.push(file),
                 }

@@ -37,7 +37,7 @@ impl Sharing {
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
-        let deal = Deal::of_indexed(corpus.files());
+        let deal = Deal::of_indexed(corpus.files(), peers.len());
         let has_others_copies = corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
         let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
         Arc::new(SharedCorpus { shelf, others: Some(others) })
@@ -79,7 +79,7 @@ type Answer = Vec<(Supply, Vec<u8>)>;
 impl Others {
     fn holder_of(&self, sample: &FileSample) -> usize {
         let is_live = |sender: usize| !self.peers[sender].is_lost();
-        self.deal.holder(sample.path(), self.peers.len(), is_live).unwrap_or(self.own)
+        self.deal.holder(sample.path(), is_live).unwrap_or(self.own)
     }
 
     fn may_be_here(&self, holder: usize) -> bool {

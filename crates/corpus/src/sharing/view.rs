@@ -28,11 +28,13 @@ impl Sharing {
         self.own.is_some()
     }
 
+    pub(crate) fn sender_count(&self) -> usize {
+        self.senders.len()
+    }
+
     /// Whether this sender holds the file while none is lost.
     pub(crate) fn is_own(&self, deal: &Deal, path: &[u8]) -> bool {
-        self.own
-            .as_ref()
-            .is_some_and(|(own, _)| deal.holder(path, self.senders.len(), |_| true) == Some(*own))
+        self.own.as_ref().is_some_and(|(own, _)| deal.holder(path, |_| true) == Some(*own))
     }
 
     /// Meanwhile, callers that want a copy which is missing are told to come back, for as long as progress is noted.

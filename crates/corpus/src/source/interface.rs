@@ -4,6 +4,7 @@ use std::{ops::Range, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::pending::PendingRead;
 use crate::{Change, CorpusError, Location, doubt::Doubt, file_kind::Sidecar, filter::Filter, seal::seal};
 
 /// A file or an object, as it was when listed.
@@ -124,7 +125,7 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// How much to ask for at once when reading a file from end to end.
+    /// How much to ask for at once when reading a file from its start, with no reading ahead.
     fn scan_bytes(&self) -> usize;
 
     fn changed(&self, path: &[u8], change: Change) -> CorpusError {
@@ -139,6 +140,9 @@ pub trait RemoteSource {
 
     /// Starts to read these parts side by side, and calls `done` on any thread. A part that could not be found fails in its turn.
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>);
+
+    /// Starts to read one part of megabytes. Like [`Source::read_at`], it checks the file's version if that is known.
+    fn begin_read(&self, part: Part) -> PendingRead;
 }
 
 pub type Companion = (Box<dyn Source>, File);

@@ -4,10 +4,12 @@ mod file_times;
 mod folder;
 mod interface;
 mod objects;
+mod pending;
 mod renamed;
 
-pub use interface::{Companion, File, FileTime, Patience, Source, Stamp};
+pub use interface::{Companion, File, FileTime, Patience, RemoteSource, Source, Stamp};
 pub use objects::{LoneObject, StoreRequest, awaited_request, store_bytes, store_requests};
+pub use pending::PendingRead;
 pub use renamed::Renamed;
 
 use crate::{CorpusError, Location, Sources, Synthetic};

@@ -19,7 +19,7 @@ use super::{LockedFolder, contents, erasure::make_erasable};
 use crate::{
     CorpusError, Format,
     file_kind::FileKind,
-    formats::{Input, read_pieces},
+    formats::{Input, Ranges, read_pieces},
     source::File,
 };
 
@@ -40,7 +40,8 @@ pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
 /// Reads the whole object, in large ranges.
 pub fn download_mirror(input: Input, folder: &LockedFolder) -> Result<(), CorpusError> {
     mirroring(input, folder, |input| {
-        let outcome = read_pieces(&mut input.reader(), input.size(), |_| Ok(()));
+        let outcome =
+            read_pieces(&mut Ranges::new(input, std::iter::once(0..input.size())), input.size(), |_| Ok(()));
         outcome.map_err(|error| error.about(input.source.name(&input.file.path), FileKind::Whole))
     })
 }

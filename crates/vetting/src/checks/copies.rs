@@ -49,6 +49,6 @@ fn original_name(path: &[u8]) -> Vec<u8> {
 
 fn unpacked_start(input: Input) -> Result<Vec<u8>, FormatError> {
     let mut start = Vec::new();
-    input.decompressed()?.take(COMPARED_BYTES).read_to_end(&mut start)?;
+    input.on_demand().decompressed()?.take(COMPARED_BYTES).read_to_end(&mut start)?;
     Ok(start)
 }

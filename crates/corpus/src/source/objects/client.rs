@@ -19,7 +19,10 @@ use object_store::{
     http::HttpBuilder,
     list::PaginatedListStore,
 };
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    task::AbortHandle,
+};
 
 use super::{
     create_only::CreateOnly,
@@ -48,9 +51,10 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     futures_executor::block_on(tokio::task::unconstrained(future))
 }
 
-pub fn spawn(work: impl Future<Output = ()> + Send + 'static) {
+pub fn spawn(work: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
     // Whoever waits for the work would look healthy and never finish; a dead process is replaced.
-    RUNTIME.spawn(AssertUnwindSafe(work).catch_unwind().map(|end| end.unwrap_or_else(|_| process::abort())));
+    let work = AssertUnwindSafe(work).catch_unwind().map(|end| end.unwrap_or_else(|_| process::abort()));
+    RUNTIME.spawn(work).abort_handle()
 }
 
 #[derive(Clone)]

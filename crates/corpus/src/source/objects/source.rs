@@ -2,7 +2,11 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -29,7 +33,10 @@ use crate::{
     filter::Filter,
     key::printable,
     object_url::Store,
-    source::interface::{Companion, File, FileTime, Part, Patience, Reads, RemoteSource, Source, Stamp},
+    source::{
+        PendingRead,
+        interface::{Companion, File, FileTime, Part, Patience, Reads, RemoteSource, Source, Stamp},
+    },
 };
 
 /// Threads for reads of megabytes, each of which holds that much memory.
@@ -361,7 +368,14 @@ impl Objects {
             .await
     }
 
-    async fn read(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
+    /// Raises `arrived_bytes` as `into` fills.
+    async fn read(
+        &self,
+        file: &File,
+        offset: u64,
+        into: &mut [u8],
+        arrived_bytes: &AtomicU64,
+    ) -> Result<(), CorpusError> {
         // HTTP has no empty range.
         if into.is_empty() {
             return Ok(());
@@ -407,7 +421,7 @@ impl Objects {
             let has_etag = reply.meta.e_tag.is_some();
             let may_ask_again =
                 || (!has_etag || began.elapsed() >= RETRIES_WITHIN) && attempt < CUT_SHORT_ATTEMPTS;
-            match fill(into, reply).await.map_err(Failure::from) {
+            match fill(into, reply, arrived_bytes).await.map_err(Failure::from) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
                     let (name, cause) = (self.name(&file.path), "the reply had the wrong length".into());
@@ -438,17 +452,22 @@ impl Objects {
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
         let (file, range) = part?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.read(&file, range.start, &mut bytes).await.map(|()| bytes)
+        self.read(&file, range.start, &mut bytes, &AtomicU64::new(0)).await.map(|()| bytes)
     }
 }
 
 /// Returns whether the body had just that length.
-async fn fill(mut into: &mut [u8], reply: GetResult) -> object_store::Result<bool> {
-    let mut body = reply.into_stream();
+async fn fill(
+    mut into: &mut [u8],
+    reply: GetResult,
+    arrived_bytes: &AtomicU64,
+) -> object_store::Result<bool> {
+    let (mut body, all_bytes) = (reply.into_stream(), into.len());
     while let Some(piece) = body.try_next().await? {
         traffic::count_bytes(piece.len());
         let Some(place) = into.split_off_mut(..piece.len()) else { return Ok(false) };
         place.copy_from_slice(&piece);
+        arrived_bytes.fetch_max((all_bytes - into.len()) as u64, Relaxed);
     }
     Ok(into.is_empty())
 }
@@ -470,6 +489,16 @@ impl RemoteSource for Objects {
             }
             done(reads);
         });
+    }
+
+    fn begin_read(&self, (file, range): Part) -> PendingRead {
+        let (objects, (done, reply), arrived_bytes) = (self.clone(), mpsc::channel(), Arc::default());
+        let counter = Arc::clone(&arrived_bytes);
+        let task = client::spawn(async move {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            _ = done.send(objects.read(&file, range.start, &mut bytes, &counter).await.map(|()| bytes));
+        });
+        PendingRead { reply, arrived_bytes, task }
     }
 }
 
@@ -554,7 +583,7 @@ impl Source for Objects {
 
     /// The read checks the version, if there is one.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
-        block_on(self.read(file, offset, into)).map(|()| !file.stamp.version.is_empty())
+        block_on(self.read(file, offset, into, &AtomicU64::new(0))).map(|()| !file.stamp.version.is_empty())
     }
 
     fn written_at(&self, path: &[u8], _: FileTime) -> Result<SystemTime, CorpusError> {
