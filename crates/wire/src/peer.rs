@@ -41,8 +41,9 @@ newtype! {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToPeer {
-    /// The first message. It is welcomed once the owner has come to the same exchange.
-    Hello { job: JobId, exchange: ExchangeId },
+    /// The first message. It is welcomed once the owner has come to the same exchange. A hello with no
+    /// exchange is for a refill: it is welcomed at once, and the caller's receipts and waivers free nothing.
+    Hello { job: JobId, exchange: Option<ExchangeId> },
     /// Asks for this stripe of each sample. Answered by `Blocks`, in the order of asking.
     Send {
         #[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")]

@@ -48,7 +48,8 @@ pub struct PeerServer {
 }
 
 struct Caller {
-    exchange: ExchangeId,
+    /// Absent if the caller refills its disk, and so is owed nothing.
+    exchange: Option<ExchangeId>,
     is_welcomed: bool,
     /// Samples, and their stripe. One is read at a time, so that the answers are in order.
     requests: VecDeque<(Vec<SampleId>, u32)>,
@@ -115,7 +116,7 @@ impl PeerServer {
         }
     }
 
-    fn admit(&mut self, now: Time, link: LinkId, exchange: ExchangeId, out: &mut Outbox) {
+    fn admit(&mut self, now: Time, link: LinkId, exchange: Option<ExchangeId>, out: &mut Outbox) {
         if self.callers.len() >= MAX_CALLERS {
             out.send(link, &FromPeer::Busy);
             return out.close(link);
@@ -145,7 +146,8 @@ impl PeerServer {
             }
             ToPeer::Receipt(samples) | ToPeer::Waiver(samples) => {
                 // Under another plan they may be owed to somebody else.
-                if let Some(cache) = cache.filter(|_| Some(caller.exchange) == self.exchange) {
+                let is_owed = caller.exchange.is_some() && caller.exchange == self.exchange;
+                if let Some(cache) = cache.filter(|_| is_owed) {
                     cache.plan().prefetch_samples(samples.iter().copied());
                     for sample in samples {
                         cache.policy.plan.hand_over(sample);
@@ -175,7 +177,7 @@ impl PeerServer {
         }
     }
 
-    /// Welcomes the callers of this `exchange`, and begins their reads. Returns when to be polled again, if
+    /// Welcomes the callers of this `exchange` and of none, and begins their reads. Returns when to be polled again, if
     /// nothing happens before.
     pub fn poll(
         &mut self,
@@ -188,10 +190,10 @@ impl PeerServer {
     ) -> Option<Time> {
         self.exchange = exchange;
         self.callers.retain(|&link, caller| {
-            if !caller.is_welcomed && Some(caller.exchange) == exchange {
+            if !caller.is_welcomed && (caller.exchange.is_none() || caller.exchange == exchange) {
                 (caller.is_welcomed, caller.active_at) = (true, now);
-                let (needs_receipts, is_slow) = (cache.plan().needs_receipts(), self.reputation.is_slow(now));
-                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow });
+                let needs_receipts = caller.exchange.is_some() && cache.plan().needs_receipts();
+                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow: self.reputation.is_slow(now) });
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()

@@ -139,7 +139,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
     let peers =
         guest.orders().find_map(|order| if let Order::Peers(peers) = order { Some(peers) } else { None });
     let (_, worker) = &peers.unwrap()[0];
-    let hello = ToPeer::Hello { job: job.status().spec.unwrap().id(), exchange: ExchangeId(0) };
+    let hello = ToPeer::Hello { job: job.status().spec.unwrap().id(), exchange: Some(ExchangeId(0)) };
     for role in all_but(&[Role::Worker]) {
         assert_refused(job.dial(insider(role), worker).say(&hello), role, "act as a worker");
     }

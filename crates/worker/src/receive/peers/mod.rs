@@ -482,7 +482,7 @@ impl Exchange {
             }
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
-                out.send(link, &ToPeer::Hello { job: self.job, exchange: self.plan.id });
+                out.send(link, &ToPeer::Hello { job: self.job, exchange: Some(self.plan.id) });
                 self.visits.insert(link, Visit::new(now, owner, link));
             }
             None => {
