@@ -85,6 +85,14 @@ def no_cloud(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
+def _own_cache(tmp_path_factory):
+    """The user's cache may hold manifests from an earlier run whose temporary folders had the same paths."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("user-cache")))
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
 def _changes_stay_on_disks():
     """Most jobs that a test changes have no `--manifest`. The tests of that very refusal unset this."""
     with pytest.MonkeyPatch.context() as monkeypatch:

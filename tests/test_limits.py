@@ -1,4 +1,4 @@
-"""What a user may expect, and a stated limit denies. Each test is one of the README's known issues."""
+"""What a user may expect, and a stated limit denies. Each test is one of the known issues."""
 
 import json
 import re

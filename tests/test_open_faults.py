@@ -1,4 +1,4 @@
-"""Leaks, hangs, needless refusals and missed promises. Each test is one of the README's known issues."""
+"""Leaks, hangs, needless refusals and missed promises. Each test is one of the known issues."""
 
 import contextlib
 import math

@@ -1,4 +1,4 @@
-"""What a launch cannot tell. Each test is one of the README's known issues."""
+"""What a launch cannot tell. Each test is one of the known issues."""
 
 import shutil
 import signal
