@@ -14,7 +14,7 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use reshuffle_folder::{create_folder, read_input, refuse_planted};
 use reshuffle_master::Sealer;
@@ -196,7 +196,7 @@ fn issue() -> Result<Vec<(Role, PartFiles)>, rcgen::Error> {
     authority.distinguished_name.push(DnType::CommonName, "reshuffle job");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(authority, new_key()?)?;
 
     let mut parts = Vec::new();
     for role in Role::ALL {
@@ -205,7 +205,7 @@ fn issue() -> Result<Vec<(Role, PartFiles)>, rcgen::Error> {
         holder.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         holder.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = holder.signed_by(&key, &authority)?.pem();
         parts.push((
             role,
@@ -213,4 +213,10 @@ fn issue() -> Result<Vec<(Role, PartFiles)>, rcgen::Error> {
         ));
     }
     Ok(parts)
+}
+
+/// P-256 is as strong as the cipher. The library's default, P-384, makes each handshake several times as costly, and under
+/// `peers` a worker shakes hands with every other in each epoch.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
