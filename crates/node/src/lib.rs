@@ -14,7 +14,9 @@ pub mod relay_links;
 mod vitals;
 pub mod window_estimator;
 
-pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Time};
+pub use machine::{
+    Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Prepare, Prepared, Time,
+};
 pub use memory::Memory;
 pub use reshuffle_wire::cadence::HEARTBEAT;
 pub use vitals::{Follower, Vitals};

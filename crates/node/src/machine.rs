@@ -1,6 +1,6 @@
 //! What a node is to whatever runs it.
 
-use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{any::Any, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_list::List;
@@ -28,6 +28,10 @@ pub struct Identity {
     pub incarnation: Incarnation,
 }
 
+/// Does the work on a message that needs nothing of the machine's state, such as hashing it.
+pub type Prepare = fn(&Bytes) -> Prepared;
+pub type Prepared = Box<dyn Any + Send>;
+
 pub trait Machine {
     /// A message without its length. A link that a peer opened is first heard of this way.
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox);
@@ -40,6 +44,17 @@ pub trait Machine {
     /// As [`Self::receive`], from a caller at the address that [`Action::Listen`] gave. A worker must not take that
     /// for one of its trainers.
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        self.receive(now, link, body, out);
+    }
+
+    /// The work that a thread which reads this link should do on each message, while that is in its core's cache.
+    fn preparer(&self, _link: LinkId) -> Option<Prepare> {
+        None
+    }
+
+    /// As [`Self::receive`], with what the link's [`Self::preparer`] has made of the message. Any message may also come
+    /// unprepared.
+    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, _: Prepared, out: &mut Outbox) {
         self.receive(now, link, body, out);
     }
 

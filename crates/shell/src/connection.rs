@@ -69,11 +69,11 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use reshuffle_wire::{message::LENGTH_BYTES, pool::Buffer};
+    use reshuffle_wire::message::LENGTH_BYTES;
 
     use super::*;
     use crate::incoming::Buffers;
-    use crate::unix_stream::UnixStream;
+    use crate::{reader::Message, unix_stream::UnixStream};
 
     fn pair() -> (Connection, Connection) {
         let [left, right] = <[_; 2]>::from(mio::net::UnixStream::pair().unwrap()).map(UnixStream::new);
@@ -85,7 +85,7 @@ mod tests {
         now: Time,
         budget: usize,
         buffers: &mut Buffers,
-        messages: &mut Vec<Buffer>,
+        messages: &mut Vec<Message>,
     ) -> io::Result<()> {
         end.reader.read(now, &**end.stream.as_ref().unwrap(), budget, buffers);
         end.reader.take_messages(messages)

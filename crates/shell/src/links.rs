@@ -7,14 +7,15 @@ use bytes::Bytes;
 use indexmap::IndexSet;
 use mio::{Waker, event::Event};
 use reshuffle_list::List;
-use reshuffle_node::{LinkId, Memory, Time};
-use reshuffle_wire::{access::Role, pool::Buffer};
+use reshuffle_node::{LinkId, Memory, Prepare, Time};
+use reshuffle_wire::access::Role;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::{
     bounds::{HandshakeBound, UnfinishedBound, UnsentBound},
     connection::Connection,
     incoming::Buffers,
+    reader::Message,
     socket_threads::{Job, Report, SocketThreads},
     stream::Stream,
 };
@@ -192,15 +193,16 @@ impl Links {
         now: Time,
         link: LinkId,
         may_lend: bool,
-        messages: &mut Vec<Buffer>,
+        prepare: Option<Prepare>,
+        messages: &mut Vec<Message>,
     ) -> io::Result<()> {
         assert!(messages.is_empty(), "the last link's messages have been dealt with");
         let Some(connection) = self.connections.get_mut(&link) else { return Ok(()) };
         let was_handshaking = connection.is_handshaking();
         let reader = &mut connection.reader;
         if let Some(stream) = connection.stream.as_ref().filter(|_| reader.can_read()) {
-            if may_lend && reader.brings_much() && self.threads.take_reads(now) {
-                self.threads.start(link, Job::Read(reader.lend(stream.clone())));
+            if may_lend && reader.brings_much() && self.threads.take_reads(now, prepare.is_some()) {
+                self.threads.start(link, Job::Read(reader.lend(stream.clone(), prepare)));
             } else {
                 self.unfinished.add(reader.read(now, &**stream, READ_BYTES_PER_TURN, &mut self.buffers));
             }
@@ -253,7 +255,7 @@ impl Links {
                 continue;
             };
             let Some(writer) = outgoing.writer(stream) else { continue };
-            if self.threads.are_wanted(now)
+            if self.threads.are_wanted(now, false)
                 && outgoing.unsent_bytes() >= LEAST_BYTES_FOR_A_THREAD
                 && !stream.is_handshaking()
             {

@@ -19,7 +19,6 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::CONNECTION_MTU,
     peer::Listening,
-    pool::Buffer,
 };
 
 use crate::{
@@ -27,6 +26,7 @@ use crate::{
     inspector::{Inspector, Snapshot, Traffic},
     links::Links,
     multicast::{Interface, MulticastLink, MulticastOutlet},
+    reader::Message,
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
     socket::{self, Listener},
@@ -370,7 +370,7 @@ impl Network {
                 continue;
             }
             // To tell of parts the loop must read for itself. So it also does after any pause, before timers fire.
-            let outcome = self.links.read(now, link, !tells_of_parts, &mut messages);
+            let outcome = self.links.read(now, link, !tells_of_parts, machine.preparer(link), &mut messages);
             for body in messages.drain(..) {
                 self.deliver(machine, now, link, body)?;
             }
@@ -400,19 +400,22 @@ impl Network {
         machine: &mut dyn Machine,
         now: Time,
         link: LinkId,
-        body: Buffer,
+        body: Message,
     ) -> Result<(), Exit> {
         self.traffic.received_bytes += (LENGTH_BYTES + body.len()) as u64;
         // An earlier message of the same read may have closed the link.
         if !self.links.is_open(link) {
             return Ok(());
         }
-        match self.security.check(self.links.caller(link), &body) {
-            Ok(()) if self.links.is_from_peer(link) => {
+        match (self.security.check(self.links.caller(link), &body), body) {
+            (Ok(()), Message::Prepared(body, it)) => {
+                machine.receive_prepared(now, link, body, it, &mut self.out)
+            }
+            (Ok(()), Message::AsRead(body)) if self.links.is_from_peer(link) => {
                 machine.receive_from_peer(now, link, body.share(), &mut self.out)
             }
-            Ok(()) => machine.receive_owned(now, link, body, &mut self.out),
-            Err(forbidden) => {
+            (Ok(()), Message::AsRead(body)) => machine.receive_owned(now, link, body, &mut self.out),
+            (Err(forbidden), _) => {
                 let error = SecurityError::Forbidden(forbidden).into();
                 self.links.refuse(now, link, refusal(forbidden.to_string()), error);
             }

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -9,7 +10,8 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::Time;
+use bytes::Bytes;
+use reshuffle_node::{Prepare, Prepared, Time};
 use reshuffle_wire::pool::Buffer;
 
 use crate::{
@@ -28,13 +30,39 @@ const LOAN_BYTES: usize = 32 << 20;
 /// It also ends its loan once it is so far ahead of the machine, which may have stopped reading from the link.
 const READ_AHEAD_BYTES: usize = 3 << 20;
 
+/// A whole message, without its length.
+pub enum Message {
+    AsRead(Buffer),
+    Prepared(Bytes, Prepared),
+}
+
+impl Message {
+    fn new(body: Buffer, prepare: Option<Prepare>) -> Self {
+        let Some(prepare) = prepare else { return Self::AsRead(body) };
+        let body = body.share();
+        let prepared = prepare(&body);
+        Self::Prepared(body, prepared)
+    }
+}
+
+impl Deref for Message {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::AsRead(body) => body,
+            Self::Prepared(body, _) => body,
+        }
+    }
+}
+
 pub struct Reader {
     /// Absent while it is on loan.
     incoming: Option<Incoming>,
     /// The socket may hold something. Whoever reads clears this first.
     is_readable: Arc<AtomicBool>,
     /// What the machine has yet to get, and the error that came after it.
-    messages: Vec<Buffer>,
+    messages: Vec<Message>,
     error: Option<io::Error>,
     /// Of those, and of the messages that a thread has yet to report.
     ahead_bytes: Arc<AtomicUsize>,
@@ -60,6 +88,7 @@ pub struct Loan {
     is_readable: Arc<AtomicBool>,
     ahead_bytes: Arc<AtomicUsize>,
     stream: Arc<dyn Stream>,
+    prepare: Option<Prepare>,
 }
 
 /// How a read has ended.
@@ -127,22 +156,24 @@ impl Reader {
         let (mut incoming, mut messages) = (self.incoming.take().expect("it is not on loan"), Vec::new());
         self.is_readable.store(false, SeqCst);
         let outcome = incoming.read(stream, budget, buffers, &mut messages);
+        let messages = Vec::from_iter(messages.into_iter().map(Message::AsRead));
         self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst);
         self.take_in(now, messages, Some(Ended { incoming, outcome }))
     }
 
-    pub fn lend(&mut self, stream: Arc<dyn Stream>) -> Loan {
+    pub fn lend(&mut self, stream: Arc<dyn Stream>, prepare: Option<Prepare>) -> Loan {
         let incoming = self.incoming.take().expect("it is not on loan");
         Loan {
             incoming,
             is_readable: self.is_readable.clone(),
             ahead_bytes: self.ahead_bytes.clone(),
             stream,
+            prepare,
         }
     }
 
     /// Takes what a read has brought. Returns the memory that it has set aside for a message that it left unfinished.
-    pub fn take_in(&mut self, now: Time, messages: Vec<Buffer>, ended: Option<Ended>) -> usize {
+    pub fn take_in(&mut self, now: Time, messages: Vec<Message>, ended: Option<Ended>) -> usize {
         if !messages.is_empty() {
             self.has_spoken = true;
             *self.fresh_bytes.get_or_insert(0) += bytes_of(&messages);
@@ -169,7 +200,7 @@ impl Reader {
     }
 
     /// Adds the whole messages that have come, and returns the error that followed them, if one did.
-    pub fn take_messages(&mut self, messages: &mut Vec<Buffer>) -> io::Result<()> {
+    pub fn take_messages(&mut self, messages: &mut Vec<Message>) -> io::Result<()> {
         self.ahead_bytes.fetch_sub(bytes_of(&self.messages), SeqCst);
         messages.extend(std::mem::take(&mut self.messages));
         self.error.take().map_or(Ok(()), Err)
@@ -178,12 +209,13 @@ impl Reader {
 
 impl Loan {
     /// Reads until the socket is empty or the loan is over, and reports in the form that [`Reader::take_in`] takes.
-    pub fn read(mut self, buffers: &mut Buffers, mut report: impl FnMut(Vec<Buffer>, Option<Ended>)) {
+    pub fn read(mut self, buffers: &mut Buffers, mut report: impl FnMut(Vec<Message>, Option<Ended>)) {
         let mut bytes = 0;
         loop {
             let mut messages = Vec::new();
             self.is_readable.store(false, SeqCst);
             let outcome = self.incoming.read(&*self.stream, LOAN_STEP_BYTES, buffers, &mut messages);
+            let messages = Vec::from_iter(messages.into_iter().map(|body| Message::new(body, self.prepare)));
             bytes += LOAN_STEP_BYTES.max(bytes_of(&messages));
             let ahead_bytes = self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst) + bytes_of(&messages);
             let goes_on = outcome.as_ref().is_ok_and(|&has_more| has_more || self.is_readable.load(SeqCst));
@@ -197,6 +229,6 @@ impl Loan {
     }
 }
 
-fn bytes_of(messages: &[Buffer]) -> usize {
+fn bytes_of(messages: &[Message]) -> usize {
     messages.iter().map(|message| message.len()).sum()
 }

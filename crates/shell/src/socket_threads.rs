@@ -2,8 +2,12 @@
 //!
 //! The loop still polls every socket. It hands over one half of a link at a time, until that would block or has had its
 //! turn, so any thread serves any link. Threads start on demand and end when idle: a node with little traffic has none.
+//!
+//! A *lane* is a link between two workers. Its payload always goes by threads, which also do the machine's first work on each
+//! message. That takes the place of a task, so it costs no further switch of threads.
 
 use std::{
+    cell::LazyCell,
     collections::VecDeque,
     io,
     num::NonZero,
@@ -15,7 +19,7 @@ use std::{
 
 use mio::Waker;
 use reshuffle_node::{LinkId, Time};
-use reshuffle_wire::pool::{Buffer, Pool};
+use reshuffle_wire::pool::Pool;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
@@ -23,7 +27,7 @@ use crate::{
     lock,
     loop_load::LoopLoad,
     outgoing::Writer,
-    reader::{Ended, Loan},
+    reader::{Ended, Loan, Message},
 };
 
 /// With fewer cores, threads only take turns with the loop and the node's other work.
@@ -41,14 +45,15 @@ pub enum Job {
 }
 
 pub enum Report {
-    Read(Vec<Buffer>, Option<Ended>),
+    Read(Vec<Message>, Option<Ended>),
     WriteFailed(io::Error),
 }
 
 pub struct SocketThreads {
     shared: Arc<Shared>,
-    /// Looked up when threads are first wanted.
-    most_threads: Option<usize>,
+    cores: LazyCell<usize>,
+    /// A thread could not be started.
+    has_failed: bool,
     reads: usize,
     load: LoopLoad,
 }
@@ -73,23 +78,23 @@ impl SocketThreads {
     pub fn new(waker: Arc<Waker>, pool: Pool) -> Self {
         let (line, has_jobs, reports) = Default::default();
         let shared = Arc::new(Shared { line, has_jobs, reports, waker, pool });
-        Self { shared, most_threads: None, reads: 0, load: LoopLoad::default() }
+        let cores = LazyCell::<_>::new(|| thread::available_parallelism().map_or(1, NonZero::get));
+        Self { shared, cores, has_failed: false, reads: 0, load: LoopLoad::default() }
     }
 
     /// Counts bytes that were received or queued on any link.
     pub fn count_traffic(&mut self, now: Time, bytes: usize) {
         self.load.count_traffic(now, bytes, thread_cpu_time);
-        if self.load.is_high(now) {
-            self.most_threads.get_or_insert_with(most_threads);
-        }
     }
 
-    pub fn are_wanted(&self, now: Time) -> bool {
-        self.load.is_high(now) && self.most_threads > Some(0)
+    pub fn are_wanted(&self, now: Time, is_lane: bool) -> bool {
+        let pay =
+            if is_lane { *self.cores > 1 } else { self.load.is_high(now) && *self.cores >= LEAST_CORES };
+        pay && !self.has_failed
     }
 
-    pub fn take_reads(&self, now: Time) -> bool {
-        self.are_wanted(now) && self.reads < MOST_READS
+    pub fn take_reads(&self, now: Time, is_lane: bool) -> bool {
+        self.are_wanted(now, is_lane) && self.reads < MOST_READS
     }
 
     pub fn start(&mut self, link: LinkId, job: Job) {
@@ -99,7 +104,7 @@ impl SocketThreads {
         if line.jobs.len() <= line.idle_threads {
             drop(line);
             self.shared.has_jobs.notify_one();
-        } else if Some(line.threads) < self.most_threads {
+        } else if line.threads < MOST_THREADS.min(*self.cores) {
             line.threads += 1;
             drop(line);
             let shared = self.shared.clone();
@@ -108,7 +113,7 @@ impl SocketThreads {
             let work = move || catch_unwind(work).unwrap_or_else(|_| std::process::abort());
             if let Err(error) = thread::Builder::new().name("socket".into()).spawn(work) {
                 tracing::warn!(%error, "cannot start a thread for sockets; the event loop does their work");
-                self.most_threads = Some(0);
+                self.has_failed = true;
                 self.shared.work(Duration::ZERO);
             }
         }
@@ -123,11 +128,6 @@ impl SocketThreads {
 
 fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-fn most_threads() -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    if cores < LEAST_CORES { 0 } else { cores.min(MOST_THREADS) }
 }
 
 impl Shared {

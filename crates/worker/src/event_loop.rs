@@ -9,7 +9,8 @@ use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{
-    Follower, LinkId, Machine, Memory, Outbox, Time, Vitals, machine::ms, master_link::MasterLink,
+    Follower, LinkId, Machine, Memory, Outbox, Prepare, Prepared, Time, Vitals, machine::ms,
+    master_link::MasterLink,
 };
 use reshuffle_plan::{CheckpointId, DiskLimit, JobSpec};
 use reshuffle_store::{Disk, Header, OpenError};
@@ -34,7 +35,7 @@ use super::{
     heritage::Heritage,
     job_record::{RecordKeeper, WorkerRecord},
     needs::NeedsReporter,
-    receive::{Probe, Receiver},
+    receive::{Opened, Probe, Receiver, Transport},
     serve::PeerServer,
     storage::Storage,
     tasks::{DiskPool, Done, Watchdog},
@@ -395,6 +396,17 @@ impl Machine for Worker {
             return put_off.push(Event::PeerMessage(link, body));
         }
         self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
+    }
+
+    fn preparer(&self, link: LinkId) -> Option<Prepare> {
+        self.receiver.peers.has(link).then_some(|body| Box::new(Opened::new(body)))
+    }
+
+    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, it: Prepared, out: &mut Outbox) {
+        match (it.downcast(), self.storage.cache_mut()) {
+            (Ok(opened), Some(cache)) => self.receiver.peers.receive_opened(now, link, *opened, cache, out),
+            _ => self.receive(now, link, body, out),
+        }
     }
 
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {

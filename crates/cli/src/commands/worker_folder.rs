@@ -4,7 +4,7 @@
 use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, thread, time::Duration};
 
 use bytes::Bytes;
-use reshuffle_node::{LinkId, Machine, Outbox, Time, Vitals};
+use reshuffle_node::{LinkId, Machine, Outbox, Prepare, Prepared, Time, Vitals};
 use reshuffle_wire::pool::Buffer;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -45,6 +45,14 @@ impl<M: Machine> Machine for Watched<M> {
 
     fn receive_from_peer(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         self.worker.receive_from_peer(now, link, body, out);
+    }
+
+    fn preparer(&self, link: LinkId) -> Option<Prepare> {
+        self.worker.preparer(link)
+    }
+
+    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, it: Prepared, out: &mut Outbox) {
+        self.worker.receive_prepared(now, link, body, it, out);
     }
 
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {

@@ -5,6 +5,8 @@
 //!                      (several)      (loop)   (one)         (one)                   (several)
 //! ```
 //!
+//! A peer's blocks need no decode task.
+//!
 //! The pipeline decides when each step runs. It asks the [`Policy`] what is worth writing, and the [`Reservation`]
 //! whether more room is coming. Callers follow their blocks by [`Mark`]s, and see nothing of the steps between.
 
@@ -120,6 +122,9 @@ impl Pipeline {
 
     pub(super) fn begin_turn(&mut self, now: Time, demands: Demands, policy: &mut Policy) {
         self.checks.follow(now, mem::replace(&mut self.demands, demands), demands);
+        if !demands.must_drain {
+            self.backlog.pass_on_decoded();
+        }
         self.syncs.free_more(policy);
         if !policy.store.is_writing() {
             self.note_all_written(now, policy);

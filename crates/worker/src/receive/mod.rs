@@ -32,7 +32,7 @@ use reshuffle_plan::{ReadingOrder, SampleId};
 use reshuffle_wire::relay::ToRelay;
 
 use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
-pub use self::{fetch::Reading, transport::Transport, upstream::Probe, vouchers::Vouchers};
+pub use self::{fetch::Reading, peers::Opened, transport::Transport, upstream::Probe, vouchers::Vouchers};
 use super::{
     cache::{Mark, SampleCache},
     epoch::EpochState,

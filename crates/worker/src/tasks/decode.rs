@@ -11,7 +11,7 @@ use reshuffle_wire::{
 };
 use smallvec::SmallVec;
 
-use super::{braid::BraidToDecode, plain::PlainSamples};
+use super::braid::BraidToDecode;
 
 /// So much is still in the core's cache when it is hashed.
 const HASHED_TOGETHER_BYTES: u64 = 128 << 10;
@@ -26,7 +26,8 @@ pub struct DecodeTask {
 /// What the cache counts as one block.
 pub enum Arrived {
     FromSender(ArrivedBlock),
-    FromPeer(PlainSamples),
+    /// A peer's samples are plain, and were hashed as they came.
+    FromPeer(DecodedBlock),
 }
 
 /// It is decoded in place.
@@ -39,7 +40,6 @@ pub struct ArrivedBlock {
 pub enum BlockToDecode {
     Group(GroupToDecode),
     Braid(BraidToDecode),
-    Plain(PlainSamples),
 }
 
 /// A block that yields only samples, and needs only samples.
@@ -111,15 +111,6 @@ impl Output {
         let label = &mut header.labels[index];
         let key = mem::take(&mut label.key).into();
         let label = RecordLabel { record: label.sample.into(), size: label.size, hash: label.hash, key };
-        Self::new(label, stripe_offset, bytes, to_hash)
-    }
-
-    pub fn new(
-        label: RecordLabel,
-        stripe_offset: Option<u64>,
-        bytes: Bytes,
-        to_hash: &mut Vec<Bytes>,
-    ) -> Self {
         if let Some(offset) = stripe_offset {
             let hash = PartHash::of(label.size, offset, &bytes);
             return Self::Other(Box::new(Piece::Stripe { hash, label, offset, bytes }));
@@ -162,13 +153,13 @@ impl Arrived {
     pub fn memory_bytes(&self) -> u64 {
         match self {
             Self::FromSender(block) => block.memory_bytes(),
-            Self::FromPeer(samples) => samples.memory_bytes(),
+            Self::FromPeer(block) => block.memory_bytes,
         }
     }
 }
 
 impl ArrivedBlock {
-    pub(super) fn memory_bytes(&self) -> u64 {
+    pub fn memory_bytes(&self) -> u64 {
         (self.bytes.capacity() + size_of::<DecodedBlock>()) as u64
     }
 }
@@ -202,7 +193,6 @@ impl BlockToDecode {
             Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => {
                 block.bytes.len()
             }
-            Self::Plain(_) => 0,
         }
     }
 
@@ -216,7 +206,6 @@ impl BlockToDecode {
         match self {
             Self::Group(group) => group.decode(disk, scratch, to_hash),
             Self::Braid(braid) => braid.decode(disk, scratch, buffers, to_hash),
-            Self::Plain(samples) => samples.split(to_hash),
         }
     }
 }

@@ -15,7 +15,6 @@ mod braid;
 mod decode;
 mod keepers;
 mod list;
-mod plain;
 mod plan;
 mod serve;
 mod task;
@@ -26,7 +25,6 @@ pub use self::{
     braid::BraidToDecode,
     decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
     list::{ListCause, ListTask, Listed},
-    plain::PlainSamples,
     plan::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,

@@ -95,10 +95,26 @@ impl Backlog {
         self.waiting.push_back(block);
     }
 
+    /// Lets the first blocks through as far as they need no decoding. They still leave behind those before them.
+    pub fn pass_on_decoded(&mut self) {
+        let mut blocks = Vec::new();
+        while let Some(Arrived::FromPeer(block)) =
+            self.waiting.pop_front_if(|block| matches!(block, Arrived::FromPeer(_)))
+        {
+            self.waiting_bytes -= block.memory_bytes;
+            blocks.push(block);
+        }
+        if !blocks.is_empty() {
+            self.decode_at.take_if(|_| self.waiting.is_empty());
+            self.decoding.push_back(Some(blocks));
+            self.collect_batches();
+        }
+    }
+
     /// Absent if too little waits, or enough is being decoded.
     pub fn begin_decode(&mut self, now: Time, at_once: usize, policy: &Policy) -> Option<DecodeTask> {
-        if self.waiting.is_empty() || self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once
-        {
+        let is_busy = self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once;
+        if is_busy || !matches!(self.waiting.front(), Some(Arrived::FromSender(_))) {
             return None;
         }
         if now < *self.decode_at.get_or_insert(now + GATHER_FOR) && self.waiting_bytes < GATHER_BYTES {
@@ -107,15 +123,17 @@ impl Backlog {
         let (mut count, mut bytes, mut records) = (0, 0, Vec::new());
         while bytes < BATCH_BYTES
             && records.len() < BATCH_SAMPLES
-            && let Some(block) = self.waiting.get(count)
+            && let Some(Arrived::FromSender(block)) = self.waiting.get(count)
         {
             (count, bytes) = (count + 1, bytes + block.memory_bytes());
-            if let Arrived::FromSender(block) = block {
-                records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
-            }
+            records.extend(block.header.labels.iter().map(|label| RecordId::from(label.sample)));
         }
         policy.prefetch(&records);
-        let blocks = self.waiting.drain(..count).map(|block| policy.to_decode(block)).collect();
+        let to_decode = |block| match block {
+            Arrived::FromSender(block) => policy.to_decode(block),
+            Arrived::FromPeer(_) => unreachable!("the batch ends before a peer's block"),
+        };
+        let blocks = self.waiting.drain(..count).map(to_decode).collect();
         self.waiting_bytes -= bytes;
         self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;
@@ -126,6 +144,10 @@ impl Backlog {
     pub fn finish_decode(&mut self, decoded: Decoded) {
         let earlier = self.decoding[(decoded.batch - self.first_batch) as usize].replace(decoded.blocks);
         assert!(earlier.is_none(), "a batch was decoded twice");
+        self.collect_batches();
+    }
+
+    fn collect_batches(&mut self) {
         while let Some(Some(blocks)) = self.decoding.pop_front_if(|batch| batch.is_some()) {
             self.first_batch += 1;
             self.decoded_pieces += blocks.iter().map(|block| block.pieces.len()).sum::<usize>();

@@ -5,7 +5,7 @@ use reshuffle_store::Round;
 use smallvec::SmallVec;
 
 use super::Policy;
-use crate::tasks::{Arrived, ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
+use crate::tasks::{ArrivedBlock, BlockToDecode, BraidToDecode, DecodedBlock, GroupToDecode, Piece};
 
 impl Policy {
     /// Makes the next questions about these records quick.
@@ -23,11 +23,7 @@ impl Policy {
     }
 
     /// What is wanted of a block, and how to read the side information for that.
-    pub fn to_decode(&self, block: Arrived) -> BlockToDecode {
-        let block = match block {
-            Arrived::FromSender(block) => block,
-            Arrived::FromPeer(samples) => return BlockToDecode::Plain(samples),
-        };
+    pub fn to_decode(&self, block: ArrivedBlock) -> BlockToDecode {
         let labels = &block.header.labels;
         let is_braid = (2..=MAX_BRAID_SAMPLES).contains(&labels.len()) && block.header.has_hashes();
         if is_braid && self.plan.has_fixed_packets() {

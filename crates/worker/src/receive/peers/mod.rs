@@ -6,9 +6,11 @@
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
 //! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
+//! | `opened` | how to parse and hash an owner's message, on any thread |
 //! | `quarantine` | what has come, until a sender has checked its labels |
 //! | this one | whom to visit next, and how much to ask for at once |
 
+mod opened;
 mod owner;
 mod quarantine;
 mod speeds;
@@ -33,6 +35,7 @@ use reshuffle_wire::{
 };
 use rustc_hash::FxHashSet;
 
+pub use self::opened::Opened;
 use self::{
     owner::{Owner, Part},
     quarantine::{Answer, Quarantine},
@@ -259,9 +262,40 @@ impl Transport for PeerTransport {
     }
 
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        self.receive_opened(now, link, Opened::new(&body), cache, out);
+    }
+
+    fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
+        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
+            && let Some(visit) = visits.get(&link)
+        {
+            speeds.count_part(&visit.owner.name, bytes as u64);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(mut visit) = exchange.visits.remove(&link) else { return };
+        if !visit.has_idled(now) {
+            visit.owner.put_off(now);
+        }
+        exchange.waiting.push_back(visit.end());
+    }
+}
+
+impl PeerTransport {
+    /// As [`Transport::receive`].
+    pub fn receive_opened(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        opened: Opened,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        match visit.receive(&body, exchange.quarantine.next_number(), cache) {
+        match visit.receive(opened, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
@@ -271,8 +305,8 @@ impl Transport for PeerTransport {
                 exchange.waiting.push_back(owner);
             }
             Ok(Heard::Answer(mut answer)) => {
-                self.received_bytes += body.len() as u64;
-                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
+                self.received_bytes += answer.message_bytes;
+                self.pacer.correct(now, answer.asked_bytes, answer.message_bytes);
                 let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
@@ -294,23 +328,6 @@ impl Transport for PeerTransport {
                 self.closed(now, link);
             }
         }
-    }
-
-    fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
-        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
-            && let Some(visit) = visits.get(&link)
-        {
-            speeds.count_part(&visit.owner.name, bytes as u64);
-        }
-    }
-
-    fn closed(&mut self, now: Time, link: LinkId) {
-        let Some(exchange) = &mut self.exchange else { return };
-        let Some(mut visit) = exchange.visits.remove(&link) else { return };
-        if !visit.has_idled(now) {
-            visit.owner.put_off(now);
-        }
-        exchange.waiting.push_back(visit.end());
     }
 }
 

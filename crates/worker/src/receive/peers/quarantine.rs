@@ -1,5 +1,5 @@
 //! Holds what peers have sent until a sender has [checked its labels](reshuffle_wire::voucher), and then gives it to the
-//! cache, which holds the bytes against those. Answers leave in the order in which they came.
+//! cache. Answers leave in the order in which they came.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -7,11 +7,11 @@ use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::SampleId;
 use reshuffle_wire::voucher::{Claim, MAX_CLAIMS, Verdict};
 
+use super::opened;
 use crate::{
     cache::{Mark, SampleCache},
     receive::upstream::{RequestId, Upstream},
-    tasks::Arrived,
-    tasks::PlainSamples,
+    tasks::{Arrived, DecodedBlock, Piece},
 };
 
 /// Copying goes on while a verdict is awaited, up to this much memory. That is 200 MB/s with senders 150 ms away.
@@ -23,7 +23,7 @@ const ASK_AGAIN_AFTER: Duration = ms(100);
 
 /// What an owner has sent for one request.
 pub struct Answer {
-    pub blocks: Vec<PlainSamples>,
+    pub blocks: Vec<DecodedBlock>,
     /// One for each sample of those.
     pub claims: Vec<Claim>,
     /// Of these samples no more will come, and the cache cannot tell, since they are not among those as a whole.
@@ -60,8 +60,8 @@ pub struct Quarantine {
 
 impl Answer {
     fn memory_bytes(&self) -> u64 {
-        let overhead_bytes: u64 = self.blocks.iter().map(PlainSamples::overhead_bytes).sum();
-        self.message_bytes + overhead_bytes + (self.claims.capacity() * size_of::<Claim>()) as u64
+        let sample_bytes = self.claims.capacity() * (size_of::<Claim>() + size_of::<Piece>());
+        self.message_bytes + (sample_bytes + self.blocks.len() * size_of::<DecodedBlock>()) as u64
     }
 }
 
@@ -144,10 +144,7 @@ impl Quarantine {
                 are_true.push(!is_wrong);
                 !is_wrong
             });
-            let mut are_true = are_true.into_iter();
-            for block in &mut answer.blocks {
-                answer.ended.extend(block.retain(|| are_true.next() == Some(true)));
-            }
+            answer.ended.extend(opened::retain(&mut answer.blocks, &are_true));
         }
         self.judged += answers;
     }

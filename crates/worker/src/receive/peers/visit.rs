@@ -2,21 +2,20 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_wire::{
-    block::{Header, MAX_PAYLOAD_BYTES},
-    message::{self, Malformed},
+    block::MAX_PAYLOAD_BYTES,
+    message::Malformed,
     peer::{FromPeer, MAX_REQUEST_SAMPLES, ToPeer},
-    voucher::{Claim, Voucher},
 };
 
 use super::{
+    opened::{self, Content, Offer, Opened},
     owner::{Owner, Part, Receipt},
     quarantine::{Answer, AnswerNumber, Quarantine},
 };
-use crate::{cache::SampleCache, serve::IDLE_CALLER_STAYS, tasks::PlainSamples};
+use crate::{cache::SampleCache, serve::IDLE_CALLER_STAYS, tasks::DecodedBlock};
 
 /// An owner that is known to be slow is asked only for what senders have not taken over by then.
 const SENDERS_HEAD_START: Duration = Duration::from_secs(1);
@@ -192,25 +191,23 @@ impl Visit {
     /// Takes a message from the owner, which gets `number` if it is an answer. After an error the visit must end.
     pub fn receive(
         &mut self,
-        body: &Bytes,
+        opened: Opened,
         number: AnswerNumber,
         cache: &SampleCache,
     ) -> Result<Heard, Malformed> {
-        match message::decode_head(body).map_err(|_| Malformed("message from a peer"))? {
-            (FromPeer::Welcome { needs_receipts, is_slow }, []) if self.phase == Phase::Greeting => {
+        match opened.content? {
+            Content::Word(FromPeer::Welcome { needs_receipts, is_slow }) if self.phase == Phase::Greeting => {
                 (self.phase, self.is_known_slow) = (Phase::Welcomed { needs_receipts }, is_slow);
                 Ok(Heard::Welcome)
             }
-            (FromPeer::Busy, []) if self.phase == Phase::Greeting => Ok(Heard::Busy),
-            (FromPeer::AtItsCap, []) => Ok(Heard::AtItsCap),
-            (FromPeer::Blocks(listed), tail)
-                if listed.iter().map(|&(length, _)| length as usize).sum::<usize>() == tail.len() =>
-            {
+            Content::Word(FromPeer::Busy) if self.phase == Phase::Greeting => Ok(Heard::Busy),
+            Content::Word(FromPeer::AtItsCap) => Ok(Heard::AtItsCap),
+            Content::Samples(offers, blocks) => {
                 let request = self.requests.pop_front().ok_or(Malformed("answer"))?;
-                let answer = self.take_blocks(request, &body.slice_ref(tail), &listed, number, cache);
-                Ok(Heard::Answer(Answer { message_bytes: body.len() as u64, ..answer }))
+                let answer = self.take_blocks(request, offers, blocks, number, cache);
+                Ok(Heard::Answer(Answer { message_bytes: opened.message_bytes, ..answer }))
             }
-            _ => Err(Malformed("message from a peer")),
+            Content::Word(_) => Err(Malformed("message from a peer")),
         }
     }
 
@@ -218,36 +215,24 @@ impl Visit {
     fn take_blocks(
         &mut self,
         request: Request,
-        blocks: &Bytes,
-        listed: &[(u32, Voucher)],
+        offers: Vec<Offer>,
+        mut blocks: Vec<DecodedBlock>,
         number: AnswerNumber,
         cache: &SampleCache,
     ) -> Answer {
         let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
         parts.sort_unstable_by_key(|part| part.sample);
         let (mut has_come, mut block_bytes) = (vec![false; parts.len()], 0);
-        let (mut kept, mut claims) = (Vec::new(), Vec::with_capacity(parts.len()));
+        let (mut keeps, mut claims) = (vec![false; offers.len()], Vec::with_capacity(offers.len()));
         let mut is_whole = vec![false; parts.len()];
-        let places = listed.iter().scan(0, |end, &(length, voucher)| {
-            *end += length as usize;
-            Some((*end - length as usize..*end, voucher))
-        });
-        // Brings the headers into the processor's cache, many at once.
-        std::hint::black_box(
-            places.clone().filter_map(|(place, _)| blocks.get(place.start)).fold(0, |a, b| a ^ b),
-        );
-        for (place, voucher) in places {
-            let Ok(parsed) = Header::parse(&blocks[place.clone()]) else { continue };
-            let header = &parsed.0;
-            let ([label], [1]) = (&header.labels[..], &header.packets[..]) else { continue };
-            let Ok(at) = parts.binary_search_by_key(&label.sample, |part| part.sample) else {
-                continue;
-            };
-            let (part, stripes) = (&mut parts[at], header.stripes());
-            if has_come[at] || header.stripe != part.stripe || !cache.policy.may_be_of_the_corpus(label) {
+        for (offer, keeps) in offers.into_iter().zip(&mut keeps) {
+            let Offer { claim, size, stripe, stripes, .. } = offer;
+            let Ok(at) = parts.binary_search_by_key(&claim.sample, |part| part.sample) else { continue };
+            let (part, (least, most)) = (&mut parts[at], cache.sizes().bounds(claim.sample));
+            if has_come[at] || stripe != part.stripe || !(least..=most).contains(&size) {
                 tracing::debug!(
                     owner = self.owner.name,
-                    sample = label.sample.0,
+                    sample = claim.sample.0,
                     "a peer sent a wrong label"
                 );
                 continue;
@@ -261,11 +246,11 @@ impl Visit {
                     is_last: stripe + 1 == stripes,
                 }));
             }
-            (has_come[at], is_whole[at], block_bytes) =
-                (true, stripes == 1, block_bytes + place.len() as u64);
-            claims.push(Claim::new(label, voucher));
-            PlainSamples::add_to(&mut kept, blocks, place, parsed);
+            (has_come[at], is_whole[at], *keeps) = (true, stripes == 1, true);
+            block_bytes += offer.block_bytes;
+            claims.push(claim);
         }
+        opened::retain(&mut blocks, &keeps);
         let samples: Vec<_> = parts.iter().filter(|part| part.is_last).map(|it| it.sample).collect();
         if !samples.is_empty() {
             self.owner.receipts.push_back(Receipt {
@@ -279,7 +264,7 @@ impl Visit {
         let lacked = lacked.map(|(part, _)| part.sample).collect();
         let ended = parts.iter().zip(is_whole).filter(|(part, is_whole)| part.is_last && !is_whole);
         let ended = ended.map(|(part, _)| part.sample).collect();
-        Answer { blocks: kept, claims, ended, lacked, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
+        Answer { blocks, claims, ended, lacked, asked_bytes, room_bytes, block_bytes, message_bytes: 0 }
     }
 
     /// Sends the receipts for all that is durable, and the waivers.
