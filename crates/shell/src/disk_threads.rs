@@ -11,11 +11,14 @@ use mio::Waker;
 use reshuffle_store::Disk;
 use reshuffle_worker::{DiskPool, Done, MOST_WIDTH, Task};
 
+use crate::lanes::Lanes;
+
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
 /// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
 pub struct DiskThreads {
     disk: Arc<dyn Disk>,
     waker: Arc<Waker>,
+    lanes: Lanes,
     width: usize,
     threads: usize,
     under_way: usize,
@@ -24,19 +27,30 @@ pub struct DiskThreads {
 }
 
 impl DiskThreads {
-    pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>, lanes: Lanes) -> Self {
         // Half of the cores are left to the trainers.
         let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
-        Self { disk, waker, width, threads: 0, under_way: 0, tasks: unbounded(), outcomes: unbounded() }
+        Self {
+            disk,
+            waker,
+            lanes,
+            width,
+            threads: 0,
+            under_way: 0,
+            tasks: unbounded(),
+            outcomes: unbounded(),
+        }
     }
 
     fn start_thread(&mut self) {
-        let (disk, waker) = (self.disk.clone(), self.waker.clone());
+        let (disk, waker, lanes) = (self.disk.clone(), self.waker.clone(), self.lanes.clone());
         let (tasks, outcomes) = (self.tasks.1.clone(), self.outcomes.0.clone());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
                 // A worker that lost a task would look healthy and never finish; a dead one is restarted.
-                let done = catch_unwind(AssertUnwindSafe(|| task.run(&*disk)));
+                let done = catch_unwind(AssertUnwindSafe(|| {
+                    task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
+                }));
                 if outcomes.send(done.unwrap_or_else(|_| std::process::abort())).is_err()
                     || waker.wake().is_err()
                 {

@@ -2,7 +2,7 @@
 //!
 //! [`Network`] is the event loop, and the place to start. Under it, `links` holds every `connection` and
 //! keeps the `bounds`. A connection is a `stream`, which [`security`] may wrap in TLS, with its `incoming`
-//! and `outgoing` bytes. While payload flows fast, `socket_threads` move those.
+//! and `outgoing` bytes. While payload flows fast, `socket_threads` move those, and a worker's tasks send by `lanes`.
 //! A master's record is kept by a [`ledger`].
 
 pub mod addresses;
@@ -11,6 +11,7 @@ mod connection;
 mod disk_threads;
 mod incoming;
 pub mod inspector;
+mod lanes;
 pub mod ledger;
 mod links;
 mod loop_load;
@@ -29,6 +30,7 @@ mod stream;
 mod unix_stream;
 
 pub use disk_threads::DiskThreads;
+pub use lanes::Lanes;
 pub use network::{InterfaceOptions, Network};
 pub use porter::Porter;
 pub use sender_threads::SenderThreads;

@@ -15,6 +15,7 @@ use crate::{
     bounds::{HandshakeBound, UnfinishedBound, UnsentBound},
     connection::Connection,
     incoming::Buffers,
+    lanes::Lanes,
     reader::Message,
     socket_threads::{Job, Report, SocketThreads},
     stream::Stream,
@@ -34,6 +35,7 @@ pub struct Links {
     broken: Vec<(LinkId, io::Error)>,
     buffers: Buffers,
     threads: SocketThreads,
+    pub lanes: Lanes,
     handshakes: HandshakeBound,
     unfinished: UnfinishedBound,
     unsent: UnsentBound,
@@ -52,6 +54,7 @@ impl Links {
             broken,
             buffers,
             threads,
+            lanes: Lanes::default(),
             handshakes,
             unfinished,
             unsent,
@@ -118,7 +121,10 @@ impl Links {
         if stream.is_handshaking() {
             self.handshakes.start(link, now);
         }
-        let mut connection = Connection::accepted(stream);
+        let mut connection = Connection::accepted(stream.clone());
+        if is_from_peer {
+            self.lanes.add(link, connection.outgoing.clone(), stream);
+        }
         connection.is_from_peer = is_from_peer;
         self.add(link, connection);
     }
@@ -171,8 +177,8 @@ impl Links {
         self.connections.get(&link)?.reader.arriving_bytes(now)
     }
 
-    /// Takes in what the threads have read, and how their work has ended.
-    pub fn hear_from_threads(&mut self, now: Time) {
+    /// Takes in what the threads have read, and how their work has ended. Returns the bytes that tasks have sent.
+    pub fn hear_from_threads(&mut self, now: Time) -> usize {
         while let Some((link, report)) = self.threads.next_report() {
             let Some(connection) = self.connections.get_mut(&link) else { continue };
             match report {
@@ -183,6 +189,12 @@ impl Links {
                 Report::WriteFailed(error) => self.note_write_error(link, error),
             }
         }
+        let mut sent_bytes = 0;
+        for (link, outcome) in self.lanes.take_outcomes(now) {
+            sent_bytes += outcome.map_err(|error| self.note_write_error(link, error)).unwrap_or(0);
+        }
+        self.bound_unsent(sent_bytes);
+        sent_bytes
     }
 
     /// Reads one turn's worth from a link, or has a thread do so if `may_lend`. Whole messages are added to
@@ -241,11 +253,15 @@ impl Links {
         let Ok(bytes) = pushed.map_err(|error| self.fail(link, error)) else { return 0 };
         self.threads.count_traffic(now, bytes);
         self.unflushed.insert(link);
-        self.unsent.add(bytes);
+        self.bound_unsent(bytes);
+        bytes
+    }
+
+    fn bound_unsent(&mut self, queued_bytes: usize) {
+        self.unsent.add(queued_bytes);
         for link in self.unsent.excess_links(&self.connections) {
             self.fail(link, io::Error::other("too much waits for peers that do not read"));
         }
-        bytes
     }
 
     /// Writes to every link that has bytes waiting and room for them.
@@ -255,8 +271,8 @@ impl Links {
                 continue;
             };
             let Some(writer) = outgoing.writer(stream) else { continue };
-            if self.threads.are_wanted(now, false)
-                && outgoing.unsent_bytes() >= LEAST_BYTES_FOR_A_THREAD
+            if outgoing.unsent_bytes() >= LEAST_BYTES_FOR_A_THREAD
+                && self.threads.are_wanted(now, self.lanes.is_used(link))
                 && !stream.is_handshaking()
             {
                 self.threads.start(link, Job::Write(writer, now));
@@ -322,6 +338,7 @@ impl Links {
     /// Closes every link, and forgets those that broke.
     pub fn close_all(&mut self) {
         self.connections.clear();
+        self.lanes.clear();
         self.readable.clear();
         self.unflushed.clear();
         self.broken.clear();
@@ -331,6 +348,7 @@ impl Links {
     fn remove(&mut self, link: LinkId) -> Option<Connection> {
         self.handshakes.end(link);
         self.readable.remove(&link);
+        self.lanes.remove(link);
         self.connections.remove(&link)
     }
 }

@@ -24,6 +24,7 @@ use reshuffle_wire::{
 use crate::{
     addresses::{address_of_interface, address_towards},
     inspector::{Inspector, Snapshot, Traffic},
+    lanes::Lanes,
     links::Links,
     multicast::{Interface, MulticastLink, MulticastOutlet},
     reader::Message,
@@ -185,6 +186,11 @@ impl Network {
     /// Lets other threads send through the machine's multicast sockets, whenever it has any.
     pub fn outlet(&self) -> Arc<dyn Outlet> {
         self.outlet.clone()
+    }
+
+    /// Lets a worker's tasks send to the workers that have called it.
+    pub fn lanes(&self) -> Lanes {
+        self.links.lanes.clone()
     }
 
     pub fn inspector(&self) -> Inspector {
@@ -364,7 +370,7 @@ impl Network {
             self.links.look_at_unfinished();
         }
         let mut messages = Vec::new();
-        self.links.hear_from_threads(now);
+        self.traffic.sent_bytes += self.links.hear_from_threads(now) as u64;
         for link in self.links.readable() {
             if !machine.reads_from(link) && !self.links.is_left_by_its_caller(link) {
                 continue;

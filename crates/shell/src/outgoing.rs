@@ -25,7 +25,8 @@ const BYTES_PER_WRITE: usize = 256 << 10;
 /// A peer that asks and never reads is cut off here. A relay's own queues are shorter.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 
-#[derive(Default)]
+/// Clones share the queue.
+#[derive(Clone, Default)]
 pub struct Outgoing(Arc<Mutex<Queue>>);
 
 /// The right to write a link's queue. There is one at a time.

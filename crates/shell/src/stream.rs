@@ -40,6 +40,11 @@ pub trait Stream: AsFd + Send + Sync {
     /// Passes the list's descriptor with the next bytes that are written. Only a Unix socket can.
     fn attach(&self, _list: Arc<List>) {}
 
+    /// Lifts any bound of ours on what waits in the socket, so that a long message can be sent in one go.
+    fn fill_the_socket(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Keeps the poll silent until this many bytes can be read, or the stream ends. With 0, any will do.
     fn wake_after(&self, _bytes: usize) -> io::Result<()> {
         Ok(())

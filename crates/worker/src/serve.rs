@@ -167,10 +167,11 @@ impl PeerServer {
     pub fn finish(&mut self, now: Time, served: Served, out: &mut Outbox) {
         self.reads -= 1;
         if let Some(caller) = self.callers.get_mut(&served.caller) {
-            let bytes = (served.head.len() + served.blocks.len()) as u64;
-            self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), bytes);
+            self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), served.message_bytes);
             caller.active_at = now;
-            out.send_parts(served.caller, served.head, [served.blocks]);
+            if let Some([head, blocks]) = served.unsent {
+                out.send_parts(served.caller, head, [blocks]);
+            }
             if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
                 out.send(served.caller, &FromPeer::AtItsCap);
             }

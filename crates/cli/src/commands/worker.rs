@@ -120,8 +120,11 @@ pub fn run(args: WorkerSettings) -> Result<()> {
     if config.job.is_none() && config.launch.is_none() {
         check_unnamed(&config, record_from, &args.dir, args.allow_unnamed)?;
     }
-    let mut worker =
-        Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    let mut worker = Worker::new(
+        config,
+        record_from,
+        Box::new(DiskThreads::new(disk.clone(), network.waker(), network.lanes())),
+    )?;
     if !args.erase_by.is_empty() {
         let places = args.erase_by;
         let roots = Vec::from_iter(

@@ -21,11 +21,11 @@ pub struct ServeTask {
     pub buffers: Pool,
 }
 
-/// A whole [`FromPeer::Blocks`].
 pub struct Served {
     pub caller: LinkId,
-    pub head: Bytes,
-    pub blocks: Bytes,
+    pub message_bytes: u64,
+    /// The head and the tail of a [`FromPeer::Blocks`], unless the task's thread has sent them.
+    pub unsent: Option<[Bytes; 2]>,
 }
 
 impl ServeTask {
@@ -66,10 +66,11 @@ impl ServeTask {
                 end += length;
             }
         }
+        let head = Bytes::from(message::encode_head(&FromPeer::Blocks(listed), end));
         Served {
             caller: self.caller,
-            head: message::encode_head(&FromPeer::Blocks(listed), end).into(),
-            blocks: self.buffers.share(buffer).slice(..end),
+            message_bytes: (head.len() + end) as u64,
+            unsent: Some([head, self.buffers.share(buffer).slice(..end)]),
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, io};
 
+use bytes::Bytes;
+use reshuffle_node::LinkId;
 use reshuffle_store::{
     Disk, Header, OpenError,
     tasks::{CheckTask, Checked, GrowTask, Grown, ShrinkTask, Shrunk, SyncTask, Synced, WriteTask, Written},
@@ -86,6 +88,17 @@ pub enum Priority {
 
 impl Task {
     pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 6;
+
+    /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
+    pub fn run_and_send(self, disk: &dyn Disk, send: impl FnOnce(LinkId, [Bytes; 2])) -> Done {
+        let mut done = self.run(disk);
+        if let Done::Serve(served) = &mut done
+            && let Some(message) = served.unsent.take()
+        {
+            send(served.caller, message);
+        }
+        done
+    }
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {

@@ -146,6 +146,10 @@ impl Stream for Tls<TcpStream> {
         self.session.caller()
     }
 
+    fn fill_the_socket(&self) -> io::Result<()> {
+        socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(0)
+    }
+
     /// Waits for one record less, since an unfinished record may have left the socket already.
     fn wake_after(&self, bytes: usize) -> io::Result<()> {
         self.socket.wake_after(bytes.saturating_sub(MAX_PLAINTEXT_BYTES))
