@@ -58,6 +58,7 @@ await '[ "$(inside cat /proc/1/comm)" = systemd ] && inside systemctl is-active 
 
 inside bash -e <<'END'
 install -m 644 deploy/systemd/reshuffle@.service /etc/systemd/system/
+install -D -m 644 -t /etc/systemd/system/reshuffle@worker.service.d deploy/systemd/worker.conf
 install -D -m 644 deploy/systemd/reshuffle.sysusers /etc/sysusers.d/reshuffle.conf && systemd-sysusers 2>/dev/null
 install -D -m 644 deploy/systemd/job.toml /etc/reshuffle/job.toml
 reshuffle credentials /run/credentials-of-job 2>/dev/null

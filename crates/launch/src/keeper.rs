@@ -82,12 +82,12 @@ impl Signals {
         host::hold_signals(Self::heeded(), true);
     }
 
-    /// For the main thread. The threads that `start` starts never take a signal, since an `exec` could end one
+    /// The threads that `start` starts never take a signal, since an `exec` could end one
     /// before it has acted on that.
     pub fn kept_from_threads<T>(start: impl FnOnce() -> T) -> T {
-        host::hold_signals(Self::heeded(), true);
+        let were_held = host::hold_signals(Self::heeded(), true);
         let started = start();
-        host::hold_signals(Self::heeded(), false);
+        host::hold_signals(Self::heeded(), were_held);
         started
     }
 

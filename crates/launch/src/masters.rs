@@ -4,7 +4,9 @@
 use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
-    time::Duration,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
 };
 
 use reshuffle_plan::JobId;
@@ -19,9 +21,11 @@ use reshuffle_wire::{
     version::OtherVersion,
 };
 
-use super::rendezvous::protocol::LastLaunch;
+use super::{keeper::Signals, rendezvous::protocol::LastLaunch};
 
 pub const ASK_WITHIN: Duration = Duration::from_secs(5);
+/// How long the other masters are given once the one that matters has answered. One of them may be lost.
+const OTHERS_ANSWER_WITHIN: Duration = Duration::from_millis(300);
 /// Each question costs a master a handshake, and all machines may be asking.
 const PAUSE_FOR_EACH_MACHINE: Duration = Duration::from_millis(4);
 
@@ -68,23 +72,25 @@ pub fn call(
     asker: Asker,
     security: &Security,
 ) -> Vec<Reply> {
-    call_within(masters, launch, asker, security, ASK_WITHIN)
+    call_within(masters, launch, asker, security, ASK_WITHIN, |_| false)
 }
 
+/// Stops waiting soon after a report that `is_enough`.
 fn call_within(
     masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
     Asker { worker, joining, has_ended }: Asker,
     security: &Security,
     timeout: Duration,
+    is_enough: impl Fn(&LaunchReport) -> bool,
 ) -> Vec<Reply> {
     let request = ToMaster::AskLaunch { launch, worker, joining, has_ended };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
-    let answers = operator::ask_all(&masters, &request, security, timeout);
+    let is_ours = |report: &LaunchReport| report.launch == launch && report.job.is_none_or(|it| it == job);
+    let ends_the_wait = |order: &Order| matches!(order, Order::Launch(it) if is_ours(it) && is_enough(it));
+    let answers = ask_until(&masters, &request, security, timeout, ends_the_wait);
     let replies = answers.into_iter().map(|answer| match answer {
-        Ok(Order::Launch(report)) if report.launch == launch && report.job.is_none_or(|it| it == job) => {
-            Reply::Report(report)
-        }
+        Ok(Order::Launch(report)) if is_ours(&report) => Reply::Report(report),
         Ok(Order::Launch(_)) => Reply::Gone,
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Reply::Gone,
         Err(error) if error.kind() == ErrorKind::WouldBlock => Reply::Mute,
@@ -93,6 +99,36 @@ fn call_within(
         Ok(_) => Reply::Unknown,
     });
     replies.collect()
+}
+
+/// As [`operator::ask_all`], but a master that has not answered soon after an answer that `ends_the_wait` counts as
+/// timed out. Its question goes on in the background.
+fn ask_until(
+    masters: &[String],
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+    ends_the_wait: impl Fn(&Order) -> bool,
+) -> Vec<io::Result<Order>> {
+    let (send, arrivals) = mpsc::channel();
+    for (number, master) in masters.iter().cloned().enumerate() {
+        let (send, request, security) = (send.clone(), request.clone(), security.clone());
+        let ask = move || _ = send.send((number, operator::ask_all(&[master], &request, &security, timeout)));
+        Signals::kept_from_threads(|| thread::spawn(ask));
+    }
+    drop(send);
+    let mut answers = Vec::from_iter(masters.iter().map(|_| Err(ErrorKind::TimedOut.into())));
+    let mut deadline: Option<Instant> = None;
+    while let Some((number, mut answer)) = match deadline {
+        Some(at) => arrivals.recv_timeout(at.saturating_duration_since(Instant::now())).ok(),
+        None => arrivals.recv().ok(),
+    } {
+        answers[number] = answer.remove(0);
+        if answers[number].as_ref().is_ok_and(&ends_the_wait) {
+            deadline.get_or_insert(Instant::now() + OTHERS_ANSWER_WITHIN);
+        }
+    }
+    answers
 }
 
 fn other_version_in(error: io::Error) -> Option<OtherVersion> {
@@ -118,9 +154,9 @@ impl LastLaunch {
         Asker { worker: self.worker.clone(), ..Asker::default() }
     }
 
-    /// The reports of those that answer.
+    /// The reports of the masters that answer, as in [`Self::call_until_led`].
     pub fn ask_masters(&self, security: &Security, asker: Asker) -> Vec<LaunchReport> {
-        self.call_masters(security, asker).iter().filter_map(Reply::report).cloned().collect()
+        self.call_until_led(security, asker).iter().filter_map(Reply::report).cloned().collect()
     }
 
     /// One reply for each master.
@@ -128,9 +164,14 @@ impl LastLaunch {
         call(&self.masters, (self.job.id, self.id), asker, security)
     }
 
-    /// Likewise, in nobody's name.
+    /// One reply for each master, without a long wait for the others once the leader has answered.
+    pub fn call_until_led(&self, security: &Security, asker: Asker) -> Vec<Reply> {
+        call_within(&self.masters, (self.job.id, self.id), asker, security, ASK_WITHIN, |report| report.leads)
+    }
+
+    /// One reply for each master, to a question in nobody's name.
     pub fn probe_masters(&self, security: &Security, timeout: Duration) -> Vec<Reply> {
-        call_within(&self.masters, (self.job.id, self.id), Asker::default(), security, timeout)
+        call_within(&self.masters, (self.job.id, self.id), Asker::default(), security, timeout, |_| false)
     }
 
     /// Tells the others that the masters with these numbers are gone for good, which takes the operator's credentials.
@@ -143,7 +184,7 @@ impl LastLaunch {
                 .collect::<Vec<_>>()
         };
         let request = ToMaster::ExcuseLedgers { launch: self.id, masters: addresses(true) };
-        operator::ask_all(&addresses(false), &request, security, ASK_WITHIN);
+        ask_until(&addresses(false), &request, security, ASK_WITHIN, |_| true);
     }
 
     /// Has the launch end itself, which takes the operator's credentials. Says so if its version keeps it from obeying.

@@ -98,7 +98,7 @@ impl Launch {
 
     fn worker(&self, start: &Start) -> Result<WorkerSettings> {
         let mut worker = WorkerSettings {
-            name: start.worker.clone(),
+            name: Some(start.worker.clone()),
             dir: self.folder.node_dir(Role::Worker),
             flags: self.args.worker.clone(),
             interface: self.args.interface.clone(),

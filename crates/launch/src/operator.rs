@@ -30,7 +30,7 @@ use super::{
 /// The first looks come sooner, since the command waits for them.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A machine that has no master, and hears the head and a leader, looks only at each so many turns.
+/// Any machine but the head and the masters' looks only at each so many turns, while it hears the head and a leader.
 const TURNS_BETWEEN_IDLE_LOOKS: u32 = 5;
 
 /// How things stand on this machine.
@@ -70,6 +70,7 @@ impl Lookout {
             start.roles.has(NodeKind::Master).then(|| Operator::new(launch, start)).transpose()?;
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
+        let is_head = start.is_head;
         thread::spawn(move || {
             let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
@@ -78,6 +79,7 @@ impl Lookout {
                 let now = shared.lock().expect("nothing panics under it").clone();
                 // Without a leader it looks at each turn. Otherwise two outages could pass for one long one.
                 let is_needed = operator.is_some()
+                    || is_head
                     || !is_led
                     || !now.has_begun
                     || now.is_rejoining
@@ -88,7 +90,7 @@ impl Lookout {
                 }
                 has_told_of_end = now.has_ended;
                 let asker = Asker { joining, has_ended: now.has_ended, ..record.asker() };
-                let replies = record.call_masters(&security, asker);
+                let replies = record.call_until_led(&security, asker);
                 let look = Look {
                     has_told_of_end,
                     reports: replies.iter().filter_map(Reply::report).cloned().collect(),

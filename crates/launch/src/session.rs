@@ -60,6 +60,8 @@ pub struct Session<'a> {
     address: IpAddr,
     lookout: Lookout,
     situation: Situation,
+    /// What the masters have said, on the head's machine.
+    outsiders: Outsiders,
     stalls: Stalls,
     fence: Option<Fence>,
     /// When this process was last told to stop.
@@ -112,6 +114,7 @@ impl<'a> Session<'a> {
             address: start.address,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
+            outsiders: Outsiders::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             signalled_at: None,
@@ -305,13 +308,11 @@ impl<'a> Session<'a> {
     }
 
     fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
+        if self.start.is_head {
+            self.outsiders.update(&reports);
+            self.attendee.report_outsiders(self.outsiders.clone());
+        }
         if let Some(report) = reports.iter().find(|report| report.leads) {
-            if self.start.is_head {
-                self.attendee.report_outsiders(Outsiders {
-                    all: report.outsiders.iter().cloned().collect(),
-                    evicted: report.evicted.clone(),
-                });
-            }
             if report.is_check_wanted {
                 self.check_for_a_successor();
             }

@@ -48,6 +48,8 @@ pub struct LaunchNotes {
 struct Survey {
     /// The members, present or first, whose `run` no longer asks.
     silent: Vec<String>,
+    /// As in [`LaunchReport::unheard`].
+    unheard: Option<Vec<(String, Duration)>>,
     last_at_work: Option<Time>,
     holds_until: Time,
 }
@@ -103,6 +105,7 @@ impl LaunchNotes {
                 .filter(|(_, at)| is_long_ago(at))
                 .map(|(name, _)| name.clone())
                 .collect(),
+            unheard: director.has_workers().then(|| director.unheard_members(now)),
             last_at_work: running.map(at_work_until).max(),
             holds_until: now + SURVEY_HOLDS_FOR_EACH_MACHINE * members.count(),
         };
@@ -176,6 +179,7 @@ impl Master {
             evicted: roster.evicted(),
             is_worker_silent: !is_heard,
             silent: notes.survey.silent.clone(),
+            unheard: notes.survey.unheard.clone(),
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),
             ended: notes.ended.iter().cloned().collect(),
             was_removed,

@@ -83,17 +83,19 @@ pub fn outlive_warnings() -> io::Result<()> {
     Ok(())
 }
 
-/// Has these signals wait, also across an `exec`, or lets them through again.
-pub fn hold_signals(signals: impl Iterator<Item = libc::c_int>, are_held: bool) {
-    // SAFETY: the set is made empty before it is used, and the mask is only this thread's.
+/// Has these signals wait, also across an `exec`, or lets them through again. Returns whether all were held before.
+pub fn hold_signals(signals: impl Iterator<Item = libc::c_int>, are_held: bool) -> bool {
+    let signals = Vec::from_iter(signals);
+    // SAFETY: each set is made empty or filled in before it is used, and the mask is only this thread's.
     unsafe {
-        let mut set: libc::sigset_t = std::mem::zeroed();
+        let [mut set, mut before]: [libc::sigset_t; 2] = std::mem::zeroed();
         libc::sigemptyset(&mut set);
-        for signal in signals {
+        for &signal in &signals {
             libc::sigaddset(&mut set, signal);
         }
         let how = if are_held { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
-        libc::pthread_sigmask(how, &set, std::ptr::null_mut());
+        libc::pthread_sigmask(how, &set, &mut before);
+        signals.iter().all(|&signal| libc::sigismember(&before, signal) == 1)
     }
 }
 

@@ -133,6 +133,10 @@ pub struct LaunchReport {
     /// The members, present or first, whose machines' `run` has not asked for a while.
     #[serde(default)]
     pub silent: Vec<String>,
+    /// The members whose workers this master does not hear, each with the time since it did. Absent if no worker is
+    /// connected to it, as with a standby.
+    #[serde(default)]
+    pub unheard: Option<Vec<(String, Duration)>>,
     /// The workers whose machines say that their commands have ended.
     pub ended: Vec<String>,
     /// How long ago any other worker was last heard, if one is connected.

@@ -285,7 +285,7 @@ impl Cluster {
             if among.contains(&name) && self.nodes().all(|it| it.name != name) {
                 let (dir, flags) = (self.folder.node_dir("worker", &name), nodes.worker.clone());
                 let worker = WorkerSettings {
-                    name,
+                    name: Some(name),
                     dir,
                     flags,
                     allow_unnamed,

@@ -8,11 +8,11 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_folder::no_follow;
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
-    eraser,
+    eraser, flags,
     host::{self, retry_while_disk_is_full},
     job_corpus::JobManifests,
     nodes::WorkerSettings,
@@ -46,16 +46,32 @@ fn hand_samples_to(seed: u64, disk: &FolderDisk) -> Result<()> {
     Ok(())
 }
 
+fn open_disk(dir: &Path) -> Result<FolderDisk> {
+    retry_while_disk_is_full(|| {
+        let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
+        Ok(host::retry_while_busy(|| FolderDisk::open(dir), is_busy)?)
+    })
+}
+
+/// The name whose samples are in `dir`, so that a disk keeps its slices on any machine. Otherwise the short host name.
+fn default_name(dir: &Path) -> Result<String> {
+    let disk = dir.exists().then(|| open_disk(dir)).transpose()?.filter(header_becomes_readable);
+    if let Some(header) = disk.map(|disk| Header::read(&disk)).transpose()?.flatten() {
+        return Ok(header.worker);
+    }
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    flags::node_name(host.split('.').next().unwrap_or_default())
+        .map_err(|cause| anyhow!("the host name {host:?} cannot name a worker: {cause}; give --name"))
+}
+
 pub fn run(args: WorkerSettings) -> Result<()> {
+    umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
     let job = args.node.job.name().cloned();
-    let (identity, mut network, masters) = node::begin_following(Role::Worker, args.name, args.node)?;
+    let name = args.name.map_or_else(|| default_name(&args.dir), Ok)?;
+    let (identity, mut network, masters) = node::begin_following(Role::Worker, name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
-    umask(Mode::from_raw_mode(if args.allow_group { 0o027 } else { 0o077 }));
-    let disk = retry_while_disk_is_full(|| {
-        let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
-        Ok(host::retry_while_busy(|| FolderDisk::open(&args.dir), is_busy)?)
-    })?;
+    let disk = open_disk(&args.dir)?;
     if let Some(seed) = args.new_seed {
         hand_samples_to(seed, &disk)?;
     }

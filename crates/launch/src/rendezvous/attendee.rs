@@ -62,6 +62,7 @@ impl Attendee {
             new_reports,
             pass_on,
             link: None,
+            answered_link: None,
             deadline: Time::ZERO,
             heartbeat_at: Time::ZERO,
         };
@@ -192,6 +193,9 @@ struct HeadLink {
     new_reports: Receiver<ToHead>,
     pass_on: Sender<FromHead>,
     link: Option<LinkId>,
+    /// The last link on which the head answered. It stays open until another has an answer, since the head takes a
+    /// machine whose link has closed for one whose `run` has ended.
+    answered_link: Option<LinkId>,
     /// When to dial, and to give up the link if there is one.
     deadline: Time,
     heartbeat_at: Time,
@@ -207,10 +211,13 @@ impl Machine for HeadLink {
         if self.link != Some(link) {
             return;
         }
+        if let Some(silent) = self.answered_link.replace(link).filter(|&it| it != link) {
+            out.close(silent);
+        }
         let news = match message::decode(&body) {
             Ok(FromHead::Stranger) | Err(DecodeError::OtherVersion(_)) if !self.needs_the_head => {
                 out.close(link);
-                (self.link, self.deadline) = (None, now + SILENT_AFTER);
+                (self.link, self.answered_link, self.deadline) = (None, None, now + SILENT_AFTER);
                 return;
             }
             Ok(FromHead::Stranger) => FromHead::Abort(ANOTHER_LAUNCH.into()),
@@ -227,15 +234,18 @@ impl Machine for HeadLink {
             }
             FromHead::Over | FromHead::StartOver | FromHead::Abort(_) => {
                 out.close(link);
-                (self.link, self.deadline) = (None, Time::MAX);
+                (self.link, self.answered_link, self.deadline) = (None, None, Time::MAX);
             }
             _ => {}
         }
         _ = self.pass_on.send(news);
     }
 
-    fn closed(&mut self, now: Time, _: LinkId, _: &mut Outbox) {
-        (self.link, self.deadline) = (None, now + REDIAL_AFTER);
+    fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
+        self.answered_link.take_if(|it| *it == link);
+        if self.link == Some(link) {
+            (self.link, self.deadline) = (None, now + REDIAL_AFTER);
+        }
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -247,8 +257,8 @@ impl Machine for HeadLink {
         }
         if now >= self.deadline {
             let link = out.dial(Role::Worker, &self.head.to_string());
-            if let Some(silent) = self.link.replace(link) {
-                out.close(silent);
+            if let Some(unanswered) = self.link.replace(link).filter(|&it| Some(it) != self.answered_link) {
+                out.close(unanswered);
             }
             out.send(link, &ToHead::Arrive(Box::new(self.arrival.clone()), self.launch));
             (self.deadline, self.heartbeat_at) = (now + SILENT_AFTER, now);

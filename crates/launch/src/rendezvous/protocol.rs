@@ -2,8 +2,9 @@
 //! stand, so a link that breaks is simply made again.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
+    time::Duration,
 };
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
@@ -15,6 +16,7 @@ use reshuffle_wire::{
     control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
     record::JobRecord,
+    status::LaunchReport,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,15 +29,39 @@ pub enum ToHead {
     Arrive(Box<Arrival>, Option<LaunchId>),
     /// Also the heartbeat.
     Report(Stage),
-    /// From the head's own machine: the workers that are no longer members, by the master that leads.
+    /// From the head's own machine: what the masters say of the other machines.
     Outsiders(Outsiders),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Outsiders {
+    /// The workers that are no longer members, by the master that leads.
     pub all: BTreeSet<String>,
-    /// Those of them that no operator has removed.
+    /// The workers among them that no operator has removed.
     pub evicted: Vec<String>,
+    /// The members whose workers no master hears, each with the time since one did. Absent if no master that has
+    /// workers answers.
+    pub unheard: Option<BTreeMap<String, Duration>>,
+    /// The members whose `run` has stopped asking any master that answers.
+    pub silent: BTreeSet<String>,
+}
+
+impl Outsiders {
+    /// Takes in the reports of all masters that have answered.
+    pub fn update(&mut self, reports: &[LaunchReport]) {
+        if let Some(leader) = reports.iter().find(|report| report.leads) {
+            self.all = leader.outsiders.iter().cloned().collect();
+            self.evicted.clone_from(&leader.evicted);
+        }
+        let unheard = reports.iter().filter_map(|it| Some(BTreeMap::from_iter(it.unheard.clone()?)));
+        self.unheard = unheard.reduce(|one, other| {
+            let in_both = |(name, time): (String, Duration)| other.get(&name).map(|&it| (name, time.min(it)));
+            one.into_iter().filter_map(in_both).collect()
+        });
+        let silent = reports.iter().map(|it| BTreeSet::from_iter(it.silent.clone()));
+        self.silent = silent.reduce(|one, other| &one & &other).unwrap_or_default();
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,6 +16,11 @@ use crate::place::MachineCount;
 /// A machine that lives dials again many times within this.
 const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
 
+/// A machine keeps its place over a cut or a pause that is shorter than this.
+const KEEPS_ITS_PLACE_FOR: Duration = Duration::from_secs(10);
+/// A silence outlasts its cut, by the time since the last heartbeat and the time to dial again.
+const SILENCE_OUTLASTS_A_CUT_BY: Duration = Duration::from_secs(2);
+
 /// How long a machine may be silent.
 #[derive(Clone, Copy)]
 pub struct Patience {
@@ -38,7 +43,7 @@ pub struct Running {
     has_stray_master: bool,
     /// How many senders and relays the line asks for.
     wanted: [(NodeKind, usize); 2],
-    /// The workers without which the job has gone on.
+    /// What the masters say of the machines.
     outsiders: Outsiders,
     /// The machines that an operator has removed, and whose names others have taken since.
     turned_away: Vec<(String, Option<JoiningId>)>,
@@ -98,6 +103,17 @@ impl Participant {
     fn is_absent(&self, now: Time) -> bool {
         self.is_gone(now) || now >= self.heard_at + SILENT_AFTER
     }
+}
+
+/// Whether a machine that the head does not hear must give its place to a newcomer.
+#[derive(Clone, Copy, PartialEq)]
+enum Absence {
+    /// A master hears it, so it keeps its place.
+    FromTheHeadAlone,
+    /// It may be back in a moment.
+    Short,
+    /// Its place is free.
+    Lasting,
 }
 
 impl Running {
@@ -311,12 +327,61 @@ impl Running {
         abort.or_else(|| self.head().is_gone(now).then_some(FromHead::Alive))
     }
 
+    /// For a machine that [is absent](Participant::is_absent).
+    fn absence_of(&self, now: Time, machine: &Participant) -> Absence {
+        if machine.is_gone(now) {
+            return Absence::Lasting;
+        }
+        let (Outsiders { all, unheard, silent, .. }, worker) = (&self.outsiders, &machine.start.worker);
+        let is_no_member = all.contains(worker) || machine.start.is_late() && !machine.has_begun;
+        // A launch of a fixed size has no spares. A second machine with a rank is the user's word that the first is to
+        // go, even if only its `run` is silent.
+        let is_given_up = self.count.is_fixed() && silent.contains(worker);
+        let to_the_masters = match unheard {
+            Some(unheard) if !is_no_member && !is_given_up => unheard.get(worker).copied(),
+            _ => Some(Duration::MAX),
+        };
+        let is_long_to_the_head = now >= machine.heard_at + KEEPS_ITS_PLACE_FOR + SILENCE_OUTLASTS_A_CUT_BY;
+        match to_the_masters {
+            None => Absence::FromTheHeadAlone,
+            Some(silence) if silence >= KEEPS_ITS_PLACE_FOR && is_long_to_the_head => Absence::Lasting,
+            Some(_) => Absence::Short,
+        }
+    }
+
+    /// The machine whose place this newcomer takes, if any. Fails if that machine may yet be back.
+    fn predecessor_of(&self, now: Time, arrival: &Arrival) -> Result<Option<&Participant>, &'static str> {
+        let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
+        let last = arrival.last_launch_of(self.head().start.job.id);
+        let has_its_name = |machine: &Participant| last.is_some_and(|it| it.worker == machine.start.worker);
+        if last.is_some_and(|last| last.id == self.id())
+            && let Some(former_self) = absent().find(|it| has_its_name(it))
+        {
+            return Ok(Some(former_self));
+        }
+        // A spare has no rank of its own, since all are taken.
+        let takes_any_rank = self.is_full() && !self.count.is_fixed();
+        let candidates = absent()
+            .filter(|it| has_its_name(it) || it.rank == arrival.rank || takes_any_rank)
+            .filter(|it| self.absence_of(now, it) != Absence::FromTheHeadAlone);
+        // A machine that was lost long ago has been evicted, and the job waits for the last.
+        match candidates.max_by_key(|it| (has_its_name(it), it.rank == arrival.rank, it.heard_at)) {
+            Some(machine) if self.absence_of(now, machine) == Absence::Short => {
+                Err("a silent machine to come back, or to stay silent for 10 s and give up its place")
+            }
+            found => Ok(found),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.machines.len() >= self.count.max
+    }
+
     /// Gives a machine that comes after the start the place of one that is absent, or a new place if the launcher
     /// allows more. Otherwise says what it must wait for.
     fn take_in(&mut self, now: Time, caller: &Caller) -> Result<(), &'static str> {
         const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
         let arrival = &caller.arrival;
-        let is_full = self.machines.len() >= self.count.max;
         let ends_the_launch =
             |it: &Participant| self.has_ended(it) || it.incarnation == self.own && it.stage != Stage::Running;
         if self.head().stop.is_some() || self.members().any(ends_the_launch) {
@@ -329,12 +394,7 @@ impl Running {
         }
         let last = arrival.last_launch_of(self.head().start.job.id);
         let own_name = last.map(|last| &last.worker);
-        let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
-        let predecessor = absent().find(|machine| Some(&machine.start.worker) == own_name).or_else(|| {
-            // One that was lost long ago has been evicted, and the job waits for the last.
-            let may_yield = |it: &&Participant| it.rank == arrival.rank && (is_full || it.is_gone(now));
-            absent().filter(may_yield).max_by_key(|machine| machine.heard_at)
-        });
+        let (predecessor, is_full) = (self.predecessor_of(now, arrival)?, self.is_full());
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
         let is_its_folder = |it: &&Participant| {
             last.is_some_and(|last| last.id == self.id() && last.worker == it.start.worker)
@@ -351,8 +411,10 @@ impl Running {
                 && !self.outsiders.evicted.contains(worker)
         };
         let removed = predecessor.filter(|it| !self.count.is_fixed() && !is_same_folder && is_removed(it));
-        self.turned_away.extend(removed.map(|it| (it.start.worker.clone(), it.start.joining)));
-        let worker = match predecessor.map(|it| it.incarnation).and_then(|it| self.machines.remove(&it)) {
+        let removed = removed.map(|it| (it.start.worker.clone(), it.start.joining));
+        let predecessor = predecessor.map(|it| it.incarnation);
+        self.turned_away.extend(removed);
+        let worker = match predecessor.and_then(|it| self.machines.remove(&it)) {
             Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
                 self.has_stray_master |=
                     !is_same_folder && stage == Stage::Running && roles.has(NodeKind::Master);

@@ -11,7 +11,9 @@ use reshuffle_wire::{
 };
 
 use super::{
-    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Settings, Stage, Start, ToHead, Vote},
+    protocol::{
+        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vote,
+    },
     *,
 };
 
@@ -158,7 +160,9 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
         [Some("w1".into()), Some("w2".into()), None]
     );
 
-    meeting.pass(10, &[0, 2, 3], &Stage::Running);
+    meeting.pass(11, &[0, 2, 3], &Stage::Running);
+    assert_eq!(name(&meeting, 3), None);
+    meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3).unwrap(), "w1");
     meeting.say(1, &ToHead::Report(Stage::Running));
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
@@ -176,6 +180,45 @@ fn a_newcomer_takes_the_name_of_the_machine_that_was_lost_last() {
         meeting.arrive(3);
         meeting.pass(2, &[0, 3], &Stage::Running);
         assert_eq!(meeting.start_of(3).unwrap().worker, format!("w{last_lost}"));
+    }
+}
+
+/// Machines 0 to 2 train. Machine 2 then falls silent to the head, and machine 3 comes 6 s later.
+fn with_a_silent_machine_and_a_newcomer(machines: &'static str) -> Meeting {
+    let mut meeting = Meeting::new(machines);
+    (0..3).for_each(|machine| meeting.arrive(machine));
+    meeting.pass(LAST_CALL.as_secs() + 2, &[0, 1, 2], &prepared(2));
+    meeting.pass(2, &[0, 1, 2], &Stage::Running);
+    meeting.pass(6, &[0, 1], &Stage::Running);
+    meeting.arrive(3);
+    meeting
+}
+
+fn unheard_for(seconds: Option<u64>) -> ToHead {
+    let unheard = seconds.map(|it| ("w2".to_owned(), Duration::from_secs(it))).into_iter().collect();
+    ToHead::Outsiders(Outsiders { unheard: Some(unheard), ..Outsiders::default() })
+}
+
+#[test]
+fn a_newcomer_waits_until_both_the_head_and_the_masters_have_missed_a_machine_for_long() {
+    for machines in ["3", "2:3", "2:6"] {
+        let mut meeting = with_a_silent_machine_and_a_newcomer(machines);
+        meeting.say(0, &unheard_for(Some(9)));
+        meeting.pass(60, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3), None);
+        meeting.say(0, &unheard_for(Some(10)));
+        meeting.pass(2, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3).unwrap().worker, "w2");
+    }
+}
+
+#[test]
+fn a_machine_that_a_master_hears_keeps_its_place() {
+    for (machines, name) in [("2:3", None), ("2:6", Some("w3".to_owned()))] {
+        let mut meeting = with_a_silent_machine_and_a_newcomer(machines);
+        meeting.say(0, &unheard_for(None));
+        meeting.pass(60, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3).map(|it| it.worker), name);
     }
 }
 

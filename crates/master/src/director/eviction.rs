@@ -43,6 +43,12 @@ impl Director {
         self.workers.get(name).is_some_and(|slot| slot.is_live(now))
     }
 
+    /// The members that are not heard, each with the time since it was.
+    pub fn unheard_members(&self, now: Time) -> Vec<(String, Duration)> {
+        let unheard = self.members().filter(|(_, slot)| !slot.is_live(now));
+        unheard.map(|(name, slot)| (name.clone(), now.saturating_sub(slot.heard_at))).collect()
+    }
+
     pub fn link_of(&self, name: &str) -> Option<LinkId> {
         self.workers.get(name)?.link
     }

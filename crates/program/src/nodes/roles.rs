@@ -39,7 +39,7 @@ impl NodeSettings {
             Self::Master(it) => &it.name,
             Self::Sender(it) => &it.name,
             Self::Relay(it) => &it.name,
-            Self::Worker(it) => &it.name,
+            Self::Worker(it) => it.name.as_deref().expect("a supervisor names its workers"),
         }
     }
 
@@ -155,9 +155,10 @@ pub struct RelaySettings {
 
 #[derive(clap::Args, Serialize, Clone, Default)]
 pub struct WorkerSettings {
-    /// A name that stays the same when the worker restarts; slices are dealt by it
+    /// A name that stays the same when the worker restarts; slices are dealt by it [default: the name that --dir was
+    /// filled under, or else the short host name]
     #[arg(long, value_parser = flags::node_name)]
-    pub name: String,
+    pub name: Option<String>,
     /// A folder of its own, for its samples. Trainers connect to DIR/worker.sock
     #[arg(long)]
     pub dir: PathBuf,

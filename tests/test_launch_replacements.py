@@ -1,0 +1,95 @@
+"""A newcomer takes the place of a machine that is lost, and of no other."""
+
+import signal
+import socket
+import time
+
+import pytest
+
+from cluster import Nodes, wait_until
+from launches import finish, train
+
+SOON = {"PET_RDZV_CONF": "last_call_timeout=1"}
+
+
+def start_elastic(network, host, machines, *flags):
+    return network.start(host, "--machines", machines, "--head", "a", *flags, **SOON)
+
+
+def test_a_replacement_takes_the_name_of_a_silent_machine_below_the_most(network, corpus):
+    *others, lost = machines = [start_elastic(network, host, "3:6") for host in "abc"]
+    names = train(machines, 0, corpus)
+    network.lose(lost)
+    replacement = start_elastic(network, "d", "3:6")
+    replacement.await_line("this machine is")
+    assert f"this machine is {names[2]}" in replacement.log.read_text()
+    assert train([*others, replacement], 1, corpus) == names
+
+
+@pytest.mark.parametrize("fault", ["cut", "cut one way", "`run` paused"])
+def test_a_machine_that_is_not_lost_keeps_its_place_beside_a_spare(network, corpus, fault):
+    machines = [start_elastic(network, host, "2:3", "--machine-rank", at) for at, host in enumerate("abc")]
+    train(machines, 0, corpus)
+    spare = start_elastic(network, "d", "2:3", "--machine-rank", 2)
+    time.sleep(1)
+    if fault == "cut":
+        network.sh(None, "ip link set to-c nomaster; sleep 9.5; ip link set to-c master br0")
+    elif fault == "cut one way":
+        to_nobody = f"{network.address('c')} dev eth0 lladdr 02:00:00:00:00:99"
+        network.sh("a", f"ip neigh replace {to_nobody}; sleep 9.5; ip neigh del {to_nobody}")
+    else:  # The master still hears its worker.
+        machines[2].process.send_signal(signal.SIGSTOP)
+        time.sleep(14)
+        machines[2].process.send_signal(signal.SIGCONT)
+    time.sleep(4)
+    assert spare.nodes() == {}
+    train(machines, 1, corpus)
+    finish(machines)
+
+
+def test_a_silent_standby_does_not_hold_a_replacement_up(network, corpus):
+    head, lost, third = machines = network.launch("abc", "--masters", 3)
+    train(machines, 0, corpus)
+    # Its address stays known, so that calls to it get no answer and no error.
+    network.sh("a", f"ip neigh replace {network.address('b')} dev eth0 lladdr 02:00:00:00:00:0b")
+    network.prefix("d")
+    network.sh("d", f"ip neigh replace {network.address('b')} dev eth0 lladdr 02:00:00:00:00:0b")
+    network.lose(lost)
+    time.sleep(12)
+    came_at = time.monotonic()
+    replacement = network.start("d", "--masters", 3, NNODES=3, NODE_RANK=1, MASTER_ADDR="a")
+    wait_until(lambda: "keep-command" in replacement.nodes(), "its command runs")
+    assert time.monotonic() - came_at < 10, "it has waited for the standby twice or more"
+    train([head, replacement, third], 1, corpus)
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    yield (nodes := Nodes(tmp_path))
+    nodes.close()
+
+
+def test_a_worker_with_no_name_takes_its_folders_or_else_the_hosts(nodes, corpus):
+    def start_worker(folder):
+        argv = ["reshuffle", "worker", "--job", "j", "--master", nodes.address, "--dir", folder]
+        nodes.processes.start(folder, argv, log=nodes.folder / f"{folder}.log")
+
+    def names_and_keys():
+        return {folder: (part.worker, list(part.keys)) for folder, part in nodes.epoch(0).items()}
+
+    host = socket.gethostname().split(".")[0]
+    job = ["--job", "j", "--corpus", "corpus"]
+    place = ["--dir", "m0", "--listen", nodes.address, "--transport", "peers"]
+    nodes.start("master", "m0", *job, *place, "--members", f"{host},old-name")
+    nodes.start("sender", "s0", *job, "--master", nodes.address)
+    nodes.start("worker", "old-name", "--master", nodes.address, "--dir", "old-name")
+    start_worker("empty")
+    wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+    before = names_and_keys()
+    assert (before["empty"][0], before["old-name"][0]) == (host, "old-name")
+
+    # With no sender, the samples can only be those on the disks.
+    nodes.stop("s0", "old-name", "empty")
+    start_worker("old-name")
+    start_worker("empty")
+    assert names_and_keys() == before
