@@ -93,3 +93,42 @@ def test_a_worker_with_no_name_takes_its_folders_or_else_the_hosts(nodes, corpus
     start_worker("old-name")
     start_worker("empty")
     assert names_and_keys() == before
+
+
+def launch_with_a_spare(site, corpus):
+    def start(host):
+        return site.start(host, "--machines", "2:3", "--head", "127.0.0.1", "--launch-timeout", "6s")
+
+    machines = [start("a")]
+    machines[0].await_line("1 of 2:3")
+    machines += [start("b"), start("c")]
+    names = train(machines, 0, corpus)
+    (spare := start("d")).await_line("is a spare")
+    return machines, names, spare
+
+
+def test_a_spare_outwaits_the_launchs_timeout_and_takes_a_lost_machines_place(site, corpus):
+    (*others, lost), names, spare = launch_with_a_spare(site, corpus)
+    time.sleep(8)
+    assert spare.process.poll() is None
+    lost.cut_power()
+    assert train([*others, spare], 1, corpus) == names
+    finish([*others, spare])
+
+
+def test_a_spare_that_was_not_needed_exits_with_0_however_late_the_last_command_ends(site, corpus):
+    (head, *others), _, spare = launch_with_a_spare(site, corpus)
+    for machine in others:
+        machine.tell("exit 0")
+    time.sleep(8)
+    finish([head])
+    assert spare.exit_code() == 0
+    assert "did not need this spare" in spare.log.read_text()
+
+
+def test_after_a_failure_a_spare_awaits_the_next_launch(site, corpus):
+    machines, _, spare = launch_with_a_spare(site, corpus)
+    for machine in machines:
+        machine.tell("exit 1")
+    assert spare.exit_code() == 2
+    assert "gave up, at --launch-timeout" in spare.log.read_text()

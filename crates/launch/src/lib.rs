@@ -109,7 +109,11 @@ impl Launch {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
-        let outcome = self.await_start(&mut meeting).and_then(|(start, clearing, unkept)| {
+        let outcome = self.await_start(&mut meeting).and_then(|started| {
+            let Some((start, clearing, unkept)) = started else {
+                logging::notice("the launch has succeeded, and did not need this spare");
+                return Ok(0);
+            };
             meeting.share = None;
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);

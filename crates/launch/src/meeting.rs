@@ -190,6 +190,7 @@ impl Launch {
             rivals: self.folder.rivals(),
             released: self.folder.released(),
             share_port: None,
+            may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }
 

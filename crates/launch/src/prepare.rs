@@ -72,13 +72,13 @@ enum Readiness {
 
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
-    /// Also returns a manifest that has yet to be [kept](Self::keep).
+    /// Also returns a manifest that has yet to be [kept](Self::keep). Returns nothing to a spare that was not needed.
     pub(super) fn await_start(
         self: &Arc<Self>,
         meeting: &mut Meeting,
-    ) -> Result<(Start, Clearing, Option<Manifest>)> {
+    ) -> Result<Option<(Start, Clearing, Option<Manifest>)>> {
         let mut found = Findings::default();
-        let mut start = self.await_the_others(meeting, &mut found)?;
+        let Some(mut start) = self.await_the_others(meeting, &mut found)? else { return Ok(None) };
         // A machine that comes late has not read the corpus, and can do without the nodes that need that.
         let is_late = start.is_late();
         let offered =
@@ -123,7 +123,7 @@ impl Launch {
             })?;
         }
         self.take_on(&offered, &mut start);
-        Ok((start, clearing, found.unkept))
+        Ok(Some((start, clearing, found.unkept)))
     }
 
     /// Adds to the roles of a machine that has come late those of the `offered` ones that it can fill.
@@ -147,17 +147,32 @@ impl Launch {
         }
     }
 
-    fn await_the_others(self: &Arc<Self>, meeting: &mut Meeting, found: &mut Findings) -> Result<Start> {
+    fn await_the_others(
+        self: &Arc<Self>,
+        meeting: &mut Meeting,
+        found: &mut Findings,
+    ) -> Result<Option<Start>> {
         let head = format!("the head to answer, at {}:{}", self.place.head, self.place.rendezvous_port())
             + self.place.note_on_head;
-        // Absent while others index the corpus, which may rightly take hours.
+        // Absent while others index the corpus, which may rightly take hours, and while this machine is a spare.
         let mut awaited = Some(head.clone());
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
         let (mut to_prepare, mut stuck_at, mut stuck_host) = (None, None, None);
+        let mut is_a_spare = false;
         loop {
             match meeting.attendee.next() {
-                Some(FromHead::Start(start)) => return Ok(*start),
+                Some(FromHead::Start(start)) => return Ok(Some(*start)),
+                Some(FromHead::Spare) => {
+                    if !std::mem::replace(&mut is_a_spare, true) {
+                        logging::notice(
+                            "the launch is full, so this machine is a spare; it waits until another is lost",
+                        );
+                    }
+                    meeting.attendee.report(Stage::Spare);
+                    (awaited, to_prepare) = (None, None);
+                }
+                Some(FromHead::Over) if is_a_spare => return Ok(None),
                 Some(FromHead::Abort(line)) => bail!("{line}"),
                 Some(FromHead::Wait(line)) => {
                     (awaited, to_prepare) = (Some(line + self.note_on_loopback(meeting)), None)

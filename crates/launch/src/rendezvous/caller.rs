@@ -45,9 +45,15 @@ impl Caller {
         self.bytes.iter().any(|&bytes| bytes > SHORT_BYTES)
     }
 
+    /// Whether it has been told that it is a spare, on this link or an earlier one, and has not started since.
+    pub fn is_a_spare(&self) -> bool {
+        !self.has_started() && (self.stage == Stage::Spare || self.told == Some(FromHead::Spare))
+    }
+
     /// Whether it has been told to start, on this link or an earlier one.
     pub fn has_started(&self) -> bool {
-        self.launch.is_some() || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Prepare(_)))
+        self.launch.is_some()
+            || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Spare | FromHead::Prepare(_)))
     }
 }
 

@@ -241,18 +241,23 @@ impl Head {
         };
         let mut chosen = vec![callers.remove(own)];
         let mut ranks: BTreeSet<_> = chosen[0].1.arrival.rank.into_iter().collect();
+        let mut left_over = Vec::new();
         for (link, caller) in callers {
-            let objection = match caller.arrival.rank {
-                Some(rank) if !ranks.insert(rank) => {
-                    format!("rank {rank} to be free; another machine has it")
-                }
-                _ if chosen.len() == self.settings.machines.max => "a place; all have been taken".into(),
-                _ => {
-                    chosen.push((link, caller));
-                    continue;
-                }
+            let has_a_free_rank = caller.arrival.rank.is_none_or(|rank| ranks.insert(rank));
+            if has_a_free_rank && chosen.len() < self.settings.machines.max {
+                chosen.push((link, caller));
+            } else {
+                left_over.push((link, &caller.arrival, has_a_free_rank));
+            }
+        }
+        let is_full = chosen.len() == self.settings.machines.max;
+        for (link, arrival, has_a_free_rank) in left_over {
+            let answer = match arrival.rank.filter(|_| !has_a_free_rank) {
+                _ if is_full && arrival.may_be_a_spare => FromHead::Spare,
+                Some(rank) => FromHead::Wait(format!("rank {rank} to be free; another machine has it")),
+                None => FromHead::Wait("a place; all have been taken".into()),
             };
-            answers.push((link, FromHead::Wait(objection)));
+            answers.push((link, answer));
         }
         chosen[1..].sort_by_key(|(_, caller)| (caller.arrival.rank, &caller.arrival.host));
         chosen

@@ -69,6 +69,9 @@ pub enum FromHead {
     Alive,
     /// Completes "waiting for ...".
     Wait(String),
+    /// The launch is elastic and has the most machines that it may. This one may wait for a place however long that
+    /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it.
+    Spare,
     /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
     /// [`Stage::Ready`].
     Prepare(Preparation),
@@ -150,6 +153,9 @@ pub struct Arrival {
     pub rivals: Vec<Rival>,
     /// Where it answers other senders, if it may become one of several.
     pub share_port: Option<u16>,
+    /// It understands [`FromHead::Spare`].
+    #[serde(default)]
+    pub may_be_a_spare: bool,
 }
 
 /// A launch of the job in another of a machine's folders, which ran beside the last one.
@@ -260,6 +266,8 @@ impl Roles {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Waiting,
+    /// It has been told that it is a spare.
+    Spare,
     /// Its last launch is out of the way.
     Ready,
     /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.

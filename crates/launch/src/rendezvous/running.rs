@@ -164,13 +164,18 @@ impl Running {
     ) -> Option<Answers> {
         let newcomers = self.update_machines(now, callers);
         if let Some(last_word) = self.last_word(now) {
+            let has_succeeded = last_word == FromHead::Over
+                && self.machines.values().any(|machine| machine.stage == Stage::Succeeded)
+                && !self.members().any(|machine| matches!(machine.stage, Stage::Failed | Stage::Broken(_)));
             // Machines that do not hear this could go on only under a master of their own.
             let is_over_everywhere = self.head().start.needs_the_head
                 || !self.has_stray_master
                     && self.machines.values().all(|machine| machine.stage != Stage::Running);
             let words = is_over_everywhere.then_some(FromHead::EndsEverywhere).into_iter().chain([last_word]);
             let links = self.machines.values().filter_map(|machine| machine.link);
-            return Some(links.flat_map(|link| words.clone().map(move |word| (link, word))).collect());
+            let to_machines = links.flat_map(|link| words.clone().map(move |word| (link, word)));
+            let spares = newcomers.iter().filter(|(_, it)| has_succeeded && it.is_a_spare());
+            return Some(to_machines.chain(spares.map(|(link, _)| (*link, FromHead::Over))).collect());
         }
         for (link, caller) in newcomers {
             if caller.has_started() {
@@ -180,7 +185,11 @@ impl Running {
                             delete the job's folder in --dir to join as a new machine";
                 answers.push((link, FromHead::Abort(line.into())));
             } else if let Err(awaited) = self.take_in(now, caller) {
-                answers.push((link, FromHead::Wait(awaited.into())));
+                // A machine that comes once a command has ended is meant for the next launch.
+                let is_a_spare = caller.is_a_spare()
+                    || caller.arrival.may_be_a_spare && self.is_full() && !self.is_ending();
+                answers
+                    .push((link, if is_a_spare { FromHead::Spare } else { FromHead::Wait(awaited.into()) }));
             }
         }
         for (link, caller) in callers {
@@ -219,6 +228,7 @@ impl Running {
                 || matches!(caller.stage, Stage::Running | Stage::Succeeded | Stage::Failed);
             match caller.stage {
                 Stage::Waiting
+                | Stage::Spare
                 | Stage::Ready
                 | Stage::LacksManifest
                 | Stage::WaitsForTheStore(_)
@@ -373,6 +383,12 @@ impl Running {
         }
     }
 
+    fn is_ending(&self) -> bool {
+        let ends_the_launch =
+            |it: &Participant| self.has_ended(it) || it.incarnation == self.own && it.stage != Stage::Running;
+        self.head().stop.is_some() || self.members().any(ends_the_launch)
+    }
+
     fn is_full(&self) -> bool {
         self.machines.len() >= self.count.max
     }
@@ -382,9 +398,7 @@ impl Running {
     fn take_in(&mut self, now: Time, caller: &Caller) -> Result<(), &'static str> {
         const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
         let arrival = &caller.arrival;
-        let ends_the_launch =
-            |it: &Participant| self.has_ended(it) || it.incarnation == self.own && it.stage != Stage::Running;
-        if self.head().stop.is_some() || self.members().any(ends_the_launch) {
+        if self.is_ending() {
             return Err(NEXT_LAUNCH);
         }
         // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.

@@ -29,6 +29,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         has_manifest: false,
         incarnation: number,
         share_port: None,
+        may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
         disk: Default::default(),
@@ -219,6 +220,25 @@ fn a_machine_that_a_master_hears_keeps_its_place() {
         meeting.say(0, &unheard_for(None));
         meeting.pass(60, &[0, 1, 3], &Stage::Running);
         assert_eq!(meeting.start_of(3).map(|it| it.worker), name);
+    }
+}
+
+#[test]
+fn a_machine_too_many_is_a_spare_from_the_start_and_is_dismissed_only_after_a_success() {
+    for (ending, last_word) in [(Stage::Succeeded, FromHead::Over), (Stage::Failed, FromHead::Spare)] {
+        let mut meeting = Meeting::new("1:2");
+        (0..3).for_each(|machine| meeting.arrive(machine));
+        meeting.pass(1, &[0, 1, 2], &Stage::Waiting);
+        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        meeting.pass(2, &[0, 1], &prepared(1));
+        meeting.pass(3600, &[0, 1], &Stage::Running);
+        meeting.pass(1, &[0], &Stage::Succeeded);
+        meeting.arrive(3);
+        meeting.pass(1, &[1], &Stage::Running);
+        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        meeting.pass(1, &[1], &ending);
+        assert_eq!(meeting.last_word_to(2), Some(last_word));
+        assert!(matches!(meeting.last_word_to(3), Some(FromHead::Wait(_))), "it came for the next launch");
     }
 }
 
