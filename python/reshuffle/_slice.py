@@ -2,9 +2,11 @@
 
 import operator
 import os
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
+from time import monotonic
 from typing import Any, SupportsIndex, TypeVar, overload
 
 from reshuffle import _native
@@ -15,6 +17,8 @@ from reshuffle.errors import Error, SampleDropped
 T = TypeVar("T")
 
 MOST_IN_A_RUN = 256
+# An iterator hands over a run's samples for this long. After that, it checks that each may still be read.
+TRUSTED_FOR_S = 0.001
 
 _open_slices: weakref.WeakSet[_native.Slice] = weakref.WeakSet()
 
@@ -77,6 +81,31 @@ class _LazyList(_LazySequence[T]):
         return repr(list(self))
 
 
+class _InRuns(Iterator[bytes]):
+    """Reads small samples several at a time. After an error it goes on with the next position."""
+
+    def __init__(self, native: _native.Slice) -> None:
+        self._native, self._positions = native, range(len(native))
+        self._next, self._run_length, self._trusted_until = 0, 1, 0.0
+        # The samples from the next position on, last first.
+        self._run: list[tuple[str, bytes]] = []
+        self._lock = threading.Lock()
+
+    def __next__(self) -> bytes:
+        with self._lock:
+            position, run = self._next, self._run
+            self._next += 1
+            if run and monotonic() > self._trusted_until and not self._native.still_ready([position]):
+                run.clear()
+            if not run:
+                if not (positions := self._positions[position : position + 2 * self._run_length]):
+                    raise StopIteration
+                run += reversed(self._native.read_some(positions))
+                self._run_length = min(len(run), MOST_IN_A_RUN // 2)
+                self._trusted_until = monotonic() + TRUSTED_FOR_S
+            return run.pop()[1]
+
+
 class Samples(_LazySequence[bytes]):
     """Some of a worker's samples, in order. `part[i]` is a sample's bytes, checked against its hash."""
 
@@ -84,6 +113,9 @@ class Samples(_LazySequence[bytes]):
         super().__init__(native, native.read)
         self._socket = socket
         _open_slices.add(native)
+
+    def __iter__(self) -> Iterator[bytes]:
+        return _InRuns(self._native)
 
     @property
     def keys(self) -> Sequence[str]:

@@ -96,12 +96,17 @@ impl Closer {
 }
 
 impl Files {
-    fn open(header: &SliceHeader) -> io::Result<Arc<Self>> {
+    pub fn open(header: &SliceHeader) -> io::Result<Arc<Self>> {
         let (data, lease) = (File::open(&header.data_file)?, File::open(&header.lease_file)?);
         Ok(Arc::new(Self { data, lease, opened: Instant::now() }))
     }
 
-    pub fn lease(&self) -> io::Result<Lease> {
+    /// Whether the lease file allows reading this slice.
+    pub fn allow(&self, header: &SliceHeader) -> bool {
+        header.is_validation() || self.lease().is_ok_and(|lease| lease == header.lease)
+    }
+
+    fn lease(&self) -> io::Result<Lease> {
         let mut lease = [0; 8];
         self.lease.read_exact_at(&mut lease, 0).map(|()| Lease(u64::from_le_bytes(lease)))
     }

@@ -3,7 +3,10 @@
 //! A restarted worker's list has the places of samples from then on. An earlier list still has the keys of samples that
 //! the disk no longer holds, so it is kept. Nothing here takes a lock, which a fork could inherit held.
 
-use std::{io, iter};
+use std::{
+    io, iter,
+    os::fd::{AsFd, BorrowedFd},
+};
 
 use once_cell::race::OnceBox;
 use reshuffle_list::{ListEntry, MappedList};
@@ -37,6 +40,11 @@ impl Lists {
     pub fn add_unlisted(&self, position: usize, len: usize, entry: Entry) {
         let entries = self.unlisted.get_or_init(|| Box::new((0..len).map(|_| OnceBox::new()).collect()));
         _ = entries[position].set(Box::new(entry));
+    }
+
+    /// The first list's file, which the machine's other trainers have too.
+    pub fn file(&self) -> Option<BorrowedFd<'_>> {
+        self.first.get().map(|link| link.list.as_fd())
     }
 
     /// See [`MappedList::prefetch`].

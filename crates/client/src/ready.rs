@@ -4,25 +4,32 @@ use std::{fs::File, io, mem::MaybeUninit};
 
 use reshuffle_list::ListEntry;
 
+use crate::page_cache;
+
 /// A sample of which the worker has listed a durable copy.
 #[derive(Debug)]
 pub struct ReadySample<'a> {
+    position: usize,
     entry: ListEntry<'a>,
     /// The sum of the entry's extents.
     size: usize,
 }
 
 impl<'a> ReadySample<'a> {
-    pub(crate) fn new(entry: ListEntry<'a>) -> Option<Self> {
+    pub(crate) fn new(position: usize, entry: ListEntry<'a>) -> Option<Self> {
         let size = total_bytes(&entry.extents).filter(|_| entry.is_readable)?;
-        Some(Self { entry, size })
+        Some(Self { position, entry, size })
+    }
+
+    pub fn position(&self) -> usize {
+        self.position
     }
 
     pub fn key(&self) -> &'a [u8] {
         self.entry.key
     }
 
-    /// Its length as it is stored.
+    /// The sample's length as it is stored.
     pub fn size(&self) -> usize {
         self.size
     }
@@ -36,9 +43,8 @@ impl<'a> ReadySample<'a> {
         self.size.max(self.entry.original_size.unwrap_or(0) as usize)
     }
 
-    /// Fills a buffer of exactly [`Self::size`] with the stored bytes, unverified.
-    pub(crate) fn read<'b>(&self, data: &File, buffer: &'b mut [MaybeUninit<u8>]) -> io::Result<&'b [u8]> {
-        read_extents(data, &self.entry.extents, buffer)
+    pub(crate) fn extents(&self) -> &[Extent] {
+        &self.entry.extents
     }
 }
 
@@ -50,11 +56,13 @@ pub(crate) fn total_bytes(extents: &[Extent]) -> Option<usize> {
     isize::try_from(total).ok().map(isize::cast_unsigned)
 }
 
-/// The buffer need not be zeroed, which would be one more pass over it.
+/// The buffer need not be zeroed, which would be one more pass over it. `on_wait` is called before a read
+/// that has to wait for the disk.
 pub(crate) fn read_extents<'b>(
     file: &File,
     extents: &[Extent],
     buffer: &'b mut [MaybeUninit<u8>],
+    on_wait: Option<&dyn Fn()>,
 ) -> io::Result<&'b [u8]> {
     if total_bytes(extents) != Some(buffer.len()) {
         return Err(io::Error::other("the sample has another size than the buffer"));
@@ -64,8 +72,7 @@ pub(crate) fn read_extents<'b>(
         let (start, end) = (filled, filled + length as usize);
         while filled < end {
             let at = offset + (filled - start) as u64;
-            let read = || rustix::io::pread(file, &mut buffer[filled..end], at).map(|(read, _)| read.len());
-            match rustix::io::retry_on_intr(read)? {
+            match page_cache::read(file, &mut buffer[filled..end], at, on_wait)? {
                 0 => {
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends before it does"));
                 }

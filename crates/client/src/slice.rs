@@ -5,6 +5,7 @@ use std::{
     io,
     mem::MaybeUninit,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,6 +25,7 @@ use crate::{
     exchange::Exchange,
     files::OpenFiles,
     fork::between_forks,
+    hints::Hints,
     lists::Lists,
     ready::{Extent, ReadySample, read_extents, total_bytes},
     wait::{OnWait, keep_waiting},
@@ -46,8 +48,9 @@ pub struct Slice {
     socket: PathBuf,
     pub(crate) header: SliceHeader,
     edition: Edition,
-    lists: Lists,
+    lists: Arc<Lists>,
     files: OpenFiles,
+    hints: Arc<Hints>,
 }
 
 impl Slice {
@@ -75,11 +78,13 @@ impl Slice {
 
     pub(crate) fn request(socket: &Path, mut exchange: Exchange, ask: &Request) -> Result<Self, ClientError> {
         let Response::Slice(header) = exchange.ask(ask)? else { return Err(exchange.protocol_error()) };
+        let lists = Arc::default();
         let slice = Self {
             socket: socket.into(),
             edition: Edition::of(&header),
+            hints: Hints::new(&header, &lists),
             header,
-            lists: Lists::default(),
+            lists,
             files: OpenFiles::default(),
         };
         slice.take_list(&mut exchange).map(|()| slice)
@@ -207,7 +212,7 @@ impl Slice {
         let (mut ready, mut bytes) = (Vec::with_capacity(positions.len()), 0_usize);
         let known = positions.iter().filter(|&&position| position < self.len());
         self.lists.prefetch(known.map(|&position| self.edition.in_release(position)));
-        for sample in positions.iter().map_while(|&it| ReadySample::new(self.listed(it).ok()??)) {
+        for sample in positions.iter().map_while(|&it| ReadySample::new(it, self.listed(it).ok()??)) {
             bytes = bytes.saturating_add(sample.bytes_in_memory());
             if bytes > most_bytes && !ready.is_empty() {
                 break;
@@ -226,8 +231,9 @@ impl Slice {
     ) -> Vec<Option<Vec<u8>>> {
         let mut stored = Vec::with_capacity(samples.len());
         self.with_leased_data(|data| {
+            let reads = samples.iter().zip(buffers);
             stored.extend(
-                samples.iter().zip(buffers).map_while(|(sample, buffer)| sample.read(data, buffer).ok()),
+                reads.map_while(|(it, buffer)| self.read_at(it.position(), data, it.extents(), buffer).ok()),
             );
         });
         let hashed = samples.iter().zip(hash_each(&stored)).zip(stored);
@@ -237,12 +243,33 @@ impl Slice {
         }))
     }
 
+    /// How many of these samples, from the first, could still be read without asking the worker. Samples that were
+    /// read some time ago are handed over only if so, since the lease may have ended or a sample have been dropped.
+    pub fn still_ready(&self, positions: &[usize]) -> usize {
+        let is_ready = |&&it: &&usize| matches!(self.listed(it), Ok(Some(entry)) if entry.is_readable);
+        self.with_leased_data(|_| ()).map_or(0, |()| positions.iter().take_while(is_ready).count())
+    }
+
+    /// Fills the buffer with a sample's stored bytes, unverified. Reads that wait for the disk start the hints.
+    fn read_at<'b>(
+        &self,
+        position: usize,
+        data: &File,
+        extents: &[Extent],
+        buffer: &'b mut [MaybeUninit<u8>],
+    ) -> io::Result<&'b [u8]> {
+        let position = self.edition.in_release(position);
+        self.hints.note_read(position);
+        let on_wait: &dyn Fn() = &|| self.hints.note_wait(position);
+        let is_watched = Hints::watches(position, buffer.len());
+        read_extents(data, extents, buffer, is_watched.then_some(on_wait))
+    }
+
     /// Absent unless the lease file allows reading this slice.
     fn with_leased_data<T>(&self, read: impl FnOnce(&File) -> T) -> Option<T> {
         between_forks(|| {
             let files = self.files.recent(&self.header).ok()?;
-            let is_leased = self.header.is_validation() || files.lease().ok()? == self.header.lease;
-            is_leased.then(|| read(&files.data))
+            files.allow(&self.header).then(|| read(&files.data))
         })
     }
 
@@ -262,7 +289,7 @@ impl Slice {
         on_wait: OnWait,
     ) -> Result<(), ClientError> {
         let entry = self.entry(position, on_wait)?;
-        let read = |data: &File| read_verified(data, &entry.extents, entry.hash, buffer);
+        let read = |data: &File| verify(self.read_at(position, data, &entry.extents, buffer)?, entry.hash);
         if entry.is_readable && matches!(self.with_leased_data(read), Some(Ok(()))) {
             return Ok(());
         }
@@ -273,7 +300,8 @@ impl Slice {
             std::thread::sleep(LOCATE_PAUSE * attempt);
             let extents = self.locate(position, &mut exchange)?;
             outcome = between_forks(|| {
-                read_verified(&File::open(&self.header.data_file)?, &extents, entry.hash, buffer)
+                let data = File::open(&self.header.data_file)?;
+                verify(read_extents(&data, &extents, buffer, None)?, entry.hash)
             });
             if outcome.is_ok() {
                 break;
@@ -400,13 +428,8 @@ impl Slice {
     }
 }
 
-fn read_verified(
-    file: &File,
-    extents: &[Extent],
-    expected: &[u8; 32],
-    buffer: &mut [MaybeUninit<u8>],
-) -> io::Result<()> {
-    if is_match(&hash::hash(read_extents(file, extents, buffer)?), expected) {
+fn verify(stored: &[u8], expected: &[u8; 32]) -> io::Result<()> {
+    if is_match(&hash::hash(stored), expected) {
         Ok(())
     } else {
         Err(io::Error::other("it keeps failing its hash"))

@@ -5,7 +5,10 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     slice,
     sync::atomic::{
         AtomicUsize,
@@ -112,6 +115,12 @@ impl MappedList {
             bytes *= GROWTH;
         }
         Err(malformed())
+    }
+}
+
+impl AsFd for MappedList {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }
 

@@ -291,6 +291,10 @@ impl Slice {
         Ok(vec![(self.key(py, first)?, sample)])
     }
 
+    fn still_ready(&self, py: Python, positions: Vec<usize>) -> usize {
+        py.detach(|| self.0.still_ready(&positions))
+    }
+
     fn size(&self, py: Python, position: usize) -> PyResult<usize> {
         blocking(py, None, |on_wait| self.0.original_size(position, on_wait))
     }
