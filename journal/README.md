@@ -705,3 +705,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Tests that changed since 0.4.0](tests-that-changed-since-0-4-0.md)
 - [One judge for `run`, `up` and `master`](one-judge-for-run-up-and-master.md)
 - [The checks after the four rules](checks-after-the-four-rules.md)
+- [Trainers read ahead on a cold disk](trainers-read-ahead.md)
