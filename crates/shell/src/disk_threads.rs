@@ -29,7 +29,7 @@ pub struct DiskThreads {
 impl DiskThreads {
     pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>, lanes: Lanes) -> Self {
         // Half of the cores are left to the trainers.
-        let width = thread::available_parallelism().map_or(0, |cores| cores.get() / reshuffle_worker::knob!("HALF", 2)).clamp(2, MOST_WIDTH);
+        let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
         Self {
             disk,
             waker,

@@ -202,7 +202,7 @@ impl Pipeline {
         let most_pieces = (WRITE_BYTES / LEAST_BYTES_A_PIECE) as usize;
         policy.store.expect_in_write(self.backlog.decoded_pieces.min(most_pieces));
         let mut bytes = 0;
-        while bytes < (crate::knob!("WRITE", 16) as u64) << 20
+        while bytes < WRITE_BYTES
             && let Some(block) = self.backlog.next_decoded(policy)
         {
             let segment = block.pieces.iter().find_map(|piece| policy.plan.segment_of(piece.label().record));

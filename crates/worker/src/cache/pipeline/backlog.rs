@@ -62,7 +62,7 @@ impl Backlog {
             announced: 0,
             bytes: 0,
             writing_bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, (crate::knob!("BACKLOG", 32) as u64) << 20),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
             taken: 0,
