@@ -389,6 +389,9 @@ pub struct WorkerFlags {
     #[arg(long, value_name = "TIME", value_parser = units::duration, allow_hyphen_values = true)]
     #[serde(serialize_with = "text")]
     trust_hashes_for: Option<Duration>,
+    /// Write past the page cache once a worker's disk budget is so large [default: twice the machine's memory]
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes, allow_hyphen_values = true)]
+    pub direct_writes_from: Option<u64>,
 }
 
 impl WorkerFlags {

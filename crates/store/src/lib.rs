@@ -50,7 +50,9 @@ mod verified;
 mod writeback;
 
 pub use blocking::BlockingStore;
-pub use disk::{Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, free_bytes};
+pub use disk::{
+    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, Stretch, free_bytes,
+};
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;

@@ -9,7 +9,9 @@ use std::{
 };
 
 use common::{JOB, ids, put};
-use reshuffle_store::{BlockingStore, Disk, File, FolderDisk, OpenError, Round, Verdict, tasks::Source};
+use reshuffle_store::{
+    BlockingStore, Disk, File, FolderDisk, OpenError, Round, Stretch, Verdict, tasks::Source,
+};
 
 fn open(dir: &Path) -> BlockingStore {
     BlockingStore::open(Box::new(FolderDisk::open(dir).unwrap()), JOB, "w0", 1).unwrap()
@@ -158,4 +160,29 @@ fn both_header_files_keep_room_to_grow_on_a_full_disk() {
     let files = std::fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap());
     let has_room = |file: std::fs::Metadata| std::os::unix::fs::MetadataExt::blocks(&file) * 512 > 32 << 10;
     assert_eq!(Vec::from_iter(files.filter(|file| file.len() == 100).map(has_room)), [true, true]);
+}
+
+#[test]
+fn direct_writes_change_just_their_own_bytes_and_cached_pages_follow() {
+    const LEN: usize = 12 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let disk = FolderDisk::open(dir.path()).unwrap().writing_directly_from(0);
+    let (mut expected, mut found) = (vec![9; LEN], vec![0; LEN]);
+    disk.write_at(File::Data, 0, &expected).unwrap();
+    // Whole pages; both edges, and more requests than run at once; too short; sharing a page with that one.
+    let places = [(0, 1 << 17), (200_001, 9_000_000), (9_300_000, 5000), (9_305_001, 110_000)];
+    for round in 0..2 {
+        let bytes = common::sample(round, LEN).1;
+        let stretch = |(offset, len): (usize, usize)| {
+            expected[offset..][..len].copy_from_slice(&bytes[offset..][..len]);
+            Stretch { offset: offset as u64, pieces: bytes[offset..][..len].chunks(30_001).collect() }
+        };
+        disk.write_stretches(&places.map(stretch)).unwrap();
+        disk.read_at(File::Data, 0, &mut found).unwrap();
+        assert!(found == expected);
+    }
+    disk.sync(File::Data).unwrap();
+    disk.drop_cached(File::Data);
+    disk.read_at(File::Data, 0, &mut found).unwrap();
+    assert!(found == expected);
 }

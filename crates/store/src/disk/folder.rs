@@ -7,7 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
-        Mutex, PoisonError,
+        Mutex, OnceLock, PoisonError,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
@@ -17,8 +17,10 @@ use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 use super::{
     aio,
     bad_sectors::BadSectors,
-    btrfs, hints, huge_pages,
-    interface::{DEVICE_BLOCK_BYTES, Disk, File, read_present},
+    btrfs,
+    direct::{self, DirectWriter},
+    hints, huge_pages,
+    interface::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, read_present},
     room, vectored,
 };
 use crate::error::OpenError;
@@ -38,8 +40,12 @@ const HEADER_HEADROOM_BYTES: u64 = 32 << 10;
 pub struct FolderDisk {
     dir: PathBuf,
     files: [OpenFile; 2],
-    /// The data file again, for reads that go past the page cache, if the file system has those.
+    /// The data file again, for reads and writes that go past the page cache, if the file system has those.
     direct_data: Option<fs::File>,
+    /// From this length of the data file on, its writes go past the page cache too.
+    direct_from_bytes: u64,
+    /// Made when it is first wanted. Absent if the kernel or the file system has refused.
+    direct_writer: OnceLock<Mutex<Option<DirectWriter>>>,
     locked_dir: Folder,
     /// Held while the header is replaced, since that changes names in the folder.
     replacing_header: Mutex<()>,
@@ -109,12 +115,45 @@ impl FolderDisk {
             dir,
             files,
             direct_data,
+            direct_from_bytes: u64::MAX,
+            direct_writer: OnceLock::new(),
             locked_dir,
             replacing_header,
             parents,
             names_are_durable,
             bad_sectors,
         })
+    }
+
+    /// Writes past the page cache while the data file has at least this length, if the file system allows.
+    pub fn writing_directly_from(self, bytes: u64) -> Self {
+        Self { direct_from_bytes: bytes, ..self }
+    }
+
+    /// Returns whether it has. After any failure all is written the usual way, which tells of the error if that lasts.
+    fn write_whole_pages_directly(&self, stretches: &[Stretch]) -> bool {
+        let is_wanted = |_: &_| {
+            !self.is_on_tmpfs
+                && stretches.iter().any(|stretch| direct::whole_pages(stretch).is_some())
+                && self.len(File::Data).is_ok_and(|len| len >= self.direct_from_bytes)
+        };
+        let Some(file) = self.direct_data.as_ref().filter(is_wanted) else { return false };
+        let writer =
+            self.direct_writer.get_or_init(|| Mutex::new(file.try_clone().ok().and_then(DirectWriter::new)));
+        let mut slot = writer.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(writer) = slot.as_mut() else { return false };
+        let outcome = self.files[File::Data as usize].change(|_| writer.write(stretches));
+        slot.take_if(|_| outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput));
+        outcome.is_ok()
+    }
+
+    fn write_cached(&self, Stretch { offset, pieces }: &Stretch) -> io::Result<()> {
+        match self.files[File::Data as usize].change(|handle| vectored::write_at(handle, *offset, pieces)) {
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                self.write_at(File::Data, *offset, &pieces.concat())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Makes the folder itself durable, and the names of the data file and the index.
@@ -191,13 +230,17 @@ impl Disk for FolderDisk {
         self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
     }
 
-    fn write_pieces(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        match self.files[File::Data as usize].change(|handle| vectored::write_at(handle, offset, pieces)) {
-            Err(error) if error.raw_os_error() == Some(libc::EIO) => {
-                self.write_at(File::Data, offset, &pieces.concat())
-            }
-            outcome => outcome,
+    fn write_stretches(&self, stretches: &[Stretch]) -> io::Result<()> {
+        if !self.write_whole_pages_directly(stretches) {
+            return stretches.iter().try_for_each(|stretch| self.write_cached(stretch));
         }
+        // The rest waits until now, since the kernel could not drop a cached page that was changed during a direct write.
+        stretches.iter().try_for_each(|stretch| match direct::whole_pages(stretch) {
+            Some(pages) => [stretch.offset..pages.start, pages.end..stretch.end()]
+                .into_iter()
+                .try_for_each(|edge| self.write_cached(&stretch.part(edge))),
+            None => self.write_cached(stretch),
+        })
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {

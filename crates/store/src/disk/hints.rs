@@ -4,7 +4,7 @@ use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
     allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, open_direct,
-    punch_hole, read_ahead, start_writeback, sync_file_system,
+    prefer_huge_pages, punch_hole, read_ahead, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -115,9 +115,20 @@ mod system {
         unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, libc::POSIX_FADV_DONTNEED) };
     }
 
-    /// A handle whose reads go past the page cache. Absent if the file system has none.
+    /// `memory` must begin with a page.
+    pub fn prefer_huge_pages(memory: &mut [u8]) {
+        // SAFETY: the pages are mapped, and this advice changes none of their bytes.
+        unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), libc::MADV_HUGEPAGE) };
+    }
+
+    /// A handle whose reads and writes go past the page cache. Absent if the file system has none.
     pub fn open_direct(path: &Path) -> io::Result<Option<File>> {
-        match File::options().read(true).custom_flags(libc::O_DIRECT).open(path) {
+        match File::options()
+            .read(true)
+            .write(true)
+            .custom_flags(libc::O_DIRECT | libc::O_NOFOLLOW)
+            .open(path)
+        {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(None),
             opened => opened.map(Some),
         }
@@ -153,6 +164,8 @@ mod system {
     pub fn read_ahead(_: &File, _: Range<u64>) {}
 
     pub fn drop_cached(_: &File, _: Range<u64>) {}
+
+    pub fn prefer_huge_pages(_: &mut [u8]) {}
 
     pub fn open_direct(_: &Path) -> io::Result<Option<File>> {
         Ok(None)

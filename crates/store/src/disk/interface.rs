@@ -19,6 +19,31 @@ impl File {
     pub const ALL: [Self; 2] = [Self::Data, Self::Index];
 }
 
+/// Bytes for a file, in pieces that will lie end to end from `offset` on.
+#[derive(Debug)]
+pub struct Stretch<'a> {
+    pub offset: u64,
+    pub pieces: Vec<&'a [u8]>,
+}
+
+impl<'a> Stretch<'a> {
+    pub fn end(&self) -> u64 {
+        self.offset + self.pieces.iter().map(|piece| piece.len() as u64).sum::<u64>()
+    }
+
+    /// What it has for this range of the file, which must lie within it.
+    pub fn part(&self, range: Range<u64>) -> Self {
+        let mut end = self.offset;
+        let cut = |piece: &&'a [u8]| {
+            let start = end;
+            end += piece.len() as u64;
+            let (from, to) = (range.start.max(start), range.end.min(end));
+            (from < to).then(|| &piece[(from - start) as usize..(to - start) as usize])
+        };
+        Self { offset: range.start, pieces: self.pieces.iter().filter_map(cut).collect() }
+    }
+}
+
 /// Every call may block. Until a file is synced, a crash may keep any part of the changes to it, in any order.
 pub trait Disk: Send + Sync {
     fn len(&self, file: File) -> io::Result<u64>;
@@ -33,10 +58,10 @@ pub trait Disk: Send + Sync {
     /// Extends the file if need be. A failed write may have been done in part.
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
-    /// As [`Self::write_at`], for pieces that lie end to end in the data file. The disk need not read the pages that
-    /// they cover together, as it would if each were written alone.
-    fn write_pieces(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        self.write_at(File::Data, offset, &pieces.concat())
+    /// As [`Self::write_at`], for stretches of the data file that do not overlap. The disk need not read the pages that a
+    /// stretch's pieces cover together, as it would if each were written alone.
+    fn write_stretches(&self, stretches: &[Stretch]) -> io::Result<()> {
+        stretches.iter().try_for_each(|it| self.write_at(File::Data, it.offset, &it.pieces.concat()))
     }
 
     /// What a file gains is zeros, and takes up room at once.

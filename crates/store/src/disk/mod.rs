@@ -4,6 +4,7 @@
 mod aio;
 mod bad_sectors;
 mod btrfs;
+mod direct;
 mod folder;
 mod hints;
 #[cfg(target_os = "linux")]
@@ -15,8 +16,26 @@ mod vectored;
 
 #[cfg(not(target_os = "linux"))]
 mod aio {
-    pub fn read_at(file: &std::fs::File, into: &mut [u8], offset: u64) -> std::io::Result<usize> {
+    use std::{fs::File, io};
+
+    pub enum Context {}
+
+    pub fn read_at(file: &File, into: &mut [u8], offset: u64) -> io::Result<usize> {
         std::os::unix::fs::FileExt::read_at(file, into, offset)
+    }
+
+    impl Context {
+        pub fn new(_: usize) -> Option<Self> {
+            None
+        }
+
+        pub unsafe fn begin_write(&mut self, _: usize, _: &File, _: &[u8], _: u64) -> io::Result<()> {
+            match *self {}
+        }
+
+        pub fn wait(&mut self) -> (usize, io::Result<usize>) {
+            match *self {}
+        }
     }
 }
 
@@ -36,6 +55,6 @@ mod huge_pages {
 pub use folder::FolderDisk;
 pub use hints::free_bytes;
 pub(crate) use interface::{DEVICE_BLOCK_BYTES, read_padded};
-pub use interface::{Disk, File, READ_ERRORS_MAY_LAST};
+pub use interface::{Disk, File, READ_ERRORS_MAY_LAST, Stretch};
 pub use memory::{MemoryDisk, Snapshot};
 pub use room::FileSystem;
