@@ -10,14 +10,24 @@ use super::interface::DEVICE_BLOCK_BYTES;
 
 /// `IOV_MAX` of Linux and macOS.
 const MOST_PIECES: usize = 1024;
+/// A call takes no further piece once it has so much. The kernel caches what one call writes in folios of up to that call's
+/// length, and later counts a whole folio as dirty for any change to it.
+const FULL_BYTES: usize = 64 << 10;
 
 /// Writes the pieces end to end. If that takes several calls, each but the last ends with a page where it can.
 pub fn write_at(file: &File, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
     let mut slices = Vec::from_iter(pieces.iter().filter(|it| !it.is_empty()).map(|it| IoSlice::new(it)));
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
-        let written = if rest.len() > MOST_PIECES {
-            write_once(file, offset, &whole_pages(offset, &rest[..MOST_PIECES]))?
+        let mut bytes = 0;
+        let fits = |piece: &&IoSlice| {
+            bytes += piece.len();
+            bytes - piece.len() < FULL_BYTES
+        };
+        let count = rest.iter().take(MOST_PIECES).take_while(fits).count();
+        // The last piece may be padding, which is not worth a call.
+        let written = if count + 1 < rest.len() || rest.len() > MOST_PIECES {
+            write_once(file, offset, &whole_pages(offset, &rest[..count]))?
         } else {
             write_once(file, offset, rest)?
         };
