@@ -41,6 +41,7 @@ FIRST_SEEDS = {
     "stalls": 12_000_000_000,
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
+    "refills": 20_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -48,7 +49,7 @@ FIRST_SEEDS = {
     "changes behind cuts": 413_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -353,6 +354,13 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
+    "refill from no last owner": [
+        ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
+        ("worker/src/tasks/holders.rs", "neighbours.chain(earlier.iter().cloned())", "neighbours"),
+    ],
+    "refill from senders": [
+        ("worker/src/tasks/plan.rs", "filter(|_| spec.rounds() == 1).map(", "filter(|_| false).map(")
+    ],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
         ("sender/src/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
@@ -387,6 +395,8 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "refill from no last owner",
+    "refill from senders",
     "take a slice away from trainers that have gone back to it",
     "end an early start's period before every slice is whole",
     "start early though some trainers did not ask to",
@@ -426,6 +436,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
     "repeated sample": "mixtures between peers",

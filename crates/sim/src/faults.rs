@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use reshuffle_node::Time;
+use reshuffle_plan::Epoch;
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::{FromMaster, Order, Term},
@@ -111,6 +112,8 @@ pub struct Injection {
     pub repaired_at: Time,
     pub counts: BTreeMap<Fault, u64>,
     pub split: Split,
+    /// In a job with one loss: the worker, and the epoch that had been released.
+    pub loss: Option<(usize, Epoch)>,
     pub forced_split_until: Time,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,

@@ -45,6 +45,9 @@ impl World {
     }
 
     fn inject(&mut self) -> Verdict {
+        if self.scenario.has_one_loss && (self.releases() < 2 || self.injection.loss.is_some()) {
+            return Ok(());
+        }
         let (fault, lasts) = (self.random.pick(&self.scenario.faults), self.random.millis(20..10_000));
         let (node, worker) =
             (self.random.pick(&self.scenario.nodes()), self.random.below(self.folders.len()));
@@ -55,6 +58,7 @@ impl World {
             if !self.scenario.shares_a_ledger && self.random.one_in(4) { any_master } else { master };
         self.note(format_args!("FAULT {fault:?} for {lasts:?}, at {node} or else w{worker}"));
         *self.injection.counts.entry(fault).or_default() += 1;
+        self.injection.loss = self.launcher.borrow().release.as_ref().map(|release| (worker, release.epoch));
         self.injection.repaired_at = self.injection.repaired_at.max(until);
         self.judge.waits.calm_at = self.injection.repaired_at;
         match fault {

@@ -29,6 +29,8 @@ pub struct Launcher {
     /// The percentage of their slices that trainers skip in the released epoch, and will in the next.
     pub skipped_percent: [u32; 2],
     resumes: bool,
+    /// Trainers go on from a checkpoint whenever the members change.
+    is_elastic: bool,
     next: Portion,
     /// What trainers are to drop their slices for, since the membership has changed.
     redoing: Option<Portion>,
@@ -72,6 +74,7 @@ impl Launcher {
             resting,
             skipped_percent,
             resumes,
+            is_elastic: scenario.has_one_loss,
             next,
             redoing,
             anew: None,
@@ -106,8 +109,13 @@ impl Launcher {
         if self.roster != state.roster.members {
             self.roster = state.roster.members.clone();
             let changed = self.release.as_ref().filter(|release| release.members != self.roster);
-            let redone = changed.map(|it| it.epoch).filter(|_| self.restless && self.random.one_in(2));
-            self.redoing = redone.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
+            let redone = changed
+                .map(|it| it.epoch)
+                .filter(|_| self.is_elastic || self.restless && self.random.one_in(2));
+            self.redoing = redone.map(|epoch| {
+                if self.is_elastic { self.resume(false) } else { self.maybe_resume(2) }
+                    .unwrap_or(epoch.into())
+            });
         }
         if mem::replace(&mut self.launch, state.roster.launch) != self.launch {
             let overruled = self.release.as_ref().filter(|release| self.launch.overrules(release));
@@ -119,9 +127,13 @@ impl Launcher {
     /// The rest after a checkpoint in the last release, or in the one before. Whether trainers had got that far is all
     /// the same to the nodes.
     fn maybe_resume(&mut self, odds: usize) -> Option<Portion> {
-        let random = &mut self.checkpoints;
-        let last = self.release.as_ref().filter(|_| self.restless && random.one_in(odds))?;
-        let saved_in = self.earlier.as_ref().filter(|_| random.one_in(4)).unwrap_or(last);
+        self.release.as_ref().filter(|_| self.restless && self.checkpoints.one_in(odds))?;
+        self.resume(true)
+    }
+
+    fn resume(&mut self, may_go_back: bool) -> Option<Portion> {
+        let (random, last) = (&mut self.checkpoints, self.release.as_ref()?);
+        let saved_in = self.earlier.as_ref().filter(|_| may_go_back && random.one_in(4)).unwrap_or(last);
         if let Some(readers) = self.readers {
             let checkpoint =
                 Checkpoint::at_step(random.below((self.corpus_samples / readers) as usize + 3) as u32);

@@ -54,8 +54,11 @@ impl Scenario {
         let may_be_uncoded = self.link.peers.is_some() || self.fault_mix != FaultMix::None;
         let odds = if self.link.peers.is_some() { 2 } else { 8 };
         self.spec = self.spec.clone().with_readers(readers as u32);
-        self.spec.scheme =
-            if may_be_uncoded && random.one_in(odds) { SchemeKind::Uncoded } else { SchemeKind::Grid };
+        self.spec.scheme = if self.has_one_loss || may_be_uncoded && random.one_in(odds) {
+            SchemeKind::Uncoded
+        } else {
+            SchemeKind::Grid
+        };
         if let Some(multicast) = &mut self.link.multicast {
             multicast.has_braids = true;
         }

@@ -129,6 +129,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
+        FaultMix::Random if world.scenario.has_one_loss => check_what_one_loss_cost(&world)?,
         FaultMix::Random => {}
     }
     let (fingerprint, releases) = (world.trace.fingerprint, world.releases());
@@ -189,6 +190,21 @@ fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
             "a slow owner: epoch {epoch} took {period_s:.0} s, and {sent} bytes from senders for slices of {slice_bytes}"
         );
     }
+    Ok(())
+}
+
+/// Beyond the first pass, senders send at most a tenth of a slice. What the lost worker had for two epochs in a row
+/// comes on top, twice: until its next owner has copied it no peer has it, and then both may fetch it.
+fn check_what_one_loss_cost(world: &World) -> Verdict {
+    let Some((worker, epoch)) = world.injection.loss else { return Ok(()) };
+    let spec = &world.scenario.spec;
+    let mut layout = reshuffle_plan::layout(spec, &world.scenario.first_members());
+    // The next release may have been under way.
+    let [before, slice, next] = [epoch - 1, epoch, epoch + 1].map(|it| layout.slice(it, worker as u32));
+    let shared = |other: &Vec<_>| slice.iter().filter(|&sample| other.contains(sample)).count() as u64;
+    let allowed = slice.len() as u64 / 10 + 2 * shared(&before).max(shared(&next));
+    let sent = world.judge.link.payload_bytes.saturating_sub(spec.sizes.bytes()) / spec.sizes.largest();
+    ensure!(sent <= allowed, "refill: one loss took {sent} samples from senders, and {allowed} are allowed");
     Ok(())
 }
 

@@ -64,6 +64,9 @@ const FIRST_VARIED_FORK_SEED: u64 = FIRST_FORK_SEED + FIRST_VALIDATION_SEED;
 /// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
 pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
+/// From here on, a job between peers loses one worker or its disk, and meets no other fault.
+pub const FIRST_REFILL_SEED: u64 = 20_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -96,6 +99,8 @@ pub struct Scenario {
     pub slow_owners: usize,
     /// So many workers, from the first, stand still for 2 s in about 12.
     pub stalling_workers: usize,
+    /// Only one fault is injected, in the second epoch or later, so what it takes from the senders can be judged.
+    pub has_one_loss: bool,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -159,6 +164,7 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_REFILL_SEED.. => return Self::one_loss(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
             FIRST_FORK_SEED.. => return Self::forks(random),
@@ -262,6 +268,7 @@ impl Scenario {
             bad_peer: None,
             slow_owners: 0,
             stalling_workers: 0,
+            has_one_loss: false,
             masters: 1,
             shares_a_ledger: true,
             job: None,
@@ -613,6 +620,22 @@ impl Scenario {
         let (fault_mix, slow_owners) =
             if are_all_slow { (FaultMix::None, members) } else { (FaultMix::SlowOwner, 1) };
         Self { fault_mix, slow_owners, faults_last: (Duration::from_secs(60), 1), ..scenario }
+    }
+
+    /// Schemes that keep samples on their workers for some epochs leave fewer copies, and are not the default here.
+    fn one_loss(random: &mut Random) -> Self {
+        let members = 7 + random.below(3);
+        let mut scenario =
+            Self::plain(MemoryCorpus::new(vec![200; members * 120], u32::MAX), members, random);
+        (scenario.relays, scenario.link.peers) = (0, Some(PeerSettings::default()));
+        scenario.spec.scheme = SchemeKind::Lookahead;
+        Self {
+            fault_mix: FaultMix::Random,
+            faults: vec![Fault::Wipe, Fault::Leave],
+            fault_gap: Duration::from_millis(200),
+            has_one_loss: true,
+            ..scenario
+        }
     }
 
     /// Callers keep to the cap too, so an owner's own cap shows only when all turn to it at once, as after a pause.

@@ -110,7 +110,11 @@ impl World {
     pub fn new(scenario: Scenario, seed: u64, trace: Trace) -> Self {
         let mut random = Random::new(seed, "world");
         let folders: Vec<_> = scenario.workers.iter().map(|_| Folder::default()).collect();
-        let launcher = Launcher::new(&scenario, scenario.fault_mix == FaultMix::Random, random.fork());
+        let launcher = Launcher::new(
+            &scenario,
+            scenario.fault_mix == FaultMix::Random && !scenario.has_one_loss,
+            random.fork(),
+        );
         let ledgers = if scenario.shares_a_ledger { 1 } else { scenario.masters };
         let mut world = Self {
             now: Time::from_secs(1000),

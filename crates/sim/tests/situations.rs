@@ -92,7 +92,7 @@ situations! {
     a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back:
         13_430_002_270, "an operator empties a worker's folder that is of another run";
     a_worker_whose_retries_have_no_room_tells_the_master:
-        2_970_000_850, "only samples that wait for a retry lack room";
+        2_970_003_797, "only samples that wait for a retry lack room";
     a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled:
         13_430_001_716, "a first release is overruled";
     a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one:

@@ -23,11 +23,14 @@ use super::{
     cache::{DiskPlanInput, Readable, SampleCache, lacking_spare_bytes},
     heritage::Heritage,
     tasks::{
-        Begun, ComingSlice, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan,
-        Target, Task, ValidationPart,
+        Begun, ComingSlice, Deal, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner,
+        SlicePlan, Target, Task, ValidationPart,
     },
     trainers::{ArrivingSlice, Repeats},
 };
+
+/// Each further change of members within an epoch would add a layout to work out, and few samples to find.
+const MOST_EARLIER_DEALS: usize = 4;
 
 pub struct EpochState {
     name: String,
@@ -41,6 +44,8 @@ pub struct EpochState {
     pub withholds_the_slice: bool,
     /// The release before the last, if this process has seen it.
     earlier_release: Option<Release>,
+    /// The deals of the releases before the last that this process has seen, back to the epoch before. The latest first.
+    earlier_deals: Vec<Deal>,
     in_hand: InHand,
     /// The last directive went on by several releases, so another process of this name has been further than this one.
     has_skipped_releases: bool,
@@ -118,6 +123,7 @@ impl EpochState {
             record_number: record.number,
             withholds_the_slice: true,
             earlier_release: None,
+            earlier_deals: Vec::new(),
             goal: None,
             is_directed: false,
 
@@ -395,6 +401,12 @@ impl EpochState {
         if self.job.release != known {
             self.has_skipped_releases |=
                 self.is_directed && known.as_ref().is_some_and(|known| known.serial + 1 < self.job.serial());
+            if let Some((known, last)) = known.as_ref().zip(self.job.release.as_ref()) {
+                self.earlier_deals.retain(|it| known.epoch == last.epoch || it.epoch == known.epoch);
+                self.earlier_deals.insert(0, Deal::of(known));
+                self.earlier_deals.dedup();
+                self.earlier_deals.truncate(MOST_EARLIER_DEALS);
+            }
             self.earlier_release = known.filter(|known| known.serial + 1 == self.job.serial());
         }
         match &self.in_hand {
@@ -474,6 +486,7 @@ impl EpochState {
             memory: self.memory,
             disk: self.disk,
             held: Vec::new(),
+            earlier_deals: Vec::new(),
             reads_at_random: false,
             target: Target { spec, release, readable, members, goal, leg, is_filling, origin },
             released: None,
@@ -507,6 +520,7 @@ impl EpochState {
             } else {
                 Vec::new()
             },
+            earlier_deals: self.earlier_deals.clone(),
             reads_at_random: reads_at_random && self.released().is_some(),
             target: target.clone(),
             released: self.released().cloned(),
@@ -612,6 +626,7 @@ impl EpochState {
                     outgoing_bytes = outgoing_bytes.max(mean_bytes);
                 }
                 let mut kept = cache.plan().held();
+                kept.retain(|it| it.sample().is_none_or(|it| share.older_copies.binary_search(&it).is_err()));
                 if let Some(useful) = &plan.useful_xors {
                     kept.retain(|record| !record.is_xor() || useful.binary_search(record).is_ok());
                     cache.policy.erase_xors_of_dropped_samples();

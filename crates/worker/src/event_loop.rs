@@ -327,6 +327,7 @@ impl Worker {
                     state.finish_recall(*planner);
                 }
             }
+            Done::FindHolders(task) => self.receiver.peers.finish_task(*task),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(listed) => {
                 let mut listings = self.trainers.listings.iter_mut().chain(self.validation.listings());

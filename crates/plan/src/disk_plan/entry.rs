@@ -47,7 +47,7 @@ pub enum Place {
     Kept,
     /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
     HandedOver,
-    /// So heavy that it stays until its room is wanted, in case it comes back.
+    /// It stays until its room is wanted: a heavy sample in case it comes back, or an older copy for peers to refill from.
     Keepsake,
     None,
 }

@@ -5,7 +5,10 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{entry::Place, plan::DiskPlan};
+use super::{
+    entry::{Entry, Place},
+    plan::DiskPlan,
+};
 use crate::{RecordId, SampleId, Stream};
 
 /// What is kept for later exchanges leaves this part of the coming slice free, so that samples can move.
@@ -56,6 +59,32 @@ impl DiskPlan {
         let kept_bytes = kept.map(|entry| entry.size).sum();
         self.exchange.lasting_kept_bytes = self.budget_bytes().saturating_sub(needed_bytes).min(kept_bytes);
         self.exchange.surplus_kept_bytes = kept_bytes - self.exchange.lasting_kept_bytes;
+    }
+
+    /// See [`Share::copies`](super::Share::copies). If many of the older ones had to make way one by one, the coming
+    /// slice would be written into scattered holes. So those are freed at once unless nearly all fit.
+    pub(super) fn keep_copies(&mut self, copies: &[SampleId], older_copies: &[SampleId]) {
+        let is_unplaced = |entry: &Entry| entry.held && entry.place == Place::None;
+        for &sample in copies {
+            if self.accounts.is(sample.into(), is_unplaced) {
+                self.accounts.update(sample.into(), |entry| entry.place = Place::HandedOver);
+            }
+        }
+        let unplaced = |&sample: &SampleId| {
+            Some((sample.into(), self.accounts.get(sample.into()).filter(is_unplaced)?.size))
+        };
+        let older: Vec<(RecordId, u64)> = older_copies.iter().filter_map(unplaced).collect();
+        if older.is_empty() {
+            return;
+        }
+        let older_bytes: u64 = older.iter().map(|&(_, size)| size).sum();
+        let placed = self.accounts.iter().filter(|(_, entry)| entry.place <= Place::Owed);
+        let needed_bytes: u64 = placed.map(|(record, entry)| self.expected_size(record, entry)).sum();
+        if needed_bytes.saturating_add(older_bytes - older_bytes / SLACK_DIVISOR) <= self.expected_limit() {
+            for (record, _) in older {
+                self.accounts.update(record, |entry| entry.place = Place::Keepsake);
+            }
+        }
     }
 
     /// Whether so many bytes more would leave all that can be kept beside the coming slice. If not, it pays to wait

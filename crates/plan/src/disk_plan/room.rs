@@ -154,7 +154,7 @@ impl DiskPlan {
             .unwrap_or_default()
     }
 
-    fn expected_size(&self, record: RecordId, entry: Entry) -> u64 {
+    pub(super) fn expected_size(&self, record: RecordId, entry: Entry) -> u64 {
         if entry.held { entry.size } else { self.sizes.estimate(record) }
     }
 

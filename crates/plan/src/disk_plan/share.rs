@@ -26,6 +26,10 @@ pub struct Share {
     pub owed: Vec<SampleId>,
     /// What other workers will come for in later exchanges. It stays as far as there is room.
     pub kept: Vec<SampleId>,
+    /// Samples that a peer may ask for if it has to refill its disk. They stay until their room is wanted.
+    pub copies: Vec<SampleId>,
+    /// Likewise, from the epoch before the last. They stay only if the budget has room for nearly all. Sorted.
+    pub older_copies: Vec<SampleId>,
     /// With readers: for each source, the number after its last id, and how often it is read.
     pub weights: Vec<(u64, Weight)>,
     /// Whether the slice is only one round of what trainers read.
@@ -51,6 +55,8 @@ impl Share {
         next_owners: Vec::new(),
         owed: Vec::new(),
         kept: Vec::new(),
+        copies: Vec::new(),
+        older_copies: Vec::new(),
         weights: Vec::new(),
         has_rounds: false,
         is_round_of_steps: false,
@@ -92,7 +98,7 @@ impl Share {
         pinned: impl Iterator<Item = SampleId>,
         sizes: &SizeProfile,
     ) -> Vec<RecordId> {
-        let samples = [&self.owed, &self.kept, &self.validation]
+        let samples = [&self.owed, &self.kept, &self.copies, &self.older_copies, &self.validation]
             .into_iter()
             .flatten()
             .copied()

@@ -57,6 +57,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         origin: None,
     };
     let task = PlanTask {
+        earlier_deals: Vec::new(),
         reads_at_random: false,
         spec: spec.clone(),
         heritage: None,

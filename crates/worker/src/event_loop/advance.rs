@@ -11,7 +11,7 @@ use crate::{
     epoch::EpochState,
     job_record::WorkerRecord,
     receive::Reading,
-    tasks::{ExchangePlan, OpenTask, Task},
+    tasks::{DiskPool, ExchangePlan, OpenTask, Task},
     trainers::Resources,
 };
 
@@ -179,13 +179,17 @@ impl Worker {
     fn ask_for_samples(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let (state, cache) = (self.state.as_ref().filter(|it| it.is_in_effect())?, self.storage.cache_mut()?);
         let slice = state.released_samples().map_or(&[][..], |slice| slice);
-        if let Some(position) = self.trainers.awaited_position(state, cache) {
-            self.receiver.peers.go_on_from(ExchangePlan::round_of(position as usize, slice.len()));
-        }
         let (awaited, waits_at) = (&self.trainers.awaited_samples(state), &self.trainers.waiting_positions());
+        let awaited_position = self.trainers.awaited_position(state, cache).map(|it| it as usize);
+        if let Some(position) = awaited_position.or(waits_at.first().copied()) {
+            self.receiver.peers.go_on_from(ExchangePlan::round_of(position, slice.len()));
+        }
         self.receiver.fetch_awaited_repeats(now, awaited, cache);
         let reading = Reading { slice, early_start: state.early_start(), awaited, waits_at };
         let due_at = self.receiver.poll(now, reading, cache, out);
+        if let Some(task) = self.receiver.peers.next_task() {
+            self.pool.submit(Task::FindHolders(Box::new(task)));
+        }
         let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
         if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
             self.master.send(&needs, out);

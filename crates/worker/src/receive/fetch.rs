@@ -37,6 +37,8 @@ const FETCHES_A_SLICE: u64 = 256;
 #[derive(Default)]
 pub struct Fetcher {
     to_fetch: VecDeque<SampleId>,
+    /// The part of that list which peers are asked for first, as soon as there is room.
+    to_refill: VecDeque<SampleId>,
     to_fetch_throttle: Throttle,
     /// Of the last read whose samples were put at the front of that list.
     hastened_position: Option<usize>,
@@ -44,7 +46,7 @@ pub struct Fetcher {
     /// Starting a huge sample over at each lost stripe might never end.
     to_complete: BTreeMap<SampleId, Option<u64>>,
     fetches: BTreeMap<RequestId, Fetch>,
-    /// The samples of all those.
+    /// The samples of all those, and of the refills that are under way.
     fetching: BTreeSet<SampleId>,
     backoff: FetchBackoff,
     retries: RetryQueue,
@@ -119,10 +121,48 @@ impl Fetcher {
         self.fetches.is_empty()
     }
 
-    /// If nothing waits to be fetched, lists what `more` gives. That is told the bytes of one fetch.
-    pub fn top_up(&mut self, more: impl FnOnce(u64) -> Vec<SampleId>) {
-        if self.to_fetch.is_empty() {
-            self.to_fetch = more(self.batch_bytes(LEAST_FETCH_BYTES)).into();
+    /// Takes one fetch's worth from a slow owner, if nothing waits to be fetched and few samples are being refilled.
+    pub fn top_up(&mut self, peers: &mut PeerTransport, cache: &mut SampleCache, out: &mut Outbox) {
+        let bytes = self.batch_bytes(LEAST_FETCH_BYTES);
+        let is_idle = self.to_fetch.is_empty() && self.to_refill.is_empty();
+        if is_idle && peers.refilling_bytes() < FETCHES_AT_ONCE as u64 * bytes {
+            self.list(peers.take_from_a_slow_owner(bytes, cache, out), peers);
+        }
+    }
+
+    fn list(&mut self, samples: Vec<SampleId>, peers: &PeerTransport) {
+        (self.to_refill, self.to_fetch) = samples.into_iter().partition(|&it| peers.would_refill(it));
+    }
+
+    /// Takes back the refills that are over, and lists again what they did not bring.
+    fn end_refills(&mut self, peers: &mut PeerTransport, cache: &SampleCache) {
+        for sample in std::mem::take(&mut peers.returned) {
+            self.fetching.remove(&sample);
+            if cache.plan().wants(sample) {
+                self.to_fetch_throttle.invalidate();
+            }
+        }
+    }
+
+    /// Hands peers the samples that reads wait for, and the listed ones as far as there is room.
+    fn begin_refills(&mut self, peers: &mut PeerTransport, reading: Reading, cache: &SampleCache) {
+        let plan = cache.plan();
+        for &sample in reading.awaited.iter().rev().filter(|&&it| !plan.awaits(it) && peers.would_refill(it))
+        {
+            self.to_refill.push_front(sample);
+        }
+        let mut promised_bytes = peers.reserved_bytes().saturating_add(self.reserved_bytes());
+        while let Some(&sample) = self.to_refill.front() {
+            if plan.wants(sample) && self.is_untried(sample) && peers.would_refill(sample) {
+                if !plan.may_fetch(sample, promised_bytes) {
+                    break;
+                }
+                let room_bytes = if plan.is_pinned(sample) { 0 } else { most_bytes(&[sample], cache) };
+                promised_bytes = promised_bytes.saturating_add(room_bytes);
+                peers.begin_refill(sample, room_bytes);
+                self.fetching.insert(sample);
+            }
+            self.to_refill.pop_front();
         }
     }
 
@@ -136,7 +176,8 @@ impl Fetcher {
             self.to_fetch.is_empty()
                 && self.retries.iter().next().is_some_and(|it| !cache.plan().may_fetch(it, 0))
         );
-        let mut next = self.to_fetch.front().copied().into_iter().chain(self.retries.iter().next());
+        let listed = self.to_fetch.front().into_iter().chain(self.to_refill.front());
+        let mut next = listed.copied().chain(self.retries.iter().next());
         next.any(|sample| !cache.plan().may_fetch(sample, 0))
     }
 
@@ -152,7 +193,7 @@ impl Fetcher {
     pub fn poll(
         &mut self,
         now: Time,
-        peers: &PeerTransport,
+        peers: &mut PeerTransport,
         reading: Reading,
         cache: &mut SampleCache,
         transport: &mut Upstream,
@@ -168,15 +209,17 @@ impl Fetcher {
             }
             self.judge(now, &fetch, cache);
         }
+        self.end_refills(peers, cache);
         if self.to_fetch_throttle.due_at(cache.policy.shortages).is_some_and(|at| now >= at) {
-            self.to_fetch = reading.to_fetch(cache.plan()).into();
+            self.list(reading.to_fetch(cache.plan()), peers);
             self.to_fetch_throttle.note_pass(
                 now,
                 cache.policy.shortages,
                 cache.policy.pause_between_passes(),
             );
         }
-        self.hasten(reading, cache);
+        self.hasten(peers, reading, cache);
+        self.begin_refills(peers, reading, cache);
         self.to_complete.retain(|&sample, _| cache.store().first_gap(sample).is_some());
 
         self.retries.retain(|it| {
@@ -214,14 +257,15 @@ impl Fetcher {
     }
 
     /// With millions of samples the list is made anew only every few seconds, which a read should not wait for.
-    fn hasten(&mut self, reading: Reading, cache: &SampleCache) {
+    fn hasten(&mut self, peers: &PeerTransport, reading: Reading, cache: &SampleCache) {
         let is_outdated = self.to_fetch_throttle.due_at(cache.policy.shortages).is_some();
         let waits_at = reading.waits_at.first().copied().filter(|_| is_outdated);
         let is_new = std::mem::replace(&mut self.hastened_position, waits_at) != waits_at;
         let Some(position) = waits_at.filter(|_| is_new) else { return };
         let (plan, ahead) = (cache.plan(), reading.slice.iter().skip(position).take(MAX_FETCH_SAMPLES));
         for &sample in ahead.rev().filter(|it| is_lost(**it, plan) && !self.fetching.contains(it)) {
-            self.to_fetch.push_front(sample);
+            if peers.would_refill(sample) { &mut self.to_refill } else { &mut self.to_fetch }
+                .push_front(sample);
         }
     }
 

@@ -234,12 +234,12 @@ impl Receiver {
             self.stream = next;
         }
         let ask_at = self.peers.poll(now, self.fetcher.reserved_bytes(), cache, &mut self.upstream, out);
-        self.fetcher.top_up(|bytes| self.peers.take_from_a_slow_owner(bytes, cache, out));
+        self.fetcher.top_up(&mut self.peers, cache, out);
         // At every poll: a worker that awaited nothing did not probe, so a late stripe may still begin a draft.
         if self.stream == StreamPhase::Ended || self.peers.is_exchanging() {
             self.fetcher.complete_drafts(cache);
         }
-        let fetch_at = self.fetcher.poll(now, &self.peers, reading, cache, &mut self.upstream, out);
+        let fetch_at = self.fetcher.poll(now, &mut self.peers, reading, cache, &mut self.upstream, out);
         fetch_at.into_iter().chain(ask_at).chain(self.upstream.due_at()).min()
     }
 

@@ -9,10 +9,11 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
-//! | sync; recall the released slice, plan, or turn to a plan; save the record; write the lease | 1 of each |
+//! | sync; recall the released slice, plan, or turn to a plan; find holders; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;
+mod holders;
 mod keepers;
 mod list;
 mod plain;
@@ -25,6 +26,7 @@ mod whole_cache;
 pub use self::{
     braid::BraidToDecode,
     decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
+    holders::{Candidates, Deal, HoldersTask, RefillPlan},
     list::{ListCause, ListTask, Listed},
     plain::PlainSamples,
     plan::{

@@ -9,10 +9,13 @@ use reshuffle_plan::{
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
-use super::keepers::{Holders, inherited, keepers};
+use super::{
+    holders::{Deal, RefillPlan},
+    keepers::{Holders, inherited, keepers},
+};
 use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
 
 /// The tables of a longer slice do not stay in a core's cache.
@@ -50,6 +53,8 @@ pub struct Planner {
     rest: Option<(Portion, Membership, SlicePlan)>,
     /// Likewise, of the last goal.
     coming: Option<ComingSlice>,
+    /// Our slices of the deals that the last exchange kept samples for. Going back an epoch can take a layout seconds.
+    dealt: Vec<(Deal, Vec<SampleId>)>,
 }
 
 pub struct PlanTask {
@@ -60,6 +65,8 @@ pub struct PlanTask {
     pub disk: DiskLimit,
     /// What the disk has, sorted, if the job has readers. It may change before the plan is made, which costs only fetches.
     pub held: Vec<RecordId>,
+    /// See [`Deal::around`].
+    pub earlier_deals: Vec<Deal>,
     /// Trainers read the released slice in an order of their own.
     pub reads_at_random: bool,
     pub target: Target,
@@ -126,6 +133,8 @@ pub struct ExchangePlan {
     pub unkept: Vec<SampleId>,
     /// Owners keep only what they have room for, so it is no fault if one lacks a sample.
     pub owners_may_lack: bool,
+    /// Present if other peers may hold what the sources do not give, or what the released slice lacks.
+    pub refill: Option<Arc<RefillPlan>>,
 }
 
 impl ExchangePlan {
@@ -234,6 +243,11 @@ impl PlanTask {
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
         let exchange =
             share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
+        if let Some((share, refill)) =
+            share.as_mut().ok().zip(exchange.as_ref().and_then(|it| it.refill.as_ref()))
+        {
+            self.keep_copies(share, &refill.deals);
+        }
         if let Some((share, coming)) = share.as_mut().ok().zip(coming.as_ref()) {
             share.next_owners = self.next_owners(share.stream, coming);
         }
@@ -423,6 +437,17 @@ impl PlanTask {
             postcard::to_stdvec(&(release, members, portion, leg)).expect("writing to a Vec cannot fail");
         let (workers, owners) = (members.names().len(), last_members.names().len());
         unkept.sort_unstable();
+        // With rounds no disk holds a whole slice, so hardly any peer would have a sample.
+        let refill = origin.as_ref().filter(|_| spec.rounds() == 1).map(|origin| {
+            Arc::new(RefillPlan {
+                spec: spec.clone(),
+                members: members.clone(),
+                worker: us.into(),
+                deals: Deal::around(origin, portion, &self.earlier_deals),
+                released: released.cloned(),
+                is_filling: *is_filling,
+            })
+        });
         Some(ExchangePlan {
             id: ExchangeId(XxHash3_64::oneshot(&named)),
             workers,
@@ -431,7 +456,47 @@ impl PlanTask {
             unkept,
             owners_may_lack: !is_plain,
             second_holders: heritage.map(|it| (it.release.members.clone(), second_holders)),
+            refill,
         })
+    }
+
+    /// Has the disk keep our slices of these deals while it has room, so that peers can refill from them.
+    ///
+    /// That takes time and memory for each sample, which a long slice of short samples is not worth.
+    fn keep_copies(&mut self, share: &mut Share, deals: &[Deal]) {
+        let (spec, Target { members, goal, .. }) = (&self.spec, &self.target);
+        let mean_bytes = spec.sizes.bytes() / spec.sizes.samples();
+        let memory_bytes = spec.worker_memory_bytes(members.count(), Stream::Exchange) / 2 * 3;
+        let pays = spec.has_plain_epochs()
+            && (share.owed.len() <= MOST_CACHED_SAMPLES || mean_bytes > SHORT_SAMPLE_BYTES)
+            && self.memory.admit(memory_bytes).is_ok();
+        let Some((origin, others)) = deals.split_first().filter(|_| pays) else { return };
+        let is_the_goal = |deal: &Deal| {
+            deal.members == *members && goal.as_ref().is_some_and(|(it, _)| *it == deal.epoch.into())
+        };
+        let mut known =
+            std::mem::replace(&mut self.planner.dealt, vec![(origin.clone(), share.owed.clone())]);
+        for deal in others.iter().filter(|deal| !is_the_goal(deal)) {
+            let Some(us) = deal.members.index_of(&self.worker) else { continue };
+            let slice = known.extract_if(.., |(it, _)| it == deal).next().map(|(_, slice)| slice);
+            let slice = slice.unwrap_or_else(|| {
+                let route = Route { stream: Stream::Owners, epoch: deal.epoch, leg: Leg::default() };
+                self.planner.layout_for(spec, &deal.members).share(route, us, &[]).slice().collect()
+            });
+            let is_older = deal.epoch.checked_sub(origin.epoch).is_none_or(|ahead| ahead > 1);
+            if is_older { &mut share.older_copies } else { &mut share.copies }.extend(&slice);
+            self.planner.dealt.push((deal.clone(), slice));
+        }
+        // An older copy may be the only one, if the sample's owner has left since.
+        for deal in deals.iter().filter(|deal| deal.epoch == origin.epoch && deal.members != *members) {
+            let layout = self.planner.layout_for(spec, &deal.members);
+            let owners = keepers(layout, &deal.members, (deal.epoch, Leg::END), &share.older_copies);
+            let is_orphan = |(_, owner): &(_, Option<&str>)| owner.is_some_and(|it| !members.contains(it));
+            share.copies.extend(share.older_copies.iter().zip(owners).filter(is_orphan).map(|it| it.0));
+        }
+        let newer = FxHashSet::from_iter(share.copies.iter().chain(&share.owed));
+        share.older_copies.retain(|sample| !newer.contains(sample));
+        share.older_copies.sort_unstable();
     }
 
     fn released_slice(&mut self) -> Option<SlicePlan> {

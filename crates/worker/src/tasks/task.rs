@@ -10,6 +10,7 @@ use reshuffle_wire::local::LeaseNote;
 
 use super::{
     decode::{DecodeTask, Decoded},
+    holders::HoldersTask,
     list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask, Planner},
     serve::{ServeTask, Served},
@@ -39,6 +40,7 @@ pub enum Task {
     Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Recall(Box<PlanTask>),
+    FindHolders(Box<HoldersTask>),
     Decode(DecodeTask),
     Write(WriteTask),
     Sync(SyncTask),
@@ -57,6 +59,7 @@ pub enum Done {
     Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Recall(Box<Planner>),
+    FindHolders(Box<HoldersTask>),
     Cache(CacheDone),
     List(Listed),
     Serve(Served),
@@ -85,7 +88,7 @@ pub enum Priority {
 }
 
 impl Task {
-    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 6;
+    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 7;
 
     /// Blocks.
     pub fn run(self, disk: &dyn Disk) -> Done {
@@ -94,6 +97,7 @@ impl Task {
             Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Recall(task) => Done::Recall(Box::new(task.recall())),
+            Self::FindHolders(task) => Done::FindHolders(task.run()),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),
             Self::Sync(task) => Done::Cache(CacheDone::Sync(task.run(disk))),

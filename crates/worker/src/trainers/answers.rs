@@ -149,7 +149,13 @@ impl TrainerSessions {
             }
             _ if state.spec.rounds() > 1 => true,
             Request::Reopen { .. } => true,
-            Request::Epoch { early_start: Some(_), .. } if lookup.lacks_names() => true,
+            Request::Epoch { early_start: Some(first), .. } if lookup.lacks_names() => {
+                // Peers have what this disk has lost, so all that will be read is sent for at once.
+                if state.exchange_id().is_some() && !state.is_filling() && self.to_pin.is_empty() {
+                    self.to_pin = slice.len().min(first as usize)..slice.len();
+                }
+                true
+            }
             _ => {
                 if waiter.phase == LookupPhase::New && self.to_pin.is_empty() {
                     self.to_pin = 0..slice.len();

@@ -1,9 +1,10 @@
 //! Copying the coming slice from its last owners, under `--transport peers`. Whatever they do not give is left to
-//! `fetch`, so each sample is asked of a peer only until it has had one answer.
+//! `fetch`, which hands it back for a refill before it turns to a sender. So each peer is asked for a sample only once.
 //!
 //! | module | knows |
 //! |---|---|
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
+//! | `refill` | which other peers to ask for a sample that the exchange will not bring |
 //! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
 //! | `quarantine` | what has come, until a sender has checked its labels |
@@ -11,6 +12,7 @@
 
 mod owner;
 mod quarantine;
+mod refill;
 mod speeds;
 #[cfg(test)]
 mod tests;
@@ -36,13 +38,14 @@ use rustc_hash::FxHashSet;
 use self::{
     owner::{Owner, Part},
     quarantine::{Answer, Quarantine},
+    refill::Refill,
     speeds::Speeds,
     visit::{Heard, Visit},
 };
 use super::{Transport, upstream::Upstream};
 use crate::{
     cache::{Mark, SampleCache},
-    tasks::{ExchangePlan, Source},
+    tasks::{ExchangePlan, HoldersTask, Source},
 };
 
 /// So many owners are copied from at once.
@@ -75,6 +78,11 @@ pub struct PeerTransport {
     exchange: Option<Exchange>,
     /// When each owner was last given up, unless it has answered since.
     given_up_at: BTreeMap<String, Time>,
+    /// The workers whose address has changed since the last poll.
+    moved: Vec<String>,
+    is_finding_holders: bool,
+    /// The samples whose refill is over, whatever it has brought, until the fetcher takes them back.
+    pub returned: Vec<SampleId>,
     /// The messages of blocks that peers have sent since this was last reset.
     pub received_bytes: u64,
     /// The serial of the release that they counted towards before, and what they came to.
@@ -91,6 +99,7 @@ struct Exchange {
     visits: BTreeMap<LinkId, Visit>,
     speeds: Speeds,
     quarantine: Quarantine,
+    refill: Option<Refill>,
     /// What its owners have had no room to keep.
     lacked: FxHashSet<SampleId>,
     /// The owners that were given up since the last poll.
@@ -104,7 +113,12 @@ struct Exchange {
 
 impl PeerTransport {
     pub fn learn_addresses(&mut self, addresses: Vec<(String, String)>) {
-        self.addresses.extend(addresses);
+        for (name, address) in addresses {
+            if self.addresses.insert(name.clone(), address.clone()).is_some_and(|was| was != address) {
+                self.given_up_at.remove(&name);
+                self.moved.extend(self.exchange.is_some().then_some(name));
+            }
+        }
         while self.addresses.len() > Membership::MAX_WORKERS {
             self.addresses.pop_last();
         }
@@ -121,8 +135,9 @@ impl PeerTransport {
     ) {
         let is_outdated =
             |exchange: &mut Exchange| plan.is_none_or(|plan| !Arc::ptr_eq(plan, &exchange.plan));
-        for link in self.exchange.take_if(is_outdated).into_iter().flat_map(|old| old.visits.into_keys()) {
-            out.close(link);
+        if let Some(old) = self.exchange.take_if(is_outdated) {
+            old.visits.into_keys().for_each(|link| out.close(link));
+            self.returned.extend(old.refill.into_iter().flat_map(Refill::into_open_samples));
         }
         if let (None, Some(plan)) = (&self.exchange, plan) {
             let exchange = self.exchange.insert(Exchange::new(now, job(), plan.clone(), cache));
@@ -148,6 +163,44 @@ impl PeerTransport {
             .is_some_and(|it| it.lacked.contains(&sample) || it.plan.unkept.binary_search(&sample).is_ok())
     }
 
+    /// Whether other peers have yet to be asked for this sample, and may hold it.
+    pub fn would_refill(&self, sample: SampleId) -> bool {
+        self.refill().is_some_and(|refill| refill.would_take(sample))
+    }
+
+    /// Takes a sample that it [would refill](Self::would_refill), and later lists it as [`Self::returned`].
+    pub fn begin_refill(&mut self, sample: SampleId, room_bytes: u64) {
+        if let Some(refill) = self.refill_mut() {
+            refill.take(sample, room_bytes);
+        }
+    }
+
+    /// The room that is promised to refills.
+    pub fn refilling_bytes(&self) -> u64 {
+        self.refill().map_or(0, |refill| refill.room_bytes)
+    }
+
+    pub fn next_task(&mut self) -> Option<HoldersTask> {
+        let task = if self.is_finding_holders { None } else { self.refill_mut()?.next_task() }?;
+        self.is_finding_holders = true;
+        Some(task)
+    }
+
+    pub fn finish_task(&mut self, task: HoldersTask) {
+        self.is_finding_holders = false;
+        if let Some(refill) = self.refill_mut() {
+            refill.finish_task(task);
+        }
+    }
+
+    fn refill(&self) -> Option<&Refill> {
+        self.exchange.as_ref()?.refill.as_ref()
+    }
+
+    fn refill_mut(&mut self) -> Option<&mut Refill> {
+        self.exchange.as_mut()?.refill.as_mut()
+    }
+
     pub fn is_exchanging(&self) -> bool {
         self.exchange.is_some()
     }
@@ -164,13 +217,15 @@ impl PeerTransport {
         let mut is_slow = |visit: &Visit| {
             visit.is_known_slow() || speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache))
         };
-        if let Some(visit) = visits.values_mut().find(|it| it.owner.has_unbegun_samples() && is_slow(it)) {
+        let mut owners = visits.values_mut().filter(|it| !it.owner.is_holder);
+        if let Some(visit) = owners.find(|it| it.owner.has_unbegun_samples() && is_slow(it)) {
             visit.complain(out);
             return visit.owner.give_up_last(bytes, cache);
         }
         // Its last answers can take seconds too. It gets their waivers in another visit.
         let is_late = |_: &_, it: &mut Visit| {
-            it.awaits_its_last_samples()
+            !it.owner.is_holder
+                && it.awaits_its_last_samples()
                 && speeds.of(&it.owner.name).trickles()
                 && speeds.is_slow(&it.owner.name, it.owed_bytes(cache))
         };
@@ -195,7 +250,9 @@ impl PeerTransport {
     pub fn is_idle(&self) -> bool {
         self.exchange.as_ref().is_none_or(|exchange| {
             let is_idle = |visit: &Visit| !visit.awaits_owner() && !visit.owner.is_owed_word();
-            exchange.quarantine.is_empty() && exchange.visits.values().all(is_idle)
+            exchange.refill.as_ref().is_none_or(Refill::is_idle)
+                && exchange.quarantine.is_empty()
+                && exchange.visits.values().all(is_idle)
         })
     }
 
@@ -226,7 +283,9 @@ impl PeerTransport {
     ) -> Option<Time> {
         let exchange = self.exchange.as_mut()?;
         exchange.quarantine.release(now, cache, senders);
+        exchange.redial(&mem::take(&mut self.moved), out);
         exchange.end_visits(now, &self.pacer, cache, out);
+        exchange.line_up_holders(now, &self.given_up_at, cache, &mut self.returned);
         exchange.lacks_room = false;
         if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
@@ -242,8 +301,11 @@ impl PeerTransport {
         }
         let are_coming = exchange.visits.values().any(Visit::awaits_owner);
         let ask_at = exchange.quarantine.ask(now, are_coming, senders, out);
+        // A holder that was given up without a visit has left samples for the next.
+        let has_more = exchange.refill.as_ref().is_some_and(Refill::has_samples_to_pass_on);
         let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
-        visits_at.chain([self.pacer.free_at()]).chain(ask_at).filter(|&at| at > now).min()
+        let due_at = visits_at.chain([self.pacer.free_at()]).chain(ask_at).filter(|&at| at > now).min();
+        has_more.then_some(now).or(due_at)
     }
 }
 
@@ -276,7 +338,11 @@ impl Transport for PeerTransport {
                 let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
-                if exchange.plan.owners_may_lack {
+                let is_holder = visit.owner.is_holder;
+                if let Some(refill) = exchange.refill.as_mut().filter(|_| is_holder) {
+                    let samples = visit.owner.receipts.drain(..).flat_map(|it| it.samples).collect();
+                    refill.note_answer(exchange.quarantine.next_number(), samples, &answer.lacked);
+                } else if exchange.plan.owners_may_lack {
                     exchange.lacked.extend(&answer.lacked);
                 }
                 if let Some((name, _)) = self.given_up_at.remove_entry(&visit.owner.name) {
@@ -285,7 +351,9 @@ impl Transport for PeerTransport {
                         owner.lag = Duration::ZERO;
                     }
                 }
-                exchange.turn_to_second_holders(link, &mut answer, cache);
+                if !is_holder {
+                    exchange.turn_to_second_holders(link, &mut answer, cache);
+                }
                 exchange.quarantine.push(answer);
             }
             Err(_) => {
@@ -327,6 +395,7 @@ impl Exchange {
         let (visits, speeds, quarantine, lacked, given_up) = Default::default();
         Self {
             job,
+            refill: plan.refill.clone().map(Refill::new),
             plan,
             waiting,
             first_round: 0,
@@ -343,7 +412,46 @@ impl Exchange {
 
     fn reserved_bytes(&self) -> u64 {
         let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
-        asked.fold(self.quarantine.room_bytes(), u64::saturating_add)
+        let refilling = self.refill.as_ref().map(|refill| refill.room_bytes);
+        asked.chain(refilling).fold(self.quarantine.room_bytes(), u64::saturating_add)
+    }
+
+    /// Ends the visits to the former addresses of these workers. A machine that is gone would never hang up.
+    fn redial(&mut self, moved: &[String], out: &mut Outbox) {
+        for (link, visit) in self.visits.extract_if(.., |_, visit| moved.contains(&visit.owner.name)) {
+            out.close(link);
+            self.waiting.push_front(visit.end());
+        }
+    }
+
+    /// Puts the refill's samples in line, each for its next holder.
+    fn line_up_holders(
+        &mut self,
+        now: Time,
+        given_up_at: &BTreeMap<String, Time>,
+        cache: &SampleCache,
+        returned: &mut Vec<SampleId>,
+    ) {
+        let Some(refill) = &mut self.refill else { return };
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        for (name, round, sample) in refill.poll(&self.quarantine, cache, returned) {
+            // Each worker begins with the next one in the membership, as in an exchange.
+            let key = (round, name < self.plan.refill.as_ref().map_or("", |it| &it.worker), name);
+            by_holder.entry(key).or_default().push(Part { sample, stripe: 0, is_last: true });
+        }
+        for ((round, _, name), parts) in by_holder {
+            let mut owners = self.visits.values_mut().map(|it| &mut it.owner).chain(&mut self.waiting);
+            if let Some(owner) = owners.find(|it| it.is_holder && it.round == round && it.name == name) {
+                owner.parts.extend(parts);
+                continue;
+            }
+            let mut owner = Owner::holder(name, round);
+            owner.parts.extend(parts);
+            if let Some(&at) = given_up_at.get(name) {
+                owner.recall_giving_up(now.saturating_sub(at));
+            }
+            self.waiting.push_back(owner);
+        }
     }
 
     /// Lines up what an owner lacks for another who may have it, so that it is not left to the senders.
@@ -351,7 +459,10 @@ impl Exchange {
         let (first, plan) = (&self.visits[&link].owner, &self.plan);
         answer.lacked.retain(|&sample| {
             let Some(name) = plan.second_holder(sample).filter(|&it| it != first.name) else { return false };
-            let place = self.waiting.iter().rposition(|it| it.round == first.round && it.name == name);
+            let place = self
+                .waiting
+                .iter()
+                .rposition(|it| !it.is_holder && it.round == first.round && it.name == name);
             match place {
                 Some(place) => self.waiting[place].parts.push_back(Part { sample, stripe: 0, is_last: true }),
                 None => {
@@ -390,12 +501,15 @@ impl Exchange {
             self.speeds.wait_for_all(waited, awaited.map(|visit| &*visit.owner.name), are_the_last);
         }
         let ends = |_: &_, visit: &mut Visit| {
+            let mut is_slow =
+                || visit.is_known_slow() || self.speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache));
             visit.is_over()
+                || visit.owner.is_holder && is_slow()
                 || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, &self.plan, pacer)))
         };
         for (link, visit) in self.visits.extract_if(.., ends).collect::<Vec<_>>() {
             out.close(link);
-            self.leave_to_senders(visit.end(), cache);
+            self.give_up(visit.end(), cache);
         }
     }
 
@@ -413,7 +527,7 @@ impl Exchange {
         let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
         // Owners take turns, or under a cap some would wait for so long that they hung up.
         let mut visits: Vec<_> = self.visits.values_mut().collect();
-        visits.sort_by_key(|visit| visit.asked_at);
+        visits.sort_by_key(|visit| (!visit.owner.is_holder, visit.asked_at));
         for _ in 0..MAX_OPEN_REQUESTS {
             for visit in visits.iter_mut().filter(|visit| visit.can_ask() && !visit.is_left_to_senders(now)) {
                 let is_full = cache.pipeline.is_full() || self.quarantine.is_full();
@@ -441,16 +555,21 @@ impl Exchange {
         out: &mut Outbox,
     ) {
         let reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
-        let has_turn = |visit: &&Visit| !visit.owner.parts.is_empty() && visit.owner.lag < PASSED_OVER_AFTER;
-        while self.visits.len() < MOST_VISITS
-            && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
-            && let Some(next) = self.next_in_line(now)
-        {
-            if lacks_room(&self.waiting[next], cache, reserved_bytes) {
-                self.lacks_room = true;
-                break;
+        // Holders have turns of their own, since owners may wait for room that trainers free only once they have read on.
+        for are_holders in [true, false] {
+            let has_turn = |Visit { owner, .. }: &&Visit| {
+                owner.is_holder == are_holders && !owner.parts.is_empty() && owner.lag < PASSED_OVER_AFTER
+            };
+            while self.visits.len() < MOST_VISITS
+                && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
+                && let Some(next) = self.next_in_line(now, are_holders)
+            {
+                if lacks_room(&self.waiting[next], cache, reserved_bytes) {
+                    self.lacks_room = true;
+                    break;
+                }
+                self.visit(now, next, addresses, cache, out);
             }
-            self.visit(now, next, addresses, cache, out);
         }
         // Receipts do not wait their turn while room is short, since their owners may be as short of it.
         while self.lacks_room
@@ -461,8 +580,12 @@ impl Exchange {
         }
     }
 
-    fn next_in_line(&self, now: Time) -> Option<usize> {
-        let due = self.waiting.iter().enumerate().filter(|(_, owner)| now >= owner.visit_at);
+    fn next_in_line(&self, now: Time, are_holders: bool) -> Option<usize> {
+        let due = self
+            .waiting
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.is_holder == are_holders && now >= it.visit_at);
         Some(due.min_by_key(|(_, owner)| (owner.round < self.first_round, owner.round))?.0)
     }
 
@@ -478,11 +601,12 @@ impl Exchange {
         let mut owner = self.waiting.remove(place).expect("the place is in the line");
         match addresses.get(&owner.name) {
             _ if owner.is_settled() || owner.lags_too_far(Duration::ZERO) => {
-                self.leave_to_senders(owner, cache);
+                self.give_up(owner, cache);
             }
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
-                out.send(link, &ToPeer::Hello { job: self.job, exchange: Some(self.plan.id) });
+                let exchange = (!owner.is_holder).then_some(self.plan.id);
+                out.send(link, &ToPeer::Hello { job: self.job, exchange });
                 self.visits.insert(link, Visit::new(now, owner, link));
             }
             None => {
@@ -492,20 +616,23 @@ impl Exchange {
         }
     }
 
-    /// Whatever the owner has yet to give will be fetched. That includes its later rounds, or reads would wait for
+    /// Whatever the owner has yet to give will come from another peer or a sender. That includes its later rounds, or reads would wait for
     /// it anew in each.
-    fn leave_to_senders(&mut self, owner: Owner, cache: &mut SampleCache) {
+    fn give_up(&mut self, owner: Owner, cache: &mut SampleCache) {
         if owner.parts.is_empty() {
             return;
         }
-        let name = owner.name;
-        tracing::warn!("worker {name} is gone, slow or out of reach; its samples will come from a sender");
-        let (later, others): (VecDeque<_>, _) =
-            mem::take(&mut self.waiting).into_iter().partition(|it| it.name == name);
+        let Owner { name, is_holder, parts, .. } = owner;
+        tracing::warn!("worker {name} is gone, slow or out of reach; its samples will come from elsewhere");
+        let (later, others): (VecDeque<_>, _) = mem::take(&mut self.waiting)
+            .into_iter()
+            .partition(|it| it.name == name && it.is_holder == is_holder);
         self.waiting = others;
         self.given_up.push(name);
-        for part in owner.parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)) {
-            cache.policy.stop_awaiting(part.sample);
+        let samples = parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)).map(|it| it.sample);
+        match &mut self.refill {
+            Some(refill) if is_holder => refill.pass_on(samples),
+            _ => samples.for_each(|sample| cache.policy.stop_awaiting(sample)),
         }
     }
 

@@ -21,6 +21,8 @@ use crate::{
 /// Time for a worker to restart. The release waits for a member anyway, and a former one is most likely gone.
 const MEMBER_MAY_LAG: Duration = ms(8000);
 const FORMER_MEMBER_MAY_LAG: Duration = ms(2000);
+/// Trainers wait for a refill, and another holder or a sender can give it.
+const HOLDER_MAY_LAG: Duration = ms(2000);
 /// Each round is an exchange. An owner that was given up in an earlier one may lag by this part of the time since then.
 const MAY_LAG_AGAIN_DIVISOR: u32 = 10;
 const MAY_LAG_AGAIN_AT_LEAST: Duration = ms(250);
@@ -32,6 +34,8 @@ const LEAST_BYTES_A_CONNECTION: u64 = 16 << 20;
 pub struct Owner {
     pub name: String,
     pub round: usize,
+    /// It is asked for a [refill](super::refill), and keeps nothing for us.
+    pub is_holder: bool,
     /// What has yet to be asked for.
     pub parts: VecDeque<Part>,
     /// What it has yet to be told, oldest first.
@@ -89,13 +93,25 @@ impl Owner {
             bytes: 0,
         };
         Self {
-            name: source.name.clone(),
-            round: source.round,
+            is_holder: false,
             parts: missing.into_iter().map(part).collect(),
             receipts: held.chunks(MAX_REQUEST_SAMPLES).map(receipt).collect(),
+            most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
+            ..Self::holder(&source.name, source.round)
+        }
+    }
+
+    /// A holder that has yet to be given the samples to ask it for.
+    pub fn holder(name: &str, round: usize) -> Self {
+        Self {
+            name: name.into(),
+            round,
+            is_holder: true,
+            parts: VecDeque::new(),
+            receipts: VecDeque::new(),
             waivers: Vec::new(),
             lag: Duration::ZERO,
-            most_lag: if source.is_member { MEMBER_MAY_LAG } else { FORMER_MEMBER_MAY_LAG },
+            most_lag: HOLDER_MAY_LAG,
             busy_for: Duration::ZERO,
             pause: Duration::ZERO,
             visit_at: Time::ZERO,

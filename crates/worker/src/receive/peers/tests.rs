@@ -76,6 +76,7 @@ fn copy_despite(
         second_holders: None,
         unkept: Vec::new(),
         owners_may_lack: false,
+        refill: None,
     });
     taker.peers.pacer.bits_per_second = taker_cap;
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
@@ -202,6 +203,7 @@ fn plan_of_two(source: Source) -> ExchangePlan {
         second_holders: None,
         unkept: Vec::new(),
         owners_may_lack: false,
+        refill: None,
     }
 }
 
