@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
 };
 
@@ -22,7 +22,7 @@ use crate::{
     manifest::{Entry, Files, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
-    source::{File, Source, Stamp},
+    source::{self, File, Patience, Source, Stamp, Storage},
     staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
 };
 
@@ -38,7 +38,8 @@ pub struct FileCorpus {
     staging: StagingFolder,
     aside: Aside,
     open_files: OpenFiles,
-    has_mirrors: bool,
+    /// A source that waits out a store's outages, so that a mirror goes on from where it stopped.
+    patient_source: OnceLock<Option<Box<dyn Source>>>,
 }
 
 pub struct FileSample<'a> {
@@ -56,17 +57,19 @@ pub struct FileSample<'a> {
 impl FileCorpus {
     pub fn new(source: Box<dyn Source>, manifest: Manifest, files: Files, staging: &Path) -> Self {
         let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
-        Self { source, files, staging, aside: Aside::default(), open_files, manifest, has_mirrors: false }
-            .with_any_mirrors()
+        if source.remote().is_some() {
+            staging.note_in_use();
+        }
+        let (aside, patient_source) = Default::default();
+        Self { source, files, staging, aside, open_files, manifest, patient_source }
     }
 
-    /// Reads from mirrors if nearly all samples have one. Otherwise it is better to read ahead from the store.
-    fn with_any_mirrors(self) -> Self {
-        let has_mirror = |sample: &SampleId| self.find(*sample).is_ok_and(|(_, it)| it.mirror().exists());
-        let probes = || evenly_spaced(self.manifest.sizes().samples()).map(SampleId);
-        let has_mirrors = self.source.remote().is_some()
-            && probes().filter(has_mirror).count() * 10 >= probes().count() * 9;
-        Self { has_mirrors, ..self }
+    fn patient_source(&self) -> &dyn Source {
+        let connect = || match source::connect(self.source.location(), Patience::Waits) {
+            Ok(Storage::Files(source)) => Some(source),
+            _ => None,
+        };
+        self.patient_source.get_or_init(connect).as_deref().unwrap_or(&*self.source)
     }
 
     /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
@@ -135,10 +138,20 @@ impl FileCorpus {
         staged.map(|it| &it.file).chain(mirrored).map(|file| &file.path[..])
     }
 
-    /// Whether the staging folder has all that it could have.
+    /// Whether the staging folder has a copy of each file that could have one. Only some hundred mirrors are looked for.
     pub fn needs_no_other_copies(&self) -> bool {
+        let has_copy =
+            |id| self.find(SampleId(id)).is_ok_and(|(_, it)| it.is_staged() || it.mirror().exists());
         self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))
-            && (self.has_mirrors || !self.is_worth_mirrors() || self.is_all_staged())
+            && (!self.may_have_mirrors() || evenly_spaced(self.manifest.sizes().samples()).all(has_copy))
+    }
+
+    pub fn may_have_mirrors(&self) -> bool {
+        self.is_worth_mirrors() && !self.is_all_staged()
+    }
+
+    pub fn is_for_validation(&self, sample: SampleId) -> bool {
+        sample.0 >= self.manifest.sizes().samples()
     }
 
     fn is_all_staged(&self) -> bool {
@@ -170,6 +183,10 @@ impl FileSample<'_> {
 
     pub fn is_staged(&self) -> bool {
         self.staged().is_some()
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file.stamp.bytes
     }
 
     pub fn is_whole_file(&self) -> bool {
@@ -255,10 +272,7 @@ impl FileSample<'_> {
         if let Some(staged) = self.staged() {
             restore(&**source, files, vec![staged], &locked, meter)?;
         } else {
-            if !staging.has_room_for_mirrors(self.file.stamp.bytes) {
-                return Err(locked.no_room("copies of the store have used up their part of the disk".into()));
-            }
-            download_mirror(Input::new(&**source, &self.as_indexed(), meter), &locked)?;
+            download_mirror(Input::new(self.corpus.patient_source(), &self.as_indexed(), meter), &locked)?;
         }
         open_files.forget(&self.file.path);
         self.corpus.aside.erase_dropped(self.path(), &self.copy_path())
@@ -287,7 +301,7 @@ impl FileSample<'_> {
 
     /// The file, or its staged copy, if that is on a disk and nothing is wrong with it.
     fn on_disk(&self) -> Option<Arc<fs::File>> {
-        self.open_on_disk(self.corpus.has_mirrors)
+        self.open_on_disk(false)
     }
 
     fn open_on_disk(&self, may_be_mirrored: bool) -> Option<Arc<fs::File>> {
@@ -378,14 +392,7 @@ impl Corpus for FileCorpus {
     fn changed(&self, label: &Label) -> ReadError {
         let place = self.manifest.entry(label.sample).ok().and_then(|entry| entry.place);
         let path = place.and_then(|place| label.key.get(..place.path_bytes)).unwrap_or(&label.key);
-        // The reads that follow go to the store.
-        let was_mirrored = self.has_mirrors
-            && self.find(label.sample).is_ok_and(|(_, it)| fs::remove_file(it.mirror()).is_ok());
         self.open_files.forget(path);
-        if was_mirrored {
-            let cause = "its copy in the staging folder was damaged".into();
-            return CorpusError::Unavailable { name: self.source.name(path), cause }.into();
-        }
         let Some(staged) = self.files.staged_file(path) else {
             return self.source.changed(path, Change::Modified).into();
         };
@@ -413,7 +420,7 @@ impl Corpus for FileCorpus {
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        (self.source.remote().is_some() && self.files.staged.is_empty() && !self.has_mirrors).then_some(self)
+        (self.source.remote().is_some() && self.files.staged.is_empty()).then_some(self)
     }
 }
 

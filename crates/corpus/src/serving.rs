@@ -11,7 +11,7 @@ use crate::{
     mixture::{Joined, Member, staging_of, with_manifests},
     progress::ProgressMeter,
     reader::{FileCorpus, SyntheticCorpus},
-    sharing::{Deal, Sharing},
+    sharing::{Deal, Sharing, read_alone},
     source::{self, Patience, Storage},
     staging::{LEAST_FILE_BYTES, StagingFolder, restore},
 };
@@ -98,7 +98,7 @@ pub fn open_among(
             let corpus = Arc::new(FileCorpus::new(source, manifest, files, staging));
             Ok(match sharing {
                 Some(sharing) => sharing.read_through(corpus),
-                None => corpus,
+                None => read_alone(corpus),
             })
         }
         (Storage::Synthetic(&synthetic), Origin::Synthetic(indexed)) if synthetic == *indexed => {

@@ -11,6 +11,7 @@
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
+//! | `room` | the disk that its worker may need, which mirrors must leave |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
@@ -39,6 +40,7 @@ mod place;
 mod prepare;
 mod rendezvous;
 mod replace;
+mod room;
 mod session;
 mod stall;
 mod wait;
@@ -59,7 +61,7 @@ use reshuffle_program::{flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
-pub use self::{flags::LaunchFlags, folder::MachineFolder};
+pub use self::{flags::LaunchFlags, folder::MachineFolder, room::LocalWorker};
 use self::{
     keeper::Signals,
     meeting::Meeting,
@@ -106,6 +108,7 @@ impl Launch {
 
     /// Returns the command's exit code.
     pub fn run(self: &Arc<Self>) -> Result<u8> {
+        let need = self.keep_room_for_the_worker()?;
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
@@ -137,6 +140,7 @@ impl Launch {
             if start.roles.has_first_master() && !start.is_late() {
                 self.note_a_new_job(start.job)?;
             }
+            self.make_room_for_the_worker(&need, &start);
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();

@@ -81,6 +81,7 @@ impl Launch {
             name: format!("s{number}"),
             corpus,
             answer_at,
+            beside_worker: Some(serde_json::to_string(&self.local_worker()?)?),
             interface,
             node,
             ..Default::default()

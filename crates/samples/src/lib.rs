@@ -42,6 +42,17 @@ pub trait Corpus: Send + Sync {
     }
 }
 
+/// How much of the corpus the senders are about to read one sample at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// Too little to be worth copying whole files for.
+    Few,
+    /// Enough that a read should wait until its whole file has been copied.
+    Most,
+    /// As much, but trainers are reading already. Files are copied while the store serves single samples.
+    MostAtOnce,
+}
+
 /// Reads one sample.
 pub trait SampleReader {
     /// As [`Corpus::read_at`].

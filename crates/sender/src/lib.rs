@@ -12,6 +12,7 @@
 
 mod assignment;
 mod batch;
+mod demand;
 mod encode;
 mod fair_queue;
 mod fetches;
@@ -43,7 +44,7 @@ use reshuffle_node::{
     needs_pages::PartialNeeds,
 };
 use reshuffle_plan::{JobSpec, SizeProfile, Stream};
-use reshuffle_samples::Recovery;
+use reshuffle_samples::{Demand, Recovery};
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     erasure::{self, Eraser, ErasureReport},
@@ -111,6 +112,8 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     on_goal: OnGoal,
+    on_demand: fn(Demand),
+    has_peers: bool,
     on_welcome: OnWelcome,
     eraser: Eraser,
     /// Of the release that the last goal leads up to.
@@ -155,6 +158,8 @@ impl Sender {
             spec: None,
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
+            on_demand: drop,
+            has_peers: false,
             on_welcome: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
             goal_serial: 0,
@@ -179,6 +184,11 @@ impl Sender {
 
     pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
         Self { store_traffic, ..self }
+    }
+
+    /// Has it say before each goal how much of the corpus that reads one sample at a time.
+    pub fn telling_of_demand(self, on_demand: fn(Demand)) -> Self {
+        Self { on_demand, ..self }
     }
 
     /// For a sender that may have staged copies.
@@ -249,6 +259,7 @@ impl Sender {
                 self.sizes.clone_from(&spec.sizes);
                 (self.on_welcome)(job.as_ref(), &spec);
                 (self.on_goal)(&spec, None);
+                self.has_peers = link.peers.is_some();
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
@@ -261,6 +272,7 @@ impl Sender {
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 (self.on_goal)(spec, Some(serial));
+                (self.on_demand)(demand::of(&goal, spec, self.has_peers));
                 self.goal_serial = serial;
                 self.read_errors.set_dropped(spec.grid.iter().flat_map(|grid| grid.dropped()));
                 let spec = &*spec.as_of(serial);

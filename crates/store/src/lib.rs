@@ -50,7 +50,10 @@ mod verified;
 mod writeback;
 
 pub use blocking::BlockingStore;
-pub use disk::{Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, free_bytes};
+pub use disk::{
+    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, file_system_of,
+    free_bytes,
+};
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;

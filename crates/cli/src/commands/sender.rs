@@ -1,5 +1,6 @@
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
+use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings};
 use reshuffle_samples::Corpus;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
@@ -15,6 +16,11 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let (identity, mut network, masters) = node::begin_following(Role::Sender, args.name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
+    if let Some(worker) = &args.beside_worker {
+        serde_json::from_str::<LocalWorker>(worker)
+            .context("--beside-worker is only for `run` to give")?
+            .leave_room();
+    }
     let join = |address| args.corpus.senders.for_sender(address, &args.corpus.spec()?, network.security());
     let (sharing, _server) = args.answer_at.as_deref().map(join).transpose()?.unzip();
     ensure!(
@@ -78,6 +84,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
         .erasing(eraser)
+        .telling_of_demand(reshuffle_corpus::expect_reads)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {

@@ -174,8 +174,10 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
     let room = source.remote().and_then(|_| room_for_mirrors(&unknown, selection.format));
-    let roomy = folder.as_ref().filter(|folder| room.is_some_and(|bytes| folder.has_room_for_mirrors(bytes)));
-    let mut staging = roomy.and_then(|folder| folder.lock(source.location(), meter).ok());
+    let mut staging = folder
+        .as_ref()
+        .filter(|_| room.is_some())
+        .and_then(|folder| folder.lock(source.location(), meter).ok());
     let has_mirrors = staging.is_some();
     let mut read_all = |mut files: Vec<File>, conversions: &Conversions, check: FileCheck| {
         if staging.is_none()

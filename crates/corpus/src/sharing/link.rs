@@ -64,6 +64,8 @@ pub enum Request {
     Read(Vec<Piece>),
     /// The sample came with the wrong hash. Answered once a damaged copy is deleted.
     Check(SampleId),
+    /// As `Read`, from a sender that will want too few samples to make a mirror for them.
+    ReadFew(Vec<Piece>),
 }
 
 /// Some bytes of a sample.

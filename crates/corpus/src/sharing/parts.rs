@@ -7,7 +7,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc, Condvar, Mutex, OnceLock,
+        Arc, Condvar, Mutex,
         mpsc::{self, RecvTimeoutError},
     },
     thread,
@@ -55,7 +55,6 @@ pub struct PartMaker {
 pub struct Bench {
     source: Box<dyn Source>,
     staging: StagingFolder,
-    has_room_for_mirrors: OnceLock<bool>,
     pub log: Checkpoint,
     /// By a hash of the task. One is locked while it is made.
     made: Mutex<FxHashMap<u128, Arc<Mutex<Option<IndexedFile>>>>>,
@@ -149,7 +148,6 @@ impl PartMaker {
         let bench = Bench {
             source,
             staging: StagingFolder::new(&staging_path(&self.staging_root, location, &method.selection)),
-            has_room_for_mirrors: OnceLock::new(),
             log: Checkpoint::nameless(
                 &default_manifest_path(location, &method.selection),
                 &method.selection,
@@ -196,13 +194,10 @@ impl PartMaker {
         let read = |input: Input, folder| {
             bench.log.record(|on_sample| IndexedFile::read(input, context, folder, on_sample))
         };
-        let has_room = room.is_some_and(|bytes| {
-            *bench.has_room_for_mirrors.get_or_init(|| bench.staging.has_room_for_mirrors(bytes))
-        });
         let made = if FileKind::of(&file.path, method.selection.format).is_staged() {
             let folder = lock()?;
             self.in_its_turn(|| read(input, Some(&folder)))
-        } else if let Some(folder) = has_room.then(lock).and_then(Result::ok) {
+        } else if let Some(folder) = room.and_then(|_| lock().ok()) {
             mirroring(input, &folder, |input| read(input, None))
         } else {
             read(input, None)

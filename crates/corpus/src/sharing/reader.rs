@@ -3,13 +3,14 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Mutex},
+    ops::Range,
+    sync::{Arc, Mutex, RwLock},
     thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
+use reshuffle_samples::{Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
 
 use super::{
     Deal, Sharing,
@@ -23,31 +24,54 @@ use crate::reader::{FileCorpus, FileSample, local_concurrency};
 /// before the sender would take it for a hang.
 const REPORT_AFTER: Duration = Duration::from_secs(25);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
-/// A sender that had none of the mirrors that it was asked for is spared so long.
+/// A sender that had none of the loose objects that it was asked for is spared so long.
 const NO_MIRRORS_FOR: Duration = Duration::from_secs(5);
+
+static DEMAND: RwLock<Demand> = RwLock::new(Demand::Few);
+
+/// Says how this process will read its corpora from now on, which decides whether missing mirrors are made.
+pub fn expect_reads(demand: Demand) {
+    *DEMAND.write().unwrap() = demand;
+}
+
+/// Reads for a sender that holds all files itself.
+pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
+    if !corpus.may_have_mirrors() {
+        return corpus;
+    }
+    let (deal, peers, lacked_mirrors_at) =
+        (Deal::of_indexed(corpus.files(), 1), Vec::new(), vec![None].into());
+    let others = Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at };
+    let has_all_copies = corpus.needs_no_other_copies();
+    Arc::new(SharedCorpus { shelf: Shelf::new(corpus, Arc::default()), others: Some(others), has_all_copies })
+}
 
 impl Sharing {
     /// Offers this sender's copies to the others, and reads from theirs what it lacks.
     pub(crate) fn read_through(&self, corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
-        let Some((own, holder)) = &self.own else { return corpus };
+        let Some((own, holder)) = &self.own else { return read_alone(corpus) };
         let digest = corpus.digest();
-        let shelf = holder.offer(digest, |staging| Shelf::start(corpus.clone(), staging));
-        if corpus.needs_no_other_copies() {
-            return Arc::new(SharedCorpus { shelf, others: None });
+        let shelf = holder.offer(digest, |staging| Shelf::new(corpus.clone(), staging));
+        let has_all_copies = corpus.needs_no_other_copies();
+        if has_all_copies && !corpus.may_have_mirrors() {
+            return Arc::new(SharedCorpus { shelf, others: None, has_all_copies });
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
         let deal = Deal::of_indexed(corpus.files(), peers.len());
-        let has_others_copies = corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
+        let has_others_copies =
+            has_all_copies || corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
         let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
-        Arc::new(SharedCorpus { shelf, others: Some(others) })
+        Arc::new(SharedCorpus { shelf, others: Some(others), has_all_copies })
     }
 }
 
 struct SharedCorpus {
     shelf: Arc<Shelf>,
-    /// Absent if this sender has all that it needs, and only serves.
+    /// Absent if this sender has all that it needs for good, and only serves.
     others: Option<Others>,
+    /// Whether it had a copy of every file at the start, so that reading ahead would gain nothing.
+    has_all_copies: bool,
 }
 
 struct Others {
@@ -55,6 +79,7 @@ struct Others {
     own: usize,
     /// As in a folder that machines share, or one that was filled for another number of senders.
     has_others_copies: bool,
+    /// Empty for a sender that is alone.
     peers: Vec<Arc<Peer>>,
     lacked_mirrors_at: Mutex<Vec<Option<Instant>>>,
 }
@@ -78,7 +103,7 @@ type Answer = Vec<(Supply, Vec<u8>)>;
 
 impl Others {
     fn holder_of(&self, sample: &FileSample) -> usize {
-        let is_live = |sender: usize| !self.peers[sender].is_lost();
+        let is_live = |sender: usize| sender == self.own || !self.peers[sender].is_lost();
         self.deal.holder(sample.path(), is_live).unwrap_or(self.own)
     }
 
@@ -87,20 +112,24 @@ impl Others {
     }
 
     /// Leaves each piece done, or to be read from the storage.
-    fn read_copies(&self, shelf: &Shelf, wanted: &mut [Wanted]) {
+    fn read_copies(&self, shelf: &Arc<Shelf>, wanted: &mut [Wanted]) {
         // The second try needs no pause: this sender may have the copy that a holder lacks.
         let (began, mut has_tried_twice) = (Instant::now(), false);
         for it in wanted.iter().filter(|it| self.may_be_here(self.holder_of(&it.sample))) {
             it.sample.prefetch_copy(it.piece.offset..it.piece.offset + it.piece.bytes);
         }
         while wanted.iter().any(Wanted::is_open) {
-            let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+            let (mut by_holder, demand) = (BTreeMap::<_, Vec<_>>::new(), *DEMAND.read().unwrap());
             for it in wanted.iter_mut().filter(|it| it.is_open()) {
-                if let Some(holder) = self.read_here(shelf, it) {
+                if let Some(holder) = self.read_here(shelf, it, demand) {
                     by_holder.entry(holder).or_default().push(it);
                 }
             }
-            self.ask(by_holder);
+            self.ask(by_holder, demand);
+            if demand == Demand::MostAtOnce {
+                let awaits_a_mirror = |it: &&mut Wanted| it.is_open() && !it.sample.is_staged();
+                wanted.iter_mut().filter(awaits_a_mirror).for_each(|it| it.state = State::ReadStorage);
+            }
             let mut open = wanted.iter_mut().filter(|it| it.is_open()).peekable();
             if began.elapsed() >= REPORT_AFTER {
                 open.for_each(|it| {
@@ -114,11 +143,14 @@ impl Others {
     }
 
     /// Returns the sender to ask, if it is another's to supply.
-    fn read_here(&self, shelf: &Shelf, wanted: &mut Wanted) -> Option<usize> {
+    fn read_here(&self, shelf: &Arc<Shelf>, wanted: &mut Wanted, demand: Demand) -> Option<usize> {
         let Wanted { piece, sample, state } = wanted;
         let holder = if matches!(state, State::StageHere) { self.own } else { self.holder_of(sample) };
-        let lacks_mirrors =
-            || self.lacked_mirrors_at.lock().unwrap()[holder].is_some_and(|at| at.elapsed() < NO_MIRRORS_FOR);
+        let lacks_mirrors = || {
+            sample.is_whole_file()
+                && self.lacked_mirrors_at.lock().unwrap()[holder]
+                    .is_some_and(|at| at.elapsed() < NO_MIRRORS_FOR)
+        };
         let held = (self.may_be_here(holder) && sample.has_copy()).then(|| vec![0; piece.bytes as usize]);
         if let Some(bytes) =
             held.and_then(|mut bytes| sample.read_copy(piece.offset, &mut bytes).then_some(bytes))
@@ -129,7 +161,7 @@ impl Others {
         } else if holder != self.own {
             return Some(holder);
         } else {
-            match shelf.want(sample, *piece) {
+            match shelf.want(sample, *piece, demand) {
                 Ok(Supply::Absent) => *state = State::ReadStorage,
                 Ok(_) => {}
                 Err(error) => *state = State::Done(Err(error)),
@@ -139,20 +171,19 @@ impl Others {
     }
 
     /// All requests leave before the first answer is awaited, so the holders read side by side.
-    fn ask(&self, by_holder: BTreeMap<usize, Vec<&mut Wanted>>) {
+    fn ask(&self, by_holder: BTreeMap<usize, Vec<&mut Wanted>>, demand: Demand) {
+        let request = if demand == Demand::Few { Request::ReadFew } else { Request::Read };
         let send = |(holder, wanted): (usize, Vec<_>)| {
             let pieces = Vec::from_iter(wanted.iter().map(|it: &&mut Wanted| it.piece));
             let link = self.peers[holder].take_idle();
-            let link =
-                link.and_then(|mut link| link.send(&Request::Read(pieces.clone())).ok().map(|()| link));
+            let link = link.and_then(|mut link| link.send(&request(pieces.clone())).ok().map(|()| link));
             (holder, wanted, pieces, link)
         };
         for (holder, wanted, pieces, link) in Vec::from_iter(by_holder.into_iter().map(send)) {
             let peer = &self.peers[holder];
             let answer = link.and_then(|link| peer.finish(link, |link| receive(link, &pieces)).ok());
-            let anew = |link: &mut Link| {
-                link.send(&Request::Read(pieces.clone())).and_then(|()| receive(link, &pieces))
-            };
+            let anew =
+                |link: &mut Link| link.send(&request(pieces.clone())).and_then(|()| receive(link, &pieces));
             let Some(answer) = answer.or_else(|| peer.call(anew)) else { continue };
             if answer.len() > 1 && answer.iter().all(|(supply, _)| *supply == Supply::Absent) {
                 self.lacked_mirrors_at.lock().unwrap()[holder] = Some(Instant::now());
@@ -190,11 +221,15 @@ impl Wanted<'_> {
 struct SharedSample<'a> {
     corpus: &'a SharedCorpus,
     sample: SampleId,
+    found: FileSample<'a>,
 }
 
 impl SampleReader for SharedSample<'_> {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        let (SharedCorpus { shelf, others }, piece) =
+        if self.corpus.has_all_copies && !into.is_empty() && self.found.read_copy(offset, into) {
+            return Ok(());
+        }
+        let (SharedCorpus { shelf, others, .. }, piece) =
             (self.corpus, Piece { sample: self.sample, offset, bytes: into.len() as u64 });
         let sample = shelf.corpus.find(self.sample)?.1;
         sample.check_range(offset, into.len())?;
@@ -203,6 +238,16 @@ impl SampleReader for SharedSample<'_> {
         match wanted {
             [Wanted { state: State::Done(bytes), .. }] => bytes.map(|bytes| into.copy_from_slice(&bytes)),
             [Wanted { sample, .. }] => Ok(sample.read_by_name(offset, into)?),
+        }
+    }
+
+    fn original_size(&self) -> Option<u64> {
+        self.found.original_size()
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        if self.corpus.has_all_copies {
+            self.found.prefetch_copy(bytes);
         }
     }
 }
@@ -221,12 +266,16 @@ impl Corpus for SharedCorpus {
     }
 
     fn read_at(&self, label: &Label, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        SharedSample { corpus: self, sample: label.sample }.read_at(offset, into)
+        let found = self.shelf.corpus.find(label.sample)?.1;
+        SharedSample { corpus: self, sample: label.sample, found }.read_at(offset, into)
     }
 
     fn open(&self, sample: SampleId) -> Result<(Label, Box<dyn SampleReader + '_>), ReadError> {
         match self.others {
-            Some(_) => Ok((self.label(sample)?, Box::new(SharedSample { corpus: self, sample }))),
+            Some(_) => {
+                let (label, found) = self.shelf.corpus.find(sample)?;
+                Ok((label, Box::new(SharedSample { corpus: self, sample, found })))
+            }
             None => self.shelf.corpus.open(sample),
         }
     }
@@ -236,14 +285,14 @@ impl Corpus for SharedCorpus {
         let (Some(others), Ok((_, sample))) = (&self.others, self.shelf.corpus.find(label.sample)) else {
             return self.shelf.corpus.changed(label);
         };
-        self.shelf.check(label.sample);
+        let was_damaged_here = self.shelf.check(label.sample);
         let holder = others.holder_of(&sample);
         if holder != others.own && (sample.is_staged() || self.shelf.corpus.is_worth_mirrors()) {
             others.peers[holder]
                 .call(|link| link.send(&Request::Check(label.sample)).and_then(|()| link.receive::<()>()));
         }
         let in_storage = || sample.hash_by(|offset, into| sample.read_by_name(offset, into).is_ok());
-        if sample.is_staged() || in_storage() == Some(label.hash) {
+        if sample.is_staged() || was_damaged_here || in_storage() == Some(label.hash) {
             let line = format!(
                 "a sender's copy of {} is damaged, and is being made again; check the senders' disks if this happens often",
                 sample.name()
@@ -266,7 +315,10 @@ impl Corpus for SharedCorpus {
     }
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
-        if self.others.is_some() { Some(self) } else { self.shelf.corpus.remote() }
+        match self.others {
+            Some(_) => (!self.has_all_copies).then_some(self),
+            None => self.shelf.corpus.remote(),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use reshuffle_samples::Demand;
 use rustc_hash::FxHashMap;
 use rustix::net::{Shutdown, shutdown};
 
@@ -121,7 +122,12 @@ impl Holder {
                 (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {
                     self.parts.answer(&mut link, &method, room_for_mirrors, tasks)?
                 }
-                (Request::Read(pieces), Some(shelf)) if is_taken => shelf.answer(&mut link, &pieces)?,
+                (Request::Read(pieces), Some(shelf)) if is_taken => {
+                    shelf.answer(&mut link, &pieces, Demand::Most)?
+                }
+                (Request::ReadFew(pieces), Some(shelf)) if is_taken => {
+                    shelf.answer(&mut link, &pieces, Demand::Few)?
+                }
                 (Request::Check(sample), Some(shelf)) if is_taken => {
                     shelf.check(sample);
                     link.send(&())?

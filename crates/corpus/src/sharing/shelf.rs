@@ -2,13 +2,13 @@
 
 use std::{
     io,
-    sync::{Arc, Condvar, Mutex},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_plan::SampleId;
-use reshuffle_samples::ReadError;
+use reshuffle_samples::{Demand, ReadError};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -24,8 +24,8 @@ use crate::{
 
 /// Far more than a sender reads at once.
 const MOST_BYTES_AN_ANSWER: u64 = 256 << 20;
-/// Readers wait so long for a mirror. The store then serves them until it is whole.
-const MIRROR_WITHIN: Duration = Duration::from_secs(5);
+/// Readers wait for mirrors until no byte has come for so long. They then ask the store, and so learn what is wrong.
+const MIRROR_STALLS_AFTER: Duration = Duration::from_secs(10);
 const STAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MIRROR_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
@@ -36,7 +36,6 @@ pub struct Shelf {
     /// Reading copies for other senders.
     answering: Activity,
     work: Mutex<Work>,
-    has_work: Condvar,
 }
 
 struct Work {
@@ -44,8 +43,11 @@ struct Work {
     queue: Vec<Piece>,
     /// By path.
     files: FxHashMap<Vec<u8>, Making>,
-    began_at: Instant,
+    /// How many threads make copies.
+    threads: usize,
     progress_at: Instant,
+    /// When a mirror last found no room, and its size.
+    no_room_for: Option<(Instant, u64)>,
 }
 
 enum Making {
@@ -54,29 +56,18 @@ enum Making {
 }
 
 impl Shelf {
-    pub fn start(corpus: Arc<FileCorpus>, staging: Arc<Activity>) -> Arc<Self> {
-        let now = Instant::now();
-        let work =
-            Work { queue: Vec::new(), files: FxHashMap::default(), began_at: now, progress_at: now }.into();
-        let shelf = Arc::new(Self {
-            corpus,
-            staging,
-            answering: Activity::default(),
-            work,
-            has_work: Condvar::new(),
-        });
-        for shelf in std::iter::repeat_n(shelf.clone(), FILES_AT_ONCE) {
-            thread::spawn(move || shelf.make_copies());
-        }
-        shelf
+    pub fn new(corpus: Arc<FileCorpus>, staging: Arc<Activity>) -> Arc<Self> {
+        let (queue, files, answering) = Default::default();
+        let work = Work { queue, files, threads: 0, progress_at: Instant::now(), no_room_for: None }.into();
+        Arc::new(Self { corpus, staging, answering, work })
     }
 
-    pub fn answer(&self, link: &mut Link, pieces: &[Piece]) -> io::Result<()> {
+    pub fn answer(self: &Arc<Self>, link: &mut Link, pieces: &[Piece], demand: Demand) -> io::Result<()> {
         let total = pieces.iter().map(|piece| piece.bytes).fold(0, u64::saturating_add);
         if total > MOST_BYTES_AN_ANSWER {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let (supplies, bytes) = self.answering.during(|| self.read_pieces(pieces, total as usize));
+        let (supplies, bytes) = self.answering.during(|| self.read_pieces(pieces, total as usize, demand));
         link.send_with(&supplies, &bytes)
     }
 
@@ -85,7 +76,12 @@ impl Shelf {
         self.answering.still_for() >= Some(SILENT_AFTER)
     }
 
-    fn read_pieces(&self, pieces: &[Piece], total_bytes: usize) -> (Vec<Supply>, Vec<u8>) {
+    fn read_pieces(
+        self: &Arc<Self>,
+        pieces: &[Piece],
+        total_bytes: usize,
+        demand: Demand,
+    ) -> (Vec<Supply>, Vec<u8>) {
         let found =
             Vec::from_iter(pieces.iter().map(|piece| self.corpus.find(piece.sample).ok().map(|it| it.1)));
         for (piece, sample) in pieces.iter().zip(&found) {
@@ -99,7 +95,7 @@ impl Shelf {
                 end += piece.bytes as usize;
                 Supply::Held
             }
-            Some(sample) if !self.is_stuck() => self.want(&sample, *piece).unwrap_or(Supply::Absent),
+            Some(sample) if !self.is_stuck() => self.want(&sample, *piece, demand).unwrap_or(Supply::Absent),
             _ => Supply::Absent,
         };
         let supplies = Vec::from_iter(pieces.iter().zip(found).map(supply));
@@ -108,13 +104,19 @@ impl Shelf {
     }
 
     /// Has the copy made from which this piece could not be read. Fails if that has just been tried in vain.
-    pub fn want(&self, sample: &FileSample, piece: Piece) -> Result<Supply, ReadError> {
+    pub fn want(
+        self: &Arc<Self>,
+        sample: &FileSample,
+        piece: Piece,
+        demand: Demand,
+    ) -> Result<Supply, ReadError> {
         let is_staged = sample.is_staged();
         if is_staged && self.staging.is_getting_on() {
             return Ok(Supply::Later);
         }
         // A mirror of one sample would save nothing in this epoch.
-        if !is_staged && (sample.is_whole_file() || !self.corpus.is_worth_mirrors()) {
+        let is_too_few = demand == Demand::Few && !self.corpus.is_for_validation(piece.sample);
+        if !is_staged && (sample.is_whole_file() || is_too_few || !self.corpus.is_worth_mirrors()) {
             return Ok(Supply::Absent);
         }
         let mut work = self.work.lock().unwrap();
@@ -126,28 +128,33 @@ impl Shelf {
                 return Ok(Supply::Absent);
             }
             Some(Making::UnderWay) => {}
+            _ if !is_staged && work.has_no_room_for(sample.file_bytes()) => return Ok(Supply::Absent),
             _ => {
                 if work.is_idle() {
-                    (work.began_at, work.progress_at) = (Instant::now(), Instant::now());
+                    work.progress_at = Instant::now();
                 }
                 work.files.insert(sample.path().into(), Making::UnderWay);
                 work.queue.push(piece);
-                self.has_work.notify_one();
+                if work.threads < FILES_AT_ONCE {
+                    work.threads += 1;
+                    let shelf = self.clone();
+                    thread::spawn(move || shelf.make_copies());
+                }
             }
         }
-        Ok(if is_staged || work.began_at.elapsed() < MIRROR_WITHIN { Supply::Later } else { Supply::Absent })
+        let is_coming = is_staged || work.progress_at.elapsed() < MIRROR_STALLS_AFTER;
+        Ok(if is_coming { Supply::Later } else { Supply::Absent })
     }
 
-    /// Deletes the copy that holds this sample, if it has the wrong hash there.
-    pub fn check(&self, sample: SampleId) {
-        if let Ok((label, found)) = self.corpus.find(sample)
-            && !found.is_dropped()
-            && found
-                .hash_by(|offset, into| found.read_copy(offset, into))
-                .is_some_and(|hash| hash != label.hash)
-        {
+    /// Deletes the copy that holds this sample, if it has the wrong hash there. Returns whether it had.
+    pub fn check(&self, sample: SampleId) -> bool {
+        let Ok((label, found)) = self.corpus.find(sample) else { return false };
+        let is_damaged = !found.is_dropped()
+            && found.hash_by(|offset, into| found.read_copy(offset, into)).is_some_and(|it| it != label.hash);
+        if is_damaged {
             found.delete_copy();
         }
+        is_damaged
     }
 
     fn is_stuck(&self) -> bool {
@@ -155,29 +162,30 @@ impl Shelf {
         work.progress_at.elapsed() >= STUCK_AFTER && !work.is_idle() || self.staging.is_stuck()
     }
 
+    /// Returns once no file waits for its turn.
     fn make_copies(&self) {
-        loop {
-            let piece = self
-                .has_work
-                .wait_while(self.work.lock().unwrap(), |it| it.queue.is_empty())
-                .unwrap()
-                .queue
-                .pop();
-            let Some((piece, Ok((_, sample)))) = piece.map(|it| (it, self.corpus.find(it.sample))) else {
-                continue;
-            };
+        let next = || {
+            let mut work = self.work.lock().unwrap();
+            work.threads -= usize::from(work.queue.is_empty());
+            work.queue.pop()
+        };
+        while let Some(piece) = next() {
+            let Ok((_, sample)) = self.corpus.find(piece.sample) else { continue };
             let outcome = self.make_copy(&sample, piece);
-            let files = &mut self.work.lock().unwrap().files;
+            let (mut work, at) = (self.work.lock().unwrap(), Instant::now());
+            if matches!(outcome, Err(CorpusError::NoRoomToStage { .. })) {
+                work.no_room_for = Some((at, sample.file_bytes()));
+            }
             match outcome {
-                Ok(()) => files.remove(sample.path()),
+                Ok(()) => work.files.remove(sample.path()),
                 Err(error) => {
-                    files.insert(sample.path().into(), Making::Failed { at: Instant::now(), error })
+                    work.files.insert(sample.path().into(), Making::Failed { at, error: error.into() })
                 }
             };
         }
     }
 
-    fn make_copy(&self, sample: &FileSample, piece: Piece) -> Result<(), ReadError> {
+    fn make_copy(&self, sample: &FileSample, piece: Piece) -> Result<(), CorpusError> {
         // It may have been made since the read failed.
         if sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             return Ok(());
@@ -186,7 +194,7 @@ impl Shelf {
         sample.make_copy(&ProgressMeter::new(&note_progress))?;
         if !sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             let cause = "its copy in the staging folder cannot be read".into();
-            return Err(CorpusError::Unavailable { name: sample.name(), cause }.into());
+            return Err(CorpusError::Unavailable { name: sample.name(), cause });
         }
         Ok(())
     }
@@ -194,6 +202,10 @@ impl Shelf {
 
 impl Work {
     fn is_idle(&self) -> bool {
-        !self.files.values().any(|it| matches!(it, Making::UnderWay))
+        self.threads == 0
+    }
+
+    fn has_no_room_for(&self, bytes: u64) -> bool {
+        self.no_room_for.is_some_and(|(at, refused)| bytes >= refused && at.elapsed() < MIRROR_AGAIN_AFTER)
     }
 }

@@ -3,10 +3,7 @@
 use std::{
     fs::{self, TryLockError},
     io::{self, ErrorKind},
-    mem,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 
@@ -15,7 +12,10 @@ use reshuffle_folder::{
 };
 use rustc_hash::FxHashSet;
 
-use super::contents;
+use super::{
+    contents,
+    room::{self, MirrorRoom, free_bytes},
+};
 use crate::{
     CorpusError, Location,
     lock::Lock,
@@ -25,8 +25,6 @@ use crate::{
     source::File,
 };
 
-/// Workers may share the disk, and with the usual spare all of them take three times the corpus.
-pub const LEAST_FREE_CORPORA: u64 = 5;
 /// Whoever keeps samples erased in a folder has a shared lock on this file there.
 const KEPT_ERASED: &str = "erased";
 const COPY_EXTENSION: &str = "samples";
@@ -37,8 +35,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct StagingFolder {
     path: PathBuf,
-    /// What mirrors must leave free, as of the last look at the disk.
-    spared_bytes: AtomicU64,
+    room: MirrorRoom,
 }
 
 /// Only one process or thread has this at a time, unless all have it [shared](StagingFolder::lock_shared).
@@ -50,7 +47,7 @@ pub struct LockedFolder<'a> {
 impl StagingFolder {
     /// Touches nothing, since most corpora need no staging.
     pub fn new(path: &Path) -> Self {
-        Self { path: path.into(), spared_bytes: 0.into() }
+        Self { path: path.into(), room: MirrorRoom::under(root_of(path)) }
     }
 
     pub fn path_of(&self, copy: &StagedCopy) -> PathBuf {
@@ -62,26 +59,14 @@ impl StagingFolder {
     }
 
     /// Whether mirrors of so many more bytes fit into their part of the disk, together with those of all other corpora
-    /// under the same `--staging`. The folder need not exist.
+    /// under the same `--staging`.
     pub fn has_room_for_mirrors(&self, bytes: u64) -> bool {
-        let path = std::path::absolute(&self.path).unwrap_or_default();
-        let nearest = path.ancestors().find(|folder| folder.is_dir());
-        let Some(free) = nearest.and_then(|folder| free_bytes(&fs::File::open(folder).ok()?)) else {
-            return false;
-        };
-        let files = entries(path.parent().unwrap_or(&path)).flat_map(|folder| entries(&folder));
-        let mirrors = files.filter(|it| {
-            it.extension().is_some_and(|it| it == MIRROR_EXTENSION || it == UNFINISHED_EXTENSION)
-        });
-        let mirrored: u64 = mirrors.flat_map(fs::metadata).map(|it| it.blocks() * 512).sum();
-        let spared = (free.saturating_add(mirrored) / LEAST_FREE_CORPORA) * (LEAST_FREE_CORPORA - 1);
-        self.spared_bytes.store(spared, Relaxed);
-        free.saturating_sub(bytes) >= spared
+        self.room.fits(bytes)
     }
 
-    /// Whether mirrors still keep to their part of the disk, now that this one takes room. Other machines may write there too.
-    pub fn may_keep(&self, mirror: &fs::File) -> bool {
-        free_bytes(mirror) >= Some(self.spared_bytes.load(Relaxed))
+    /// Keeps its mirrors from being replaced by another job's.
+    pub fn note_in_use(&self) {
+        room::note_in_use(&self.path);
     }
 
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
@@ -138,6 +123,7 @@ impl StagingFolder {
             .and_then(|()| create_folder(&self.path, 0o700))
             .map_err(CorpusError::writing(&self.path))?;
         self.close();
+        self.note_in_use();
         Ok(())
     }
 }
@@ -193,6 +179,14 @@ impl LockedFolder<'_> {
         }
     }
 
+    /// Deletes as many mirrors as keep so many bytes from fitting.
+    pub fn make_way(&self, bytes: u64) {
+        room::make_way(
+            root_of(&self.folder.path),
+            bytes.saturating_sub(free_bytes(&self.lock.file).unwrap_or(bytes)),
+        );
+    }
+
     /// The error for a write that failed while the file `name` was being staged.
     pub fn write_error(&self, name: &str, cause: io::Error) -> CorpusError {
         match cause.kind() {
@@ -236,14 +230,8 @@ pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Of the file system that holds `file`.
-fn free_bytes(file: &fs::File) -> Option<u64> {
-    // SAFETY: the descriptor is open, and `statvfs` is plain numbers, for which zeros are valid.
-    let counts = unsafe {
-        let mut counts: libc::statvfs = mem::zeroed();
-        (libc::fstatvfs(file.as_raw_fd(), &mut counts) == 0).then_some(counts)?
-    };
-    Some(counts.f_bavail.saturating_mul(counts.f_frsize))
+fn root_of(folder: &Path) -> &Path {
+    folder.parent().filter(|root| !root.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub(super) fn open_erasure_lock(folder: &Path, create: bool) -> io::Result<fs::File> {

@@ -1,12 +1,17 @@
-//! *Mirrors*: plain copies of the objects that indexing has read from a store, so that senders here need not read them again.
+//! *Mirrors*: plain copies of a store's objects, so that senders need not read them again.
 //!
-//! Nothing depends on a mirror. One that cannot be written is left out, and only senders that share a
-//! corpus make one again that is lost or damaged.
+//! Indexing keeps what it reads as mirrors, and a sender downloads those that it misses. Nothing depends on a mirror: one
+//! that does not fit or cannot be written is left out, and any may be deleted at any time.
 
 use std::{
     fs,
+    io::{self, BufRead, ErrorKind},
     os::unix::fs::FileExt,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    path::PathBuf,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use reshuffle_folder::create_anew;
@@ -15,11 +20,11 @@ use rustix::{
     io::Errno,
 };
 
-use super::{LockedFolder, contents, erasure::make_erasable};
+use super::{LockedFolder, contents, erasure::make_erasable, room::SMALL_FILE_BYTES};
 use crate::{
     CorpusError, Format,
     file_kind::FileKind,
-    formats::{Input, Ranges, read_pieces},
+    formats::{FormatError, Input},
     source::File,
 };
 
@@ -27,6 +32,8 @@ use crate::{
 pub const LEAST_FILE_BYTES: u64 = 16 << 10;
 /// A smaller corpus is read again in no time.
 pub const LEAST_MIRRORED_BYTES: u64 = 8 << 20;
+
+static RESERVING: Mutex<()> = Mutex::new(());
 
 /// The room that mirrors of these objects take. `None` if they are not worth any.
 pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
@@ -37,41 +44,82 @@ pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
     is_worth_it.then_some(bytes)
 }
 
-/// Reads the whole object, in large ranges.
+/// Reads the whole object, in large ranges. It reads nothing unless the mirror has room.
 pub fn download_mirror(input: Input, folder: &LockedFolder) -> Result<(), CorpusError> {
-    mirroring(input, folder, |input| {
-        let outcome =
-            read_pieces(&mut Ranges::new(input, std::iter::once(0..input.size())), input.size(), |_| Ok(()));
-        outcome.map_err(|error| error.about(input.source.name(&input.file.path), FileKind::Whole))
-    })
+    let name = || input.source.name(&input.file.path);
+    let unwritten = |cause| folder.write_error(&name(), cause);
+    let (draft, mut offset) = (Draft::begin(input.file, folder).map_err(unwritten)?, 0);
+    let mut reader = input.reader();
+    while offset < input.size() {
+        let piece = reader.fill_buf().map_err(|it| FormatError::from(it).about(name(), FileKind::Whole))?;
+        draft.file.write_all_at(piece, offset).map_err(unwritten)?;
+        let bytes = piece.len();
+        reader.consume(bytes);
+        offset += bytes as u64;
+    }
+    draft.finish().map_err(unwritten)
 }
 
-/// Keeps what `read` reads of the input as its mirror.
+/// Keeps what `read` reads of the input as its mirror, if that has room.
 pub fn mirroring<T>(
     input: Input,
     folder: &LockedFolder,
     read: impl FnOnce(Input) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let (unfinished, is_whole) = (folder.unfinished_path(), AtomicBool::new(true));
-    let Ok(mirror) = create_anew(&unfinished, 0o600).inspect(make_erasable) else { return read(input) };
-    // The room is taken first, so that all who mirror at once see one another. Not every file system can do that.
-    let reserved = fallocate(&mirror, FallocateFlags::KEEP_SIZE, 0, input.size());
-    if matches!(reserved, Err(Errno::NOSPC | Errno::DQUOT)) || !folder.folder.may_keep(&mirror) {
-        drop(mirror);
-        _ = fs::remove_file(&unfinished);
-        return read(input);
+    let Ok(draft) = Draft::begin(input.file, folder) else { return read(input) };
+    let is_whole = AtomicBool::new(true);
+    let keep = |offset, bytes: &[u8]| {
+        is_whole.fetch_and(is_whole.load(Relaxed) && draft.file.write_all_at(bytes, offset).is_ok(), Relaxed);
+    };
+    let outcome = read(Input { on_read: Some(&keep), ..input })?;
+    if is_whole.into_inner() {
+        _ = draft.finish();
     }
-    let keep =
-        |offset, bytes: &[u8]| _ = is_whole.fetch_and(mirror.write_all_at(bytes, offset).is_ok(), Relaxed);
-    let outcome = read(Input { on_read: Some(&keep), ..input });
-    let path = folder.folder.mirror_of(input.file);
-    let is_kept = outcome.is_ok()
-        && is_whole.into_inner()
-        && (reserved.is_ok() || folder.folder.may_keep(&mirror))
-        && create_anew(&contents::path_beside(&path, input.file), 0o600).is_ok()
-        && folder.put_in_place(&unfinished, &path).is_ok();
-    if !is_kept {
-        _ = fs::remove_file(&unfinished);
+    Ok(outcome)
+}
+
+/// A mirror that is being written. It is deleted unless it is finished.
+struct Draft<'a> {
+    file: fs::File,
+    path: PathBuf,
+    original: &'a File,
+    folder: &'a LockedFolder<'a>,
+    is_reserved: bool,
+}
+
+impl<'a> Draft<'a> {
+    fn begin(original: &'a File, folder: &'a LockedFolder) -> io::Result<Self> {
+        // Threads take turns at large files, or each could refuse its mirror for the others' sake.
+        let _turn = (original.stamp.bytes >= SMALL_FILE_BYTES).then(|| RESERVING.lock().unwrap());
+        check_room(folder, original.stamp.bytes.max(1))?;
+        let path = folder.unfinished_path();
+        let file = create_anew(&path, 0o600).inspect(make_erasable)?;
+        // The room is taken first, so that all who mirror at once see one another. Not every file system can do that.
+        let reserved = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, original.stamp.bytes);
+        let draft = Self { file, path, original, folder, is_reserved: reserved.is_ok() };
+        match reserved {
+            Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
+            _ => check_room(folder, 0).map(|()| draft),
+        }
     }
-    outcome
+
+    fn finish(&self) -> io::Result<()> {
+        if !self.is_reserved {
+            check_room(self.folder, 0)?;
+        }
+        let path = self.folder.folder.mirror_of(self.original);
+        create_anew(&contents::path_beside(&path, self.original), 0o600)?;
+        self.folder.put_in_place(&self.path, &path)
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+fn check_room(folder: &LockedFolder, bytes: u64) -> io::Result<()> {
+    let no_room = || io::Error::new(ErrorKind::StorageFull, "mirrors have used up their part of the disk");
+    folder.folder.has_room_for_mirrors(bytes).then_some(()).ok_or_else(no_room)
 }

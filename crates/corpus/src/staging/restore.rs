@@ -30,6 +30,7 @@ pub fn restore(
         for staged in &missing {
             _ = fs::remove_file(locked.folder.path_of(&staged.copy));
         }
+        locked.make_way(bytes);
         locked.check_room(bytes)?;
     }
     meter.begin(

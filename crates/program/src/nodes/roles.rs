@@ -125,6 +125,9 @@ pub struct SenderSettings {
     /// With --senders-at: the one of those addresses that is this sender's
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "senders_at")]
     pub answer_at: Option<String>,
+    /// The worker on this machine, whose room mirrors must leave. `reshuffle run` gives this
+    #[arg(long, value_name = "JSON", hide = true)]
+    pub beside_worker: Option<String>,
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroU16>,

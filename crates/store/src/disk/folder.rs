@@ -153,6 +153,11 @@ impl FolderDisk {
         }
     }
 
+    /// The header in a folder whose worker may be running. It may be torn, which its checksum shows.
+    pub fn peek_at_header(dir: &Path) -> io::Result<Vec<u8>> {
+        fs::read(dir.join(HEADER))
+    }
+
     pub fn index_path(&self) -> PathBuf {
         self.dir.join(INDEX)
     }

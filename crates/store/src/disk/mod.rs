@@ -38,4 +38,4 @@ pub use hints::free_bytes;
 pub(crate) use interface::{DEVICE_BLOCK_BYTES, read_padded};
 pub use interface::{Disk, File, READ_ERRORS_MAY_LAST};
 pub use memory::{MemoryDisk, Snapshot};
-pub use room::FileSystem;
+pub use room::{FileSystem, file_system_of};

@@ -1,0 +1,197 @@
+//! How much of a disk mirrors may take, and deleting those that are in the way.
+//!
+//! All mirrors under one `--staging` share the room. They may take a fifth of it, since nothing is known of who else needs
+//! the disk. Under `reshuffle run` the worker's needs are known, and mirrors may take all but those and a tenth.
+//! See journal/mirrors-that-give-way.md.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::{Mutex, OnceLock},
+    time::{Duration, Instant},
+};
+
+use reshuffle_folder::{belongs_to_another_user, refuse_planted};
+use rustix::fs::fstatvfs;
+
+use super::{
+    contents,
+    folder::{MIRROR_EXTENSION, entries, is_unfinished},
+};
+
+/// A disk whose worker is known keeps one byte in so many free. Mirrors are deleted once under half of that is left.
+const BYTES_A_FREE_BYTE: u64 = 10;
+/// On any other disk, mirrors get one byte in so many. With the usual spare, all workers take three times the corpus.
+const BYTES_A_MIRRORED_BYTE: u64 = 5;
+/// The mirrors of smaller files could use up the inodes before the bytes, and so leave half of those.
+pub(super) const SMALL_FILE_BYTES: u64 = 1 << 20;
+const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(60);
+
+/// What this machine's worker has of one disk. Both are 0 if its folder is on another.
+#[derive(Clone, Copy, Default)]
+pub struct WorkerRoom {
+    pub held_bytes: u64,
+    /// What it may come to need on top.
+    pub lacking_bytes: u64,
+}
+
+/// Takes an open folder on the disk.
+type AskWorker = Box<dyn Fn(&fs::File) -> WorkerRoom + Send + Sync>;
+
+static WORKER: OnceLock<AskWorker> = OnceLock::new();
+/// The staging folders that this process uses, each with a shared lock that shows it to others.
+static IN_USE: Mutex<BTreeMap<PathBuf, fs::File>> = Mutex::new(BTreeMap::new());
+
+/// Lets this process's mirrors take what the worker leaves. Some process on the machine must then keep calling
+/// [`make_way_for_the_worker`]. The first call counts.
+pub fn mirror_beside(worker: impl Fn(&fs::File) -> WorkerRoom + Send + Sync + 'static) {
+    _ = WORKER.set(Box::new(worker));
+}
+
+/// Deletes mirrors under `root` if the disk is short of what the worker may need. Returns their bytes.
+pub fn make_way_for_the_worker(root: &Path) -> u64 {
+    let Some((disk, ask)) = fs::File::open(root).ok().zip(WORKER.get()) else { return 0 };
+    let (Some(free), worker) = (free_bytes(&disk), ask(&disk)) else { return 0 };
+    let mirrors = Mirrors::under(root);
+    let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
+    if free >= worker.lacking_bytes.saturating_add(margin / 2) {
+        return 0;
+    }
+    mirrors.delete(worker.lacking_bytes.saturating_add(margin) - free)
+}
+
+/// Deletes so many bytes of mirrors under `root`, for something that a job cannot do without.
+pub(super) fn make_way(root: &Path, bytes: u64) {
+    Mirrors::under(root).delete(bytes);
+}
+
+/// Keeps other jobs from taking the room of this folder's mirrors for their own, until the process ends.
+pub(super) fn note_in_use(folder: &Path) {
+    let mut in_use = IN_USE.lock().unwrap();
+    if !in_use.contains_key(folder)
+        && let Ok(lock) = fs::File::open(folder)
+        && lock.lock_shared().is_ok()
+    {
+        in_use.insert(folder.into(), lock);
+    }
+}
+
+/// Decides which mirrors may be made under one root.
+pub(super) struct MirrorRoom {
+    root: PathBuf,
+    measured: Mutex<Option<Measured>>,
+}
+
+struct Measured {
+    at: Instant,
+    /// What is free, or is taken by mirrors or the worker.
+    bytes: u64,
+    /// The mirrors that no process uses.
+    idle: Vec<Mirror>,
+}
+
+impl MirrorRoom {
+    pub fn under(root: &Path) -> Self {
+        Self { root: root.into(), measured: Mutex::default() }
+    }
+
+    /// Whether mirrors keep to their part of the disk, if they take so many bytes more. Other machines may write there too.
+    pub fn fits(&self, bytes: u64) -> bool {
+        let Ok(disk) = fs::File::open(&self.root) else { return false };
+        let (worker, mut measured) = (WORKER.get().map(|ask| ask(&disk)), self.measured.lock().unwrap());
+        measured.take_if(|it| it.at.elapsed() >= MEASURE_AGAIN_AFTER);
+        let measured = measured.get_or_insert_with(|| {
+            let Mirrors { bytes, idle, .. } = Mirrors::under(&self.root);
+            let others = free_bytes(&disk).unwrap_or(0) + worker.map_or(0, |it| it.held_bytes);
+            Measured { at: Instant::now(), bytes: bytes + others, idle }
+        });
+        let spared = match worker {
+            Some(worker) => worker.lacking_bytes.saturating_add(measured.bytes / BYTES_A_FREE_BYTE),
+            None => measured.bytes - measured.bytes / BYTES_A_MIRRORED_BYTE,
+        };
+        let Ok(counts) = fstatvfs(&disk) else { return false };
+        let mut missing = spared.saturating_add(bytes).saturating_sub(counts.f_bavail * counts.f_frsize);
+        while missing > 0
+            && let Some(mirror) = measured.idle.pop()
+        {
+            missing = missing.saturating_sub(mirror.delete());
+        }
+        missing == 0 && (bytes == 0 || bytes >= SMALL_FILE_BYTES || counts.f_favail >= counts.f_files / 2)
+    }
+}
+
+struct Mirror {
+    path: PathBuf,
+    list: Option<PathBuf>,
+    bytes: u64,
+}
+
+impl Mirror {
+    /// Returns the bytes that this frees. Readers go to the store for a mirror that is gone.
+    fn delete(&self) -> u64 {
+        let freed = fs::remove_file(&self.path).map_or(0, |()| self.bytes);
+        _ = self.list.as_ref().map(fs::remove_file);
+        freed
+    }
+}
+
+#[derive(Default)]
+struct Mirrors {
+    /// With the copies that are being written.
+    bytes: u64,
+    idle: Vec<Mirror>,
+    in_use: Vec<Mirror>,
+}
+
+impl Mirrors {
+    fn under(root: &Path) -> Self {
+        let mut all = Self::default();
+        for folder in entries(root) {
+            let (mut found, mut lists) = (Vec::new(), BTreeMap::new());
+            for path in entries(&folder) {
+                if is_mirror(&path) || is_unfinished(&path) {
+                    let bytes = fs::symlink_metadata(&path).map_or(0, |it| it.blocks() * 512);
+                    all.bytes += bytes;
+                    found.extend(is_mirror(&path).then_some((path, bytes)));
+                } else if let Some((copy, _)) = contents::subjects(&path) {
+                    lists.insert(copy, path);
+                }
+            }
+            if found.is_empty() || refuse_planted(&folder).is_err() || belongs_to_another_user(&folder) {
+                continue;
+            }
+            let is_idle = fs::File::open(&folder).is_ok_and(|it| it.try_lock().is_ok());
+            let with_list = |(path, bytes)| Mirror { list: lists.remove(&path), path, bytes };
+            if is_idle { &mut all.idle } else { &mut all.in_use }.extend(found.into_iter().map(with_list));
+        }
+        all
+    }
+
+    /// Begins with those that no process uses, and returns the bytes that it has freed.
+    fn delete(mut self, bytes: u64) -> u64 {
+        // Small ones go first, so that little more goes than is needed.
+        self.in_use.sort_by_key(|mirror| mirror.bytes);
+        let (mut freed, mut mirrors) = (0, self.idle.iter().chain(&self.in_use));
+        while freed < bytes
+            && let Some(mirror) = mirrors.next()
+        {
+            freed += mirror.delete();
+        }
+        freed
+    }
+}
+
+/// Goes by the whole name, since a user's own folders may lie under `--staging`.
+fn is_mirror(path: &Path) -> bool {
+    let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+    path.extension().is_some_and(|it| it == MIRROR_EXTENSION)
+        && stem.len() == 32
+        && stem.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Of the file system that holds `file`.
+pub(super) fn free_bytes(file: &fs::File) -> Option<u64> {
+    fstatvfs(file).ok().map(|counts| counts.f_bavail.saturating_mul(counts.f_frsize))
+}

@@ -1,0 +1,170 @@
+//! The room that this machine's worker may need, which mirrors of a store must leave free.
+//!
+//! The need follows from the job's settings, which the worker saves in its folder. So it grows with an addition, and it is
+//! known on machines that never read the corpus and still have an earlier launch's mirrors.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use reshuffle_corpus::{Manifest, WorkerRoom, default_staging_root, make_way_for_the_worker, mirror_beside};
+use reshuffle_plan::{DiskLimit, JobSpec};
+use reshuffle_program::{logging, units::show_bytes};
+use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
+use reshuffle_wire::access::Role;
+use reshuffle_worker::WorkerRecord;
+use serde::{Deserialize, Serialize};
+
+use super::{Launch, keeper::Signals, rendezvous::protocol::Start};
+
+/// What a worker's bookkeeping may add to its budget.
+const BYTES_A_SAMPLE: f64 = 128.0;
+const BYTES_A_WORKER: u64 = 256 << 10;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A look at many files or a long record is followed by a pause of so many times its length.
+const PAUSE_A_LOOK: u32 = 20;
+
+/// This machine's worker, as `run` describes it to the sender beside it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LocalWorker {
+    dir: PathBuf,
+    limit: DiskLimit,
+    /// The MIN of `--machines`.
+    least_workers: u32,
+    may_be_evicted_below: bool,
+}
+
+/// The worker's need, as last worked out.
+pub struct WorkerNeed {
+    worker: LocalWorker,
+    /// The bytes, and until when they stand.
+    bytes: Mutex<(u64, Instant)>,
+}
+
+impl LocalWorker {
+    /// The most that it may hold, with as few machines as the launch goes on with.
+    fn most_bytes(&self, spec: &JobSpec, members: u32) -> u64 {
+        let sizes = &spec.sizes;
+        let slice_among = |workers: u32| {
+            let readers = spec.grid.as_ref().map_or(workers, |grid| grid.readers);
+            spec.epoch_bytes() as f64 * f64::from(readers.div_ceil(workers)) / f64::from(readers)
+        };
+        let workers = self.least_workers.min(members).max(1);
+        let fewest = (workers - u32::from(self.may_be_evicted_below)).max(1);
+        let with_spare = |spare: f64| {
+            ((1.0 + spare) * slice_among(workers)).max(slice_among(fewest))
+                + sizes.ample_validation_part(fewest) as f64
+        };
+        let budget = match self.limit {
+            DiskLimit::JobSpare => with_spare(spec.spare),
+            DiskLimit::OwnSpare(spare) => with_spare(spare),
+            DiskLimit::Bytes(bytes) => bytes as f64,
+        };
+        let share = (budget / sizes.all_bytes().max(1) as f64).min(1.0);
+        (share * (sizes.all_bytes() as f64 + BYTES_A_SAMPLE * sizes.all_samples() as f64)) as u64
+            + BYTES_A_WORKER
+    }
+
+    /// `None` until the worker has saved a job's record.
+    fn most_bytes_by_its_record(&self) -> Option<u64> {
+        let copy = MemoryDisk::new();
+        copy.replace_header(&FolderDisk::peek_at_header(&self.dir).ok()?).ok()?;
+        let kept = WorkerRecord::read(&copy).ok()??;
+        let decisions = &kept.holder.record()?.payload;
+        Some(self.most_bytes(&decisions.spec, decisions.roster.members.count()))
+    }
+
+    fn is_on(&self, disk: &fs::File) -> bool {
+        let own = self.dir.ancestors().find_map(|it| fs::File::open(it).ok());
+        match (own.as_ref().and_then(file_system_of), file_system_of(disk)) {
+            (Some(a), Some(b)) => a.id == b.id || a.id == b.id_of_overlays || b.id == a.id_of_overlays,
+            _ => true,
+        }
+    }
+
+    /// Has this process's mirrors leave the worker its room, and take the rest.
+    pub fn leave_room(self) -> Arc<WorkerNeed> {
+        let need = Arc::new(WorkerNeed { worker: self, bytes: Mutex::new((0, Instant::now())) });
+        let asked = need.clone();
+        mirror_beside(move |disk| asked.room_on(disk));
+        need
+    }
+}
+
+impl WorkerNeed {
+    fn bytes(&self) -> u64 {
+        let ((bytes, stand_until), began) = (&mut *self.bytes.lock().unwrap(), Instant::now());
+        if began >= *stand_until
+            && let Some(recorded) = self.worker.most_bytes_by_its_record()
+        {
+            (*bytes, *stand_until) = (recorded, began + LOOK_EVERY.max(PAUSE_A_LOOK * began.elapsed()));
+        }
+        *bytes
+    }
+
+    fn room_on(&self, disk: &fs::File) -> WorkerRoom {
+        if !self.worker.is_on(disk) {
+            return WorkerRoom::default();
+        }
+        let files = fs::read_dir(&self.worker.dir).into_iter().flatten().flatten();
+        let held_bytes = files.filter_map(|it| it.metadata().ok()).map(|it| it.blocks() * 512).sum();
+        WorkerRoom { held_bytes, lacking_bytes: self.bytes().saturating_sub(held_bytes) }
+    }
+}
+
+impl Launch {
+    pub(super) fn local_worker(&self) -> Result<LocalWorker> {
+        Ok(LocalWorker {
+            dir: std::path::absolute(self.folder.node_dir(Role::Worker))?,
+            limit: self.args.worker.disk_limit(),
+            least_workers: self.place.machines.min as u32,
+            may_be_evicted_below: self.place.machines.is_fixed() && self.evicts(),
+        })
+    }
+
+    fn staging_root(&self) -> PathBuf {
+        self.args.corpus().staging_root.unwrap_or_else(default_staging_root)
+    }
+
+    /// Deletes mirrors whenever they are in the worker's way or the disk fills, until the process ends.
+    pub(super) fn keep_room_for_the_worker(&self) -> Result<Arc<WorkerNeed>> {
+        let (need, root) = (self.local_worker()?.leave_room(), self.staging_root());
+        let keep = move || {
+            loop {
+                let began = Instant::now();
+                make_way(&root);
+                thread::sleep(LOOK_EVERY.max(PAUSE_A_LOOK * began.elapsed()));
+            }
+        };
+        Signals::kept_from_threads(|| thread::spawn(keep));
+        Ok(need)
+    }
+
+    /// Frees the room before the worker starts. Indexing could not know how much that is.
+    pub(super) fn make_room_for_the_worker(&self, need: &WorkerNeed, start: &Start) {
+        let manifest =
+            Manifest::open(&self.folder.manifest()).ok().filter(|_| start.roles.reads_the_corpus());
+        if let Some(manifest) = manifest {
+            let spec = self.args.job.resuming(Some(start.job.scheme)).spec(&manifest);
+            need.bytes.lock().unwrap().0 = need.worker.most_bytes(&spec, start.members.count());
+        }
+        make_way(&self.staging_root());
+    }
+}
+
+fn make_way(root: &Path) {
+    let bytes = make_way_for_the_worker(root);
+    if bytes > 0 {
+        logging::notice(&format!(
+            "deleted {} of copies of a store in {}, to keep room for the worker; a job that needs them reads the store",
+            show_bytes(bytes),
+            root.display()
+        ));
+    }
+}
