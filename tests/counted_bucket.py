@@ -21,8 +21,10 @@ TOKENS = ("--format", "tokens", "--window", ROW_BYTES // 2, "--token-bytes", 2)
 
 
 class Counts:
-    """Counts every request, and the bytes that ranges ask for. `delay` gives the seconds for which a range waits, and
-    `answer` may give a reply in place of the store's."""
+    """Counts every request that is served, and the bytes that ranges ask for.
+
+    `delay` gives the seconds for which a range waits, and `answer` may give a reply in place of the store's.
+    """
 
     def __init__(self):
         self.lock, self.requests, self.bytes, self.waiting, self.most_waiting = threading.Lock(), 0, 0, 0, 0
@@ -55,9 +57,9 @@ def counted_bucket(monkeypatch, objects):
         yield counts
 
 
-def random_rows(seed, megabytes):
+def random_rows(seed, megabytes, row_bytes=ROW_BYTES):
     rng = random.Random(seed)
-    return [rng.randbytes(ROW_BYTES) for _ in range(int(megabytes * 1e6) // ROW_BYTES)]
+    return [rng.randbytes(row_bytes) for _ in range(int(megabytes * 1e6) // row_bytes)]
 
 
 def tar_of(rows):

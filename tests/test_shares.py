@@ -342,14 +342,13 @@ def test_the_mirrors_of_all_sources_together_keep_to_a_fifth_of_the_disk(folder,
 
 
 @pytest.mark.root
-def test_so_do_those_of_senders_that_share_a_cache(site, folder, store, small_disk):
+def test_senders_that_share_a_cache_together_leave_a_tenth_of_its_disk(site, folder, store, small_disk):
     samples = write_tokens(folder)
-    small_disk(site.folder / "home", 25e6)
+    small_disk(site.folder / "home", 8e6)
     machines = launch(site, url_of(store, "bin"), *TOKENS, cache=lambda _: "home")
     train(machines, 0, samples)
     finish(machines)
-    # Each sender measures the disk while the others write.
-    assert mirrored_bytes(site.folder / "home") <= 5e6 + 2 * WINDOWS * WINDOW_BYTES
+    assert 0 < mirrored_bytes(site.folder / "home") <= 7.2e6
 
 
 def test_machines_with_a_cache_each_begin_though_a_file_comes_between_their_listings(

@@ -6,14 +6,14 @@
 use std::{
     fs,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use reshuffle_corpus::{Manifest, WorkerRoom, default_staging_root, make_way_for_the_worker, mirror_beside};
+use reshuffle_corpus::{Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside};
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_program::{logging, units::show_bytes};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
@@ -134,11 +134,11 @@ impl Launch {
 
     /// Deletes mirrors whenever they are in the worker's way or the disk fills, until the process ends.
     pub(super) fn keep_room_for_the_worker(&self) -> Result<Arc<WorkerNeed>> {
-        let (need, root) = (self.local_worker()?.leave_room(), self.staging_root());
+        let (need, mut keeper) = (self.local_worker()?.leave_room(), RoomKeeper::new(self.staging_root()));
         let keep = move || {
             loop {
                 let began = Instant::now();
-                make_way(&root);
+                make_way(&mut keeper);
                 thread::sleep(LOOK_EVERY.max(PAUSE_A_LOOK * began.elapsed()));
             }
         };
@@ -154,17 +154,16 @@ impl Launch {
             let spec = self.args.job.resuming(Some(start.job.scheme)).spec(&manifest);
             need.bytes.lock().unwrap().0 = need.worker.most_bytes(&spec, start.members.count());
         }
-        make_way(&self.staging_root());
+        make_way(&mut RoomKeeper::new(self.staging_root()));
     }
 }
 
-fn make_way(root: &Path) {
-    let bytes = make_way_for_the_worker(root);
+fn make_way(keeper: &mut RoomKeeper) {
+    let bytes = keeper.make_way();
     if bytes > 0 {
         logging::notice(&format!(
-            "deleted {} of copies of a store in {}, to keep room for the worker; a job that needs them reads the store",
-            show_bytes(bytes),
-            root.display()
+            "deleted {} of a store's mirrors from the staging folder, to keep room for the worker",
+            show_bytes(bytes)
         ));
     }
 }

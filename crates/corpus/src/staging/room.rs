@@ -45,21 +45,45 @@ static WORKER: OnceLock<AskWorker> = OnceLock::new();
 static IN_USE: Mutex<BTreeMap<PathBuf, fs::File>> = Mutex::new(BTreeMap::new());
 
 /// Lets this process's mirrors take what the worker leaves. Some process on the machine must then keep calling
-/// [`make_way_for_the_worker`]. The first call counts.
+/// [`RoomKeeper::make_way`]. The first call counts.
 pub fn mirror_beside(worker: impl Fn(&fs::File) -> WorkerRoom + Send + Sync + 'static) {
     _ = WORKER.set(Box::new(worker));
 }
 
-/// Deletes mirrors under `root` if the disk is short of what the worker may need. Returns their bytes.
-pub fn make_way_for_the_worker(root: &Path) -> u64 {
-    let Some((disk, ask)) = fs::File::open(root).ok().zip(WORKER.get()) else { return 0 };
-    let (Some(free), worker) = (free_bytes(&disk), ask(&disk)) else { return 0 };
-    let mirrors = Mirrors::under(root);
-    let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
-    if free >= worker.lacking_bytes.saturating_add(margin / 2) {
-        return 0;
+/// Watches the disk of one `--staging` for the worker.
+pub struct RoomKeeper {
+    root: PathBuf,
+    /// The last listing of the mirrors, which is too costly to repeat at each look: its time, and the free bytes beyond the
+    /// worker's need that call for another.
+    listed: Option<(Instant, Option<u64>)>,
+}
+
+impl RoomKeeper {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, listed: None }
     }
-    mirrors.delete(worker.lacking_bytes.saturating_add(margin) - free)
+
+    /// Deletes mirrors if the disk is short of what the worker may need. Returns their bytes.
+    pub fn make_way(&mut self) -> u64 {
+        let Some((disk, ask)) = fs::File::open(&self.root).ok().zip(WORKER.get()) else { return 0 };
+        let (Some(free), worker) = (free_bytes(&disk), ask(&disk)) else { return 0 };
+        let is_short_of = |bytes: u64| free < worker.lacking_bytes.saturating_add(bytes);
+        let stands = |(at, least): (Instant, Option<u64>)| {
+            at.elapsed() < MEASURE_AGAIN_AFTER && !least.is_some_and(is_short_of)
+        };
+        if self.listed.is_some_and(stands) {
+            return 0;
+        }
+        let mirrors = Mirrors::under(&self.root);
+        let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
+        let (is_short, has_none) = (is_short_of(margin / 2), mirrors.bytes == 0);
+        let freed =
+            if is_short { mirrors.delete(worker.lacking_bytes.saturating_add(margin) - free) } else { 0 };
+        // No mirror is begun on a disk that is short.
+        let is_hopeless = is_short && has_none;
+        self.listed = Some((Instant::now(), (!is_hopeless).then_some(margin / 2)));
+        freed
+    }
 }
 
 /// Deletes so many bytes of mirrors under `root`, for something that a job cannot do without.

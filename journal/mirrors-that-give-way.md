@@ -1,0 +1,45 @@
+# Mirrors that give way
+
+## The problem
+
+A store was read once only if a sender had five times its share free. With less there were no mirrors at all, and each sample took a request in every coded epoch.
+A lone sender with a manifest never mirrored. Several did, but waited only 5 s, and then read the store a second time beside the download.
+
+## Room
+
+The fifth stood for a worker's budget that nobody knew. Under `run` it is known, so mirrors may take all but that and a tenth.
+
+| option | outcome |
+|---|---|
+| estimate the budget from the listing, before indexing | the first plan, not built. Tar padding makes it 6 to 12% too high, which on a disk of 4.5 slices loses mirrors that would fit. Rows, mixtures and additions make it too low, which takes the worker's room |
+| **let indexing mirror up to the tenth, and delete what is in the way once the budget is known** | chosen. It needs no estimate. The price is writing mirrors that are then deleted |
+| have the sender delete them | not built. Mirrors outlive a launch, and the next may run no sender on that machine. With nine tenths of the disk at stake, that would block its worker |
+
+So `run` watches the disk on every machine (`launch/src/room.rs`), and takes the budget from the record that the worker saves. That follows additions and evictions with no new message.
+It deletes once under a twentieth is free beyond the budget, and then frees a tenth, so that making and deleting do not chase each other. The same rule makes room for the manifest, for staged rows and for a user's checkpoints.
+A process holds a shared lock on each staging folder that it uses. Mirrors in unlocked folders go first, and also make way for a new job's.
+
+The tenth is a guess. Kubernetes evicts pods from a disk with less, which is why it is not smaller.
+
+## Waiting
+
+Whether a missing mirror is worth making depends on the goal, so the sender says which of three it has (`sender/src/demand.rs`).
+
+| goal | a read that finds no mirror |
+|---|---|
+| a coded stream, a round, or a first pass in the order of ids | begins the download, and waits for as long as bytes come at least every 10 s |
+| an early start of a job that will need the store again | begins the download, and reads the store meanwhile. This may read it twice |
+| under `peers`: a pass in file order, an early start, or fetches | reads the store. A few fetches would otherwise download every shard |
+
+The asker decides, not the holder, which may not have the goal yet. A download waits out throttling and outages within its range, so it never begins again from the start.
+Askers used to spare a holder for 5 s once it had lacked all mirrors of one request. With partial mirrors that sent reads of mirrored files to the store, so it now holds only for loose objects.
+
+## What it gains by itself
+
+MEASURED
+
+## What is left
+
+- Shares are dealt by bytes and not by room. A sender with a smaller disk than the others mirrors less, though they may have room to spare.
+- Loose objects are mirrored only by indexing. With a manifest, coded epochs read them from the store.
+- A lost sender's share is downloaded by the others only if they have room for it.

@@ -1,0 +1,195 @@
+"""A job reads a store once and in large ranges, on small disks and under faults. Mirrors give way to the worker."""
+
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+
+from cluster import wait_until
+from counted_bucket import counted_bucket, random_rows, tar_of
+from launches import finish, train
+from test_shares import small_disk  # noqa: F401
+
+HOSTS, ROW_BYTES = "abcd", 64 << 10
+MEGABYTES = [12, 9, 8, 7, 6, 5, 4, 4, 3, 3, 2, 1]
+RELAY, PEERS = ("--transport", "relay"), ("--transport", "peers")
+
+pytestmark = pytest.mark.root
+
+
+class Job:
+    """Four machines with a disk each for everything, and uneven tar shards in a bucket."""
+
+    def __init__(self, site, mount, store, objects):
+        self.site, self.mount, self.store, self.objects, self.samples = site, mount, store, objects, {}
+        for number, size in enumerate(MEGABYTES):
+            rows = random_rows(number, size, ROW_BYTES)
+            objects[f"{number}.tar"] = shard = tar_of(rows)
+            entries = (shard[at : at + 512 + ROW_BYTES] for at in range(0, len(shard), 512 + ROW_BYTES))
+            self.samples |= {f"{number}.tar/{name}": next(entries) for name in range(len(rows))}
+        self.bytes = sum(map(len, objects.values()))
+        self.slice_bytes = self.bytes / len(HOSTS)
+
+    def manifest(self):
+        flags = ["--manifest", self.site.folder / "manifest"]
+        subprocess.run(["reshuffle", "index", "s3://bucket", "--no-staging", *flags], check=True)
+        self.store.clear()
+        return flags
+
+    def launch(self, *flags, slices=4.9, hosts=HOSTS):
+        """Each machine's key to the store is its name."""
+        self.machines = []
+        for rank, host in enumerate(hosts):
+            if not (disk := self.site.folder / host).exists():
+                self.mount(disk, slices * self.slice_bytes)
+            place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "NODE_RANK": rank}
+            keys = {"AWS_ACCESS_KEY_ID": f"key-{host}", "AWS_SECRET_ACCESS_KEY": "x", "AWS_SKIP_SIGNATURE": "false"}
+            own = {"XDG_CACHE_HOME": disk / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
+            self.machines.append(self.site.start(host, *flags, **place, **keys, **own))
+
+    def train(self, *epochs):
+        for epoch in epochs:
+            train(self.machines, epoch, self.samples)
+
+    def mirrors(self, host="*"):
+        return list(self.site.folder.glob(f"{host}/cache/reshuffle/staged/*/*.mirror"))
+
+    def assert_read_once(self, shares_more=0):
+        assert self.store.bytes <= (1.05 + shares_more / len(HOSTS)) * self.bytes
+        assert self.store.requests <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
+
+
+@pytest.fixture
+def job(site, small_disk, monkeypatch):  # noqa: F811
+    objects = {}
+    with counted_bucket(monkeypatch, objects) as store:
+        yield Job(site, small_disk, store, objects)
+
+
+def is_from(host, request):
+    return f"key-{host}" in request.headers.get("Authorization", "")
+
+
+@pytest.mark.parametrize("has_a_manifest", [False, True])
+@pytest.mark.parametrize("transport", [RELAY, PEERS], ids=["relay", "peers"])
+def test_machines_with_under_five_slices_of_disk_read_the_store_once(job, transport, has_a_manifest):
+    job.launch("--senders", 4, *transport, *(job.manifest() if has_a_manifest else ()))
+    job.train(0, 1, 2)
+    finish(job.machines)
+    job.assert_read_once()
+
+
+def test_so_does_a_lone_sender_with_a_manifest(job):
+    job.launch("--senders", 1, *RELAY, *job.manifest(), slices=8.5)
+    job.train(0, 1)
+    job.assert_read_once()
+
+
+@pytest.mark.parametrize("has_a_manifest", [False, True])
+def test_as_many_mirrors_are_kept_as_leave_the_worker_its_room(job, has_a_manifest):
+    job.launch("--senders", 1, *RELAY, *(job.manifest() if has_a_manifest else ()), slices=6)
+    job.train(0)
+    kept = sum(path.stat().st_size for path in job.mirrors())
+    assert 1.5 * job.slice_bytes <= kept <= (6 * 0.95 - 3) * job.slice_bytes
+    asked = set()
+    job.store.answer = lambda request: asked.add(len(job.objects[request.path.split("/")[-1]]))
+    job.train(1)
+    assert asked
+    assert len(asked) <= len(MEGABYTES) - len(job.mirrors())
+
+
+def test_mirrors_leave_room_for_as_few_machines_as_the_launch_goes_on_with(job):
+    job.launch("--senders", 4, *RELAY, "--spare", 0, "--scheme", "uncoded", "--machines", "2:4", slices=2.8)
+    job.train(0)
+    for host in HOSTS:
+        assert sum(path.stat().st_size for path in job.mirrors(host)) <= 0.8 * job.slice_bytes
+
+
+def test_an_earlier_launchs_mirrors_give_way_on_a_machine_that_runs_no_sender(job):
+    job.launch("--senders", 1, "--spare", 0, *PEERS, slices=6)
+    job.train(0)
+    finish(job.machines)
+    assert len(job.mirrors("a")) == len(MEGABYTES)
+    job.launch("--senders", 1, *RELAY, "--job", "other", hosts="bacd")
+    job.train(0)
+    assert sum(path.stat().st_size for path in job.mirrors("a")) <= 3 * job.slice_bytes
+
+
+def test_mirrors_give_way_as_the_disk_fills(job):
+    job.launch("--senders", 4, *RELAY)
+    job.train(0)
+    before, disk = len(job.mirrors("b")), job.site.folder / "b"
+    with (disk / "checkpoint").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 100_000)
+    wait_until(lambda: len(job.mirrors("b")) < before, "mirrors are deleted")
+    job.train(1, 2)
+    job.machines[1].await_line("to keep room for the worker")
+    assert sum(path.stat().st_size for host in "acd" for path in job.mirrors(host)) > 2.9 * job.slice_bytes
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_sender_that_is_lost_in_mid_pass_adds_only_its_share(job, fault):
+    has_asked = threading.Event()
+
+    def hold_the_first(request, _):
+        if is_from("c", request) and not has_asked.is_set():
+            has_asked.set()
+            job.machines[2].nodes()["sender"].send_signal(fault)
+        return 0
+
+    flags = job.manifest()
+    job.store.delay = hold_the_first
+    job.launch("--senders", 4, *RELAY, *flags, slices=5.5)
+    job.train(0, 1)
+    assert has_asked.is_set()
+    job.assert_read_once(shares_more=1)
+
+
+def test_a_slow_senders_mirrors_are_waited_for(job):
+    flags = job.manifest()
+    job.store.delay = lambda request, _: 7 if is_from("c", request) else 0.35
+    job.launch("--senders", 4, *RELAY, *flags)
+    job.train(0, 1)
+    job.assert_read_once()
+
+
+def test_a_store_that_throttles_is_read_once(job):
+    flags, refused = job.manifest(), []
+
+    def throttle(request):
+        if "Range" in request.headers and (not refused or time.monotonic() < refused[0] + 3):
+            refused.append(time.monotonic())
+            return 503, b"<Error><Code>SlowDown</Code></Error>", {}
+        return None
+
+    job.store.answer = throttle
+    job.launch("--senders", 4, *RELAY, *flags)
+    job.train(0, 1)
+    assert len(refused) > len(MEGABYTES)
+    job.assert_read_once()
+
+
+def test_an_object_that_changes_before_it_is_mirrored_is_named_and_waited_for(job):
+    flags, sound = job.manifest(), job.objects["11.tar"]
+    job.launch("--senders", 4, *RELAY, *flags)
+    job.store.answer = lambda request: None if "Range" not in request.headers else change()
+
+    def change():
+        job.store.answer, job.objects["11.tar"] = lambda _: None, tar_of(random_rows(99, MEGABYTES[11], ROW_BYTES))
+
+    def put_back_once_named():
+        logs = lambda: job.site.folder.glob("*/*/logs/s*.log")  # noqa: E731
+        wait_until(lambda: any("11.tar changed" in log.read_text() for log in logs()), "the object is named")
+        job.objects["11.tar"] = sound
+
+    (putting := threading.Thread(target=put_back_once_named)).start()
+    job.train(0)
+    putting.join()
+    assert job.objects["11.tar"] is sound
+    assert job.store.bytes <= 1.1 * job.bytes
+    job.objects["0.tar"] = tar_of(random_rows(98, MEGABYTES[0], ROW_BYTES))
+    job.train(1)
