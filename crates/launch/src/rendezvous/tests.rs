@@ -11,7 +11,9 @@ use reshuffle_wire::{
 };
 
 use super::{
-    protocol::{Arrival, FromHead, Job, LastLaunch, NodeKind, Settings, Stage, Start, ToHead, Vote},
+    protocol::{
+        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vote,
+    },
     *,
 };
 
@@ -27,6 +29,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         has_manifest: false,
         incarnation: number,
         share_port: None,
+        may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
         disk: Default::default(),
@@ -158,7 +161,9 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
         [Some("w1".into()), Some("w2".into()), None]
     );
 
-    meeting.pass(10, &[0, 2, 3], &Stage::Running);
+    meeting.pass(11, &[0, 2, 3], &Stage::Running);
+    assert_eq!(name(&meeting, 3), None);
+    meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3).unwrap(), "w1");
     meeting.say(1, &ToHead::Report(Stage::Running));
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
@@ -176,6 +181,64 @@ fn a_newcomer_takes_the_name_of_the_machine_that_was_lost_last() {
         meeting.arrive(3);
         meeting.pass(2, &[0, 3], &Stage::Running);
         assert_eq!(meeting.start_of(3).unwrap().worker, format!("w{last_lost}"));
+    }
+}
+
+/// Machines 0 to 2 train. Machine 2 then falls silent to the head, and machine 3 comes 6 s later.
+fn with_a_silent_machine_and_a_newcomer(machines: &'static str) -> Meeting {
+    let mut meeting = Meeting::new(machines);
+    (0..3).for_each(|machine| meeting.arrive(machine));
+    meeting.pass(LAST_CALL.as_secs() + 2, &[0, 1, 2], &prepared(2));
+    meeting.pass(2, &[0, 1, 2], &Stage::Running);
+    meeting.pass(6, &[0, 1], &Stage::Running);
+    meeting.arrive(3);
+    meeting
+}
+
+fn unheard_for(seconds: Option<u64>) -> ToHead {
+    let unheard = seconds.map(|it| ("w2".to_owned(), Duration::from_secs(it))).into_iter().collect();
+    ToHead::Outsiders(Outsiders { unheard: Some(unheard), ..Outsiders::default() })
+}
+
+#[test]
+fn a_newcomer_waits_until_both_the_head_and_the_masters_have_missed_a_machine_for_long() {
+    for machines in ["3", "2:3", "2:6"] {
+        let mut meeting = with_a_silent_machine_and_a_newcomer(machines);
+        meeting.say(0, &unheard_for(Some(9)));
+        meeting.pass(60, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3), None);
+        meeting.say(0, &unheard_for(Some(10)));
+        meeting.pass(2, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3).unwrap().worker, "w2");
+    }
+}
+
+#[test]
+fn a_machine_that_a_master_hears_keeps_its_place() {
+    for (machines, name) in [("2:3", None), ("2:6", Some("w3".to_owned()))] {
+        let mut meeting = with_a_silent_machine_and_a_newcomer(machines);
+        meeting.say(0, &unheard_for(None));
+        meeting.pass(60, &[0, 1, 3], &Stage::Running);
+        assert_eq!(meeting.start_of(3).map(|it| it.worker), name);
+    }
+}
+
+#[test]
+fn a_machine_too_many_is_a_spare_from_the_start_and_is_dismissed_only_after_a_success() {
+    for (ending, last_word) in [(Stage::Succeeded, FromHead::Over), (Stage::Failed, FromHead::Spare)] {
+        let mut meeting = Meeting::new("1:2");
+        (0..3).for_each(|machine| meeting.arrive(machine));
+        meeting.pass(1, &[0, 1, 2], &Stage::Waiting);
+        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        meeting.pass(2, &[0, 1], &prepared(1));
+        meeting.pass(3600, &[0, 1], &Stage::Running);
+        meeting.pass(1, &[0], &Stage::Succeeded);
+        meeting.arrive(3);
+        meeting.pass(1, &[1], &Stage::Running);
+        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        meeting.pass(1, &[1], &ending);
+        assert_eq!(meeting.last_word_to(2), Some(last_word));
+        assert!(matches!(meeting.last_word_to(3), Some(FromHead::Wait(_))), "it came for the next launch");
     }
 }
 
