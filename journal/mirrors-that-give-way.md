@@ -36,7 +36,7 @@ Askers used to spare a holder for 5 s once it had lacked all mirrors of one requ
 
 ## What it gains by itself
 
-MEASURED
+`tests/test_store_passes.py` holds a job on four disks of 4.9 slices to 1.05 passes and 0.3 requests a MB, under `relay` and `peers`, with and without a manifest.
 
 ## What is left
 

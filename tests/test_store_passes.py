@@ -1,4 +1,4 @@
-"""A job reads a store once and in large ranges, on small disks and under faults. Mirrors give way to the worker."""
+"""A job reads a store once, on small disks and under faults. Mirrors give way to the worker."""
 
 import os
 import shutil
@@ -47,7 +47,11 @@ class Job:
             if not (disk := self.site.folder / host).exists():
                 self.mount(disk, slices * self.slice_bytes)
             place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "NODE_RANK": rank}
-            keys = {"AWS_ACCESS_KEY_ID": f"key-{host}", "AWS_SECRET_ACCESS_KEY": "x", "AWS_SKIP_SIGNATURE": "false"}
+            keys = {
+                "AWS_ACCESS_KEY_ID": f"key-{host}",
+                "AWS_SECRET_ACCESS_KEY": "x",
+                "AWS_SKIP_SIGNATURE": "false",
+            }
             own = {"XDG_CACHE_HOME": disk / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
             self.machines.append(self.site.start(host, *flags, **place, **keys, **own))
 
@@ -179,7 +183,10 @@ def test_an_object_that_changes_before_it_is_mirrored_is_named_and_waited_for(jo
     job.store.answer = lambda request: None if "Range" not in request.headers else change()
 
     def change():
-        job.store.answer, job.objects["11.tar"] = lambda _: None, tar_of(random_rows(99, MEGABYTES[11], ROW_BYTES))
+        job.store.answer, job.objects["11.tar"] = (
+            lambda _: None,
+            tar_of(random_rows(99, MEGABYTES[11], ROW_BYTES)),
+        )
 
     def put_back_once_named():
         logs = lambda: job.site.folder.glob("*/*/logs/s*.log")  # noqa: E731
