@@ -706,3 +706,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One judge for `run`, `up` and `master`](one-judge-for-run-up-and-master.md)
 - [The checks after the four rules](checks-after-the-four-rules.md)
 - [Trainers read ahead on a cold disk](trainers-read-ahead.md)
+- [Large ranges, many at once](large-ranges.md)
+- [Mirrors that give way](mirrors-that-give-way.md)
