@@ -1,10 +1,12 @@
 """Epochs that are released while their slices still arrive. faults/ has more of the faults meanwhile."""
 
+import contextlib
 import itertools
 import json
 import pickle
 import shutil
 import signal
+from functools import partial
 
 import pytest
 from torch.utils.data import DataLoader
@@ -187,6 +189,30 @@ def test_what_lies_before_the_saved_position_makes_room_for_the_next_epoch(up, c
     cluster.signal("s0", signal.SIGCONT)
     await_whole(cluster, 0)
     wait_until(lambda: cluster.status()["next"]["sent"] > 0.5, "epoch 1 arrives before anyone asks for it")
+
+
+@pytest.mark.parametrize("options", [{}, {"early_start": False}])
+def test_by_default_only_a_resume_of_the_released_epoch_starts_early(up, corpus, options):
+    cluster = up(3, "--spare", 0)
+
+    def datasets(workers, timeout):
+        made = partial(Dataset, tail="pad", local=(0, 1), elastic=True, timeout=timeout, **options)
+        return [made(cluster.socket(worker)) for worker in workers]
+
+    before = datasets(cluster.workers, PATIENCE_S)
+    in_parallel(lambda dataset: dataset.set_epoch(0), before)
+    assert cluster.status()["epochs"][0]["filling_s"] == 0
+    cluster.signal("s0", signal.SIGSTOP)
+    cluster.command("members", "remove", "w2")
+    survivors = ["w0", "w1"]
+    after = datasets(survivors, 2 if options else PATIENCE_S)
+    for dataset in after:
+        dataset.load_state_dict(before[0].state_dict(consumed=8))
+    with pytest.raises(reshuffle.Timeout) if options else contextlib.nullcontext():
+        in_parallel(lambda dataset: dataset.set_epoch(0, members=survivors), after)
+    cluster.signal("s0", signal.SIGCONT)
+    if not options:
+        assert all(corpus[key] == data for dataset in after for key, data in (dataset[0], dataset[-1]))
 
 
 def test_a_dataset_resumes_at_its_saved_position_on_ranks_with_loader_processes(up, corpus):

@@ -83,7 +83,8 @@ class Dataset(WorkerDataset[T]):
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
             divided among them. Each `set_epoch` is then a collective call, and names `group_workers`.
         early_start: Lets a first epoch, or one that is resumed or jumped to, begin while its samples still
-            arrive. A read then waits for its own sample. Every rank of the job must ask for it.
+            arrive. A read then waits for its own sample. Every rank of the job must ask for it. By default
+            only an epoch that has begun, and that a loaded state resumes, starts early.
         timeout: Seconds that `set_epoch` waits before raising `reshuffle.Timeout`.
         group: The ranks that divide the corpus, if not the default process group.
         local: `(local_rank, local_ranks)`, to set them by hand and ignore any process group.
@@ -112,10 +113,10 @@ class Dataset(WorkerDataset[T]):
         # redo took 9.8 and trained on half of the samples twice. Off, since it makes `set_epoch` collective.
         # Turn it on if a run may resume on other machines or ranks. See journal/elastic-resume.md.
         elastic: bool = False,
-        # The first 64 samples came after 5.54 s in place of 63.8 (docs/benchmarks.md). Off, since reads then
-        # wait for the link. Turn it on, in every rank, if the wait for a first epoch or a jump matters.
-        # `Worker.epoch` has the conditions. See journal/an-early-start.md.
-        early_start: bool = False,
+        # The first 64 samples came after 5.54 s in place of 63.8 (docs/benchmarks.md). Off except on a
+        # resume, since reads then wait for the link. Turn it on, in every rank, if the wait for a first epoch
+        # or a jump matters. `Worker.epoch` has the conditions. See journal/an-early-start.md.
+        early_start: bool | None = None,
         timeout: float | None = None,
         group: "dist.ProcessGroup | None" = None,
         local: tuple[int, int] | None = None,
@@ -476,6 +477,7 @@ class Dataset(WorkerDataset[T]):
             members, self._epoch_with_members = sorted(members), None if late else epoch
             ranks.check_membership(epoch, members)
         choice, part = RestOrWhole(self._worker(), epoch), None
+        is_early = self._starts_early(epoch, is_resumed=bool(saved))
 
         def on_wait(progress: Progress) -> None:
             choice.check_wait(progress)
@@ -495,8 +497,9 @@ class Dataset(WorkerDataset[T]):
                 self._compare_with_other_ranks()
             if len(set(ranks.per_worker)) > 1 and not self._job_in_time().readers:
                 ranks.check_equal(self._tail)
-            with suppress(AskAgain), self._asking(epoch, members, checkpoint):
-                part = self._ask(self._worker(), epoch, self._timeout, members, checkpoint, start, on_wait)
+            request = Request(epoch, members, checkpoint, is_early)
+            with suppress(AskAgain), self._asking(request):
+                part = self._ask(self._worker(), request, self._timeout, start, on_wait)
         if late:
             late.check_slice(part)
         _survivors.note_slice(self._socket, part)
@@ -519,35 +522,34 @@ class Dataset(WorkerDataset[T]):
             point, self._to_compare = self._to_compare, None
             check_ranks_agree(point, self._group)
 
-    def _asking(
-        self, epoch: int, members: list[str] | None, checkpoint: str | None
-    ) -> AbstractContextManager[None]:
+    def _starts_early(self, epoch: int, *, is_resumed: bool) -> bool:
+        if self._early_start is not None:
+            return self._early_start
+        return is_resumed and self._job_in_time().epoch == epoch
+
+    def _asking(self, request: Request) -> AbstractContextManager[None]:
         if self._peeks is None:
             return nullcontext()
-        return self._peeks.asking(
-            Request(epoch, members, checkpoint, self._early_start), is_peek=self._is_peeking
-        )
+        return self._peeks.asking(request, is_peek=self._is_peeking)
 
     def _ask(
         self,
         worker: Worker,
-        epoch: int,
+        request: Request,
         timeout: float | None,
-        members: list[str] | None,
-        checkpoint: str | None,
         start: int,
         on_wait: Callable[[Progress], None] | None,
     ) -> Slice:
         """Waits for the slice, unless the job's members are not the process group's workers."""
         if self._needs_group:
             check_launcher_was_seen()
-        ranks = self._ranks
+        ranks, (epoch, members, checkpoint, is_early) = self._ranks, request
         part = worker.epoch(
             epoch,
             timeout,
             members=members,
             checkpoint=checkpoint,
-            early_start=self._early_start,
+            early_start=is_early,
             first_position=min(start * ranks.local_ranks, MAX_COUNT),
             progress=ranks.local_rank == 0,
             on_wait=MembershipWatch(worker, ranks, is_named=members is not None, then=on_wait),

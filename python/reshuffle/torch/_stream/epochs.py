@@ -18,6 +18,7 @@ from reshuffle import Error, Progress, StateMismatch, Unreadable
 from reshuffle._changes import check_order, order_of
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._layout import Meaning, saved_layout
+from reshuffle.torch._peeks import Request
 from reshuffle.torch._stream.board import Board, Wait
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree, fell_behind
@@ -284,7 +285,9 @@ class Epochs:
 
         first = start.position.first_needed(epoch)
         self._asked, self._waiting_for = epoch, f"epoch {epoch}"
-        part = dataset._ask(worker, epoch, None, start.members, rest.checkpoint, first, on_wait)
+        is_early = dataset._starts_early(epoch, is_resumed=bool(first or rest.checkpoint))
+        request = Request(epoch, start.members, rest.checkpoint, is_early)
+        part = dataset._ask(worker, request, None, first, on_wait)
         if self.digests.setdefault(epoch, digest(part.members)) != digest(part.members):
             raise StateMismatch(
                 f"the state was saved when epoch {epoch} had other members than {', '.join(part.members)}, "
