@@ -41,6 +41,7 @@ FIRST_SEEDS = {
     "stalls": 12_000_000_000,
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
+    "regroupings": 15_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -62,6 +63,7 @@ QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
+EVICTION = "master/src/director/eviction.rs"
 LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
@@ -241,7 +243,34 @@ BUGS = {
         ("master/src/motions.rs", "&& !self.director.all_still_ask()", "&& false"),
     ],
     "count silence while no majority is heard": [
-        ("master/src/director/eviction.rs", "has_quorum) && has_quorum {", "has_quorum) || true {"),
+        (EVICTION, "has_quorum) && has_quorum {", "has_quorum) || true {"),
+    ],
+    "evict a member that is left out though it is heard": [
+        (
+            EVICTION,
+            "slot.silence >= LEFT_OUT_AFTER && slot.is_gone(now) &&",
+            "(slot.is_gone(now) || true) &&",
+        ),
+    ],
+    "evict a member that is left out by only some trainers": [
+        (
+            EVICTION,
+            "Membership::new(named.map(|(name, _)| name)).ok()",
+            "Membership::new(self.members().filter(|it| !it.1.is_gone(now)).map(|it| it.0)).ok()",
+        ),
+    ],
+    "evict a member that is left out before it has started": [
+        (EVICTION, "slot.incarnation.is_some()", "slot.incarnation.is_some() || true"),
+    ],
+    "take a late quorum for a member that is left out": [
+        ("master/src/motions.rs", "=> &self.director.roster().members,", "=> &decisions.roster.members,"),
+    ],
+    "wait for a member that is left out by trainers that validate first": [
+        (
+            "worker/src/event_loop/report.rs",
+            "self.validation.named_members(now)",
+            "self.validation.named_members(now).take(0)",
+        ),
     ],
     "hand a release over before it is saved": [
         ("worker/src/trainers/answers.rs", "if state.withholds_the_slice ||", "if false ||"),
@@ -418,7 +447,7 @@ FOR_THE_SIMULATION_ONLY = {
     "found a named job with no init",
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
-    *(name for name in BUGS if "ballot" in name),
+    *(name for name in BUGS if re.search("ballot|left out", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -438,6 +467,7 @@ ONLY_IN = {
     "no cap": "capped peers",
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
+    "left out": "regroupings",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",
 }

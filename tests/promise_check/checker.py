@@ -32,6 +32,7 @@ RULES = {
     "change_is_kept": "D26 D206",
     "fair_eviction": "D27 D33",
     "goes_on_alone": "D28",
+    "left_out_goes": "D230",
     "progress": "D30",
     "no_crash": "D35",
     "disk_budget": "D39 D40",
@@ -53,6 +54,7 @@ RULES = {
     "streamed_once": "P1 P2 P3",
     "second_job": "G15",
 }
+LEFT_OUT_AFTER_S = 3
 OVERRUN_S = 1.5 + 3  # What is documented, and what a busy machine may add.
 # Other rules judge `Removed` and `SliceExpired`.
 ERRORS = {
@@ -252,10 +254,24 @@ class Checker(Record):
             if (
                 worker in fault["silences"]
                 and silent_until > last["began"]
-                and silent_until - fault["t"] > self.job["evict_after"] - 1.5
+                and (
+                    silent_until - fault["t"] > self.job["evict_after"] - 1.5
+                    or (
+                        silent_until - fault["t"] > LEFT_OUT_AFTER_S - 1
+                        and self.was_left_out(worker, last["began"], silent_until)
+                    )
+                )
             ):
                 verbs.add("remove")
         return "add" in verbs, "remove" in verbs, last
+
+    def was_left_out(self, worker, start, end):
+        """Whether trainers named a membership without the worker, on every machine of that membership."""
+        namers = collections.defaultdict(set)
+        for ask in self.of["ask"]:
+            if start < ask["t"] < end and ask["members"] and worker not in ask["members"]:
+                namers[frozenset(ask["members"])].add(ask["worker"])
+        return any(members <= workers for members, workers in namers.items())
 
     def check_releases(self):
         reported = set()

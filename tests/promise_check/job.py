@@ -178,6 +178,7 @@ class Job:
         self.top_epoch = 0
         self.originals = {}
         self.tools, self.covered, self.liar = [], [], None
+        self.evict_after = f"{EVICT_AFTER}s"
         self.machines, self.replaced = {}, set()
         self.root.mkdir()
         # Those that still run an earlier version: nodes, each with its trainers, and the operator.
@@ -322,7 +323,7 @@ class Job:
                 *(corpus + weights) * has_corpus,
                 *readers,
                 "--evict-after",
-                f"{EVICT_AFTER}s",
+                self.evict_after,
                 *["--etcd", ETCD] * s["etcd"],
                 *(
                     word

@@ -15,6 +15,9 @@ from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
 import reshuffle
 
+# Time for a takeover, an eviction and two epochs.
+LEFT_OUT_WITHIN = 25
+
 
 def until(condition, seconds):
     deadline = time.monotonic() + seconds
@@ -340,6 +343,47 @@ def stays_down(job):
     takes_an_operator = restarted == others and len(others) < 3 and not job.settings["etcd"]
     if takes_an_operator or not expect(job, "goes_on_alone", EVICT_AFTER + 20):
         expect(job, "advice_works", job.settings["bound"], follows_advice=True)
+
+
+def left_out(job):
+    """Trainers go on without a machine, while `--evict-after` is far off. It must stay if it is heard, or
+    if one machine's trainers still count on it. Once it is lost and all leave it out, it must go in seconds.
+    """
+
+    def restart_masters(evict_after):
+        job.evict_after = evict_after
+        for host in job.masters:
+            bounce(job, host)
+
+    restart_masters("1h")
+    if not expect(job, "progress", job.settings["bound"]):
+        return
+    everybody = job.members
+    lost, dissenter, *others = job.rng.sample(everybody, len(everybody))
+    group, epoch = sorted([dissenter, *others]), job.top_epoch + 2
+    # No fault is noted as silencing anybody, so an eviction in this part is a breach.
+    if is_heard := job.rng.random() < 0.5:
+        fault(job, "trainers leave out a worker that is heard", [lost])
+    else:
+        fault(job, "most trainers leave out a worker that is paused", [lost])
+        job.pause(lost)
+    job.start_trainers(WORKERS, epoch, members=everybody)
+    job.start_trainers(group if is_heard else others, epoch, members=group)
+    time.sleep(5)
+    job.pause(lost, False)
+    job.start_trainers(WORKERS, epoch)
+    if expect(job, "progress", job.settings["bound"]):
+        if job.rng.random() < 0.5:
+            bounce(job, lost, stays_down=True)
+        else:
+            split(job, [lost])
+        if job.rng.random() < 0.4:
+            bounce(job, job.leader()[0], stays_down=True)
+        job.members, began = group, time.monotonic()
+        restart_trainers(job, job.rng.choice(["redo", "elastic"]))
+        job.note("expect", rule="left_out_goes", bound=LEFT_OUT_WITHIN)
+        until(lambda: len(job.whole_releases(began)) > 2, LEFT_OUT_WITHIN)
+    restart_masters(f"{EVICT_AFTER}s")
 
 
 def lose_half(job):
@@ -910,6 +954,7 @@ ROUNDS = {
     one_master_down: 1,
     alone: 1,
     stays_down: 0.5,
+    left_out: 1.5,
     rollback: 1,
     remove_half: 0.5,
     remove_minority: 1,

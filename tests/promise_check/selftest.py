@@ -323,6 +323,7 @@ def main():
         ("change_is_kept", [*sound(), removal, *trained(40, 2, halves)]),
         ("fair_eviction", sound() + trained(40, 2, {"w0": KEYS})),
         ("fair_eviction", [*sound(), error(41, "ask", "Removed")]),
+        ("left_out_goes", [*sound(), event("expect", 40, rule="left_out_goes", bound=25)]),
         ("goes_on_alone", [*sound(), event("expect", 40, rule="goes_on_alone", bound=26)]),
         (
             "progress",

@@ -251,7 +251,8 @@ impl Launch {
     /// Whether the launch goes on without a machine that is lost. Later launches must then rule this one out, so it
     /// does only if the user has asked for that, or if etcd keeps the two from both going on.
     fn evicts(&self) -> bool {
-        !self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd()
+        self.args.job.evict_after.0.is_some()
+            && (!self.place.machines.is_fixed() || self.args.masters > 1 || self.args.has_etcd())
     }
 }
 

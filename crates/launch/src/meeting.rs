@@ -70,7 +70,7 @@ impl Launch {
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
-                Patience { after_success: self.args.job.evict_after, for_a_node: self.args.launch_timeout };
+                Patience { after_success: self.longest_silence(), for_a_node: self.args.launch_timeout };
             let mut machine = Head::new(&arrival, self.place.last_call, &self.place.note_on_count, patience);
             Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
         });

@@ -3,12 +3,12 @@
 use std::{
     net::{IpAddr, SocketAddr},
     path,
-    time::Duration,
 };
 
 use anyhow::Result;
 use reshuffle_corpus::Manifest;
 use reshuffle_program::{
+    flags::EvictAfter,
     nodes::{
         FollowerFlags, MasterSettings, NodeCorpus, NodeSettings, RelaySettings, Restarts, SenderSettings,
         Supervisor, WorkerSettings,
@@ -22,8 +22,6 @@ use super::{
     Launch,
     rendezvous::protocol::{NodeKind, Start},
 };
-
-const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 impl Launch {
     pub(super) fn start_nodes(&self, start: &Start) -> Result<Supervisor> {
@@ -50,7 +48,7 @@ impl Launch {
         let args = &self.args;
         let mut job = args.job.resuming(Some(start.job.scheme));
         if !self.evicts() {
-            job.evict_after = NEVER;
+            job.evict_after = EvictAfter(None);
         }
         Ok(MasterSettings {
             name: format!("m{number}"),

@@ -328,7 +328,7 @@ impl<'a> Session<'a> {
             self.situation.is_rejoining &= best.has_missed_the_epoch;
             self.is_early = self.situation.is_rejoining && best.are_others_in_it;
         }
-        let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
+        let patience = self.launch.longest_silence().max(ALL_ENDED_AFTER);
         self.have_all_ended =
             reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
         if !self.have_all_ended {
@@ -481,7 +481,7 @@ impl<'a> Session<'a> {
             return silence < LEAVE_WITHIN;
         }
         let patience = match has_nodes && !self.have_all_ended {
-            true => self.launch.args.job.evict_after.max(ALL_ENDED_AFTER),
+            true => self.launch.longest_silence().max(ALL_ENDED_AFTER),
             false => ALL_ENDED_AFTER,
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience

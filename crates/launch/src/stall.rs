@@ -45,18 +45,23 @@ pub struct Stalls {
 }
 
 impl Launch {
+    /// How long a machine may be silent before it counts as lost: `--evict-after`, or `--launch-timeout` if that is `never`.
+    pub(crate) fn longest_silence(&self) -> Duration {
+        self.args.job.evict_after.0.unwrap_or(self.args.launch_timeout)
+    }
+
     /// How long a launch with these flags waits for a machine that it has lost.
     pub(crate) fn member_timeout(&self, evicts: bool) -> Duration {
         match evicts {
-            true => self.args.launch_timeout.max(self.args.job.evict_after + EVICTION_SLACK),
-            false => self.args.launch_timeout.min(self.args.job.evict_after),
+            true => self.args.launch_timeout.max(self.longest_silence() + EVICTION_SLACK),
+            false => self.args.launch_timeout.min(self.longest_silence()),
         }
     }
 }
 
 impl Stalls {
     pub fn new(launch: &Launch, start: &Start) -> Self {
-        let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.args.job.evict_after);
+        let (launch_timeout, evict_after) = (launch.args.launch_timeout, launch.longest_silence());
         let member_timeout = launch.member_timeout(launch.evicts());
         let Settings { senders, relays, .. } = launch.settings();
         let counts = [(Role::Sender, senders), (Role::Relay, relays)];

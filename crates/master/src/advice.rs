@@ -164,7 +164,8 @@ impl Master {
         }
         let is_urgent = self.council.has_etcd() || self.council.foreign_master().is_some();
         let most = if is_urgent { ADVISE_EARLY_WITHIN } else { Duration::MAX };
-        let is_stuck = self.director.has_missed_a_member_for(now, self.config.evict_after.min(most))
+        let patience = self.config.evict_after.unwrap_or(Duration::MAX).min(most);
+        let is_stuck = self.director.has_missed_a_member_for(now, patience)
             || self.director.has_had_all_members_for(now, SETTLES_WITHIN);
         (is_stuck && self.spec().is_some()).then(|| self.advice_without_quorum(now))
     }

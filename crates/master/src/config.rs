@@ -38,7 +38,8 @@ pub struct MasterConfig {
     pub launch: Option<LaunchId>,
     pub link: LinkFor,
     pub corpus: CorpusPaths,
-    pub evict_after: Duration,
+    /// Absent if the master evicts nobody.
+    pub evict_after: Option<Duration>,
     pub sealer: Sealer,
 }
 

@@ -25,6 +25,7 @@ impl Saved {
         let (record, mut logbook) = (self.holder.record()?, self.logbook.clone());
         let decided = record.payload.clone();
         logbook.align_with(decided.release.as_ref());
+        logbook.settle(decided.release.as_ref());
         let status = Status {
             job: decided.name,
             run: Some(record.run),
@@ -54,6 +55,9 @@ pub struct Logbook {
     pub epochs: Vec<EpochFigures>,
     /// Of a release that is being voted on, for whichever master finds that it has passed.
     pub proposed: Option<EpochFigures>,
+    /// The figures of such a release, once a restart has found it in a record that is not known to be committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsettled: Option<EpochFigures>,
     pub events: Vec<JobEvent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub standstill: Option<Standstill>,
@@ -83,10 +87,15 @@ impl Logbook {
     /// Keeps the figures up to a release that was found in a record.
     pub(crate) fn align_with(&mut self, release: Option<&Release>) {
         self.epochs.retain(|figures| release.is_some_and(|it| figures.serial <= it.serial));
+        self.unsettled = self.proposed.take().or(self.unsettled.take());
+    }
+
+    /// Counts the release that was being voted on, if it is this one, which is committed.
+    pub(crate) fn settle(&mut self, release: Option<&Release>) {
         let has_passed = |figures: &EpochFigures| {
             release.is_some_and(|it| (it.serial, it.epoch) == (figures.serial, figures.epoch))
         };
-        if let Some(figures) = self.proposed.take().filter(has_passed) {
+        if let Some(figures) = self.unsettled.take().filter(has_passed) {
             self.add_epoch(figures);
         }
     }

@@ -7,7 +7,7 @@ use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{control::Term, record::Decisions};
 
-use crate::{Master, council::Motion, roster, wish::Wish};
+use crate::{Master, council::Motion, director::Evictions, roster, wish::Wish};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
@@ -16,7 +16,10 @@ pub enum Purpose {
     Launch,
     /// By the operator's link.
     Request(LinkId),
-    Eviction,
+    /// It is early if trainers have left the members out before `--evict-after` has passed.
+    Eviction {
+        is_early: bool,
+    },
     Release,
 }
 
@@ -45,7 +48,8 @@ impl Master {
         let by = match purpose {
             Purpose::Launch => "a launch",
             Purpose::Request(_) => "an operator",
-            Purpose::Eviction => "--evict-after",
+            Purpose::Eviction { is_early: false } => "--evict-after",
+            Purpose::Eviction { is_early: true } => "the other members' trainers",
             Purpose::Upkeep | Purpose::Release => "a ballot that was repeated",
         };
         self.director.take_commit(now, record, by, purpose == Purpose::Release);
@@ -155,7 +159,12 @@ impl Master {
             false => roster::catching_up(decided, complete),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
-            let is_late = self.director.are_the_absent_overdue(now, &decisions.roster.members, &self.council);
+            // The trainers' word is no reason for a late quorum. Only `--evict-after` or an operator ends that wait.
+            let awaited = match purpose {
+                Purpose::Eviction { is_early: true } => &self.director.roster().members,
+                _ => &decisions.roster.members,
+            };
+            let is_late = self.director.are_the_absent_overdue(now, awaited, &self.council);
             let quorum = self.council.quorum_for(&decisions.roster.members, is_late, word.as_ref())?;
             Some((purpose, Motion { decisions, word, quorum, needs_every_member: false }))
         };
@@ -193,10 +202,11 @@ impl Master {
             )
         });
         let eviction = || {
-            let overdue = self.members_to_evict(now).ok().filter(|names| !names.is_empty())?;
+            let Evictions { names, are_early } =
+                self.members_to_evict(now).ok().filter(|it| !it.names.is_empty())?;
             motion(
-                Purpose::Eviction,
-                Decisions { roster: roster::evicting(&base.roster, overdue)?, ..base.clone() },
+                Purpose::Eviction { is_early: are_early },
+                Decisions { roster: roster::evicting(&base.roster, names)?, ..base.clone() },
                 None,
             )
         };
@@ -225,9 +235,9 @@ impl Master {
     }
 
     /// The members that have been silent for too long, or why they must stay.
-    pub(crate) fn members_to_evict(&self, now: Time) -> Result<Vec<String>, String> {
+    pub(crate) fn members_to_evict(&self, now: Time) -> Result<Evictions, String> {
         if !self.is_settled() {
-            return Ok(Vec::new());
+            return Ok(Evictions::default());
         }
         self.director.members_to_evict(now, |name| self.launch.has_command_ended(name))
     }

@@ -68,7 +68,8 @@ fn an_operator_need_not_name_a_worker_that_was_evicted() {
 
 #[test]
 fn a_restarted_worker_is_not_charged_for_a_stall_at_whose_end_it_was_heard() {
-    let mut job = Job::new(MasterConfig { evict_after: Duration::from_millis(1500), ..named(3) }, 1).begun();
+    let mut job =
+        Job::new(MasterConfig { evict_after: Some(Duration::from_millis(1500)), ..named(3) }, 1).begun();
     let wakes_at = job.now + Duration::from_millis(800);
     job.paused_master = Some(0);
     job.restart(&[1]);
@@ -162,7 +163,8 @@ fn workers_that_die_one_by_one_leave_no_minority_of_an_epochs_members() {
 
 #[test]
 fn a_master_whose_workers_are_all_overdue_waits_for_them() {
-    let mut job = Job::new(MasterConfig { evict_after: Duration::from_millis(500), ..named(3) }, 1).begun();
+    let mut job =
+        Job::new(MasterConfig { evict_after: Some(Duration::from_millis(500)), ..named(3) }, 1).begun();
     for is_paused in [true, false] {
         job.workers.iter_mut().for_each(|worker| worker.is_paused = is_paused);
         job.run_for(3);

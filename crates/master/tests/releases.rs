@@ -161,3 +161,28 @@ fn a_new_master_that_has_missed_a_jump_to_epoch_0_names_no_step_that_leads_there
     job.wipe_master(0);
     assert!(job.releases(1));
 }
+
+#[test]
+fn a_restarted_master_counts_a_release_that_it_had_proposed_only_if_that_passes() {
+    for is_overruled in [false, true] {
+        let mut job = Job::running(3, 2);
+        job.are_masters_cut_off = true;
+        job.workers.iter_mut().for_each(|worker| worker.pauses_at_a_proposal = true);
+        job.ask_for(1);
+        assert!(job.run_until(5, |job| job.workers.iter().all(|worker| worker.is_paused)));
+        job.stop_master(0);
+        for worker in &mut job.workers {
+            worker.drop_unread();
+            worker.is_paused = false;
+        }
+        if is_overruled {
+            job.route(&[0, 1, 2], Some(1));
+            assert!(job.releases(7) && job.releases(8));
+        }
+        job.are_masters_cut_off = false;
+        job.restart_master(0);
+        job.run_for(5);
+        let epochs = Vec::from_iter(job.status(0).epochs.iter().map(|figures| figures.epoch));
+        assert_eq!(epochs, if is_overruled { vec![0] } else { vec![0, 1] });
+    }
+}

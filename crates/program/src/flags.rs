@@ -96,14 +96,24 @@ pub struct JobFlags {
     #[arg(long, default_value = "parity", value_parser = repair)]
     #[serde(serialize_with = "text")]
     pub repair: RepairMode,
-    /// Remove a worker from the membership once it has been silent this long
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
+    /// Remove a worker from the membership once it has been silent this long, or after 3 s if the trainers of all
+    /// the others go on without it. `never` turns both off
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = evict_after, allow_hyphen_values = true)]
     #[serde(serialize_with = "text")]
-    pub evict_after: Duration,
+    pub evict_after: EvictAfter,
     #[command(flatten)]
     pub grid: ReaderFlags,
     #[command(flatten)]
     pub multicast: MulticastFlags,
+}
+
+/// The value of `--evict-after`. It has no time if that is `never`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EvictAfter(pub Option<Duration>);
+
+fn evict_after(text: &str) -> Result<EvictAfter, String> {
+    let time = (text != "never").then(|| units::duration(text)).transpose();
+    time.map(EvictAfter).map_err(|advice| format!("{advice}, or never"))
 }
 
 #[derive(clap::ValueEnum, Serialize, Clone, Copy, Debug, PartialEq, Eq)]

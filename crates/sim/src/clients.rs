@@ -125,7 +125,7 @@ impl Trainer {
         }
     }
 
-    fn hang_up(&mut self, out: &mut Outbox) {
+    pub fn hang_up(&mut self, out: &mut Outbox) {
         if self.pending.take().is_some() {
             out.actions.extend(self.link.take().map(Action::Close));
         }
@@ -253,7 +253,9 @@ impl Machine for Trainer {
         if self.reading.take_if(|reading| Some(&reading.release) != unread.as_ref()).is_some() {
             self.hang_up(out);
         }
-        if self.reading.is_none() && (unread.is_some() || !launcher.borrow().resting) {
+        if self.reading.is_none()
+            && (unread.is_some() || !launcher.borrow().resting || launcher.borrow().group.is_some())
+        {
             let (Portion { epoch, checkpoint }, members) = unread
                 .map_or_else(|| launcher.borrow().next(now, self.config.worker), |it| (it.portion(), None));
             if let Some(Holding { release, has_left, .. }) = &mut self.holding {

@@ -13,6 +13,7 @@ use reshuffle_wire::{
 use crate::{
     impostor::Impostor,
     network::{End, Host},
+    regroup::Regrouping,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +77,8 @@ pub enum Fault {
     ForcedSplit,
     /// Many ledgers and workers are wiped or put back at once.
     Amnesia,
+    /// Trainers make a new process group without some machines. Only in jobs that are aimed at it.
+    Regroup,
 }
 
 impl Fault {
@@ -100,6 +103,7 @@ pub enum Repair {
     ChangeSides(usize),
     StaleLaunches,
     Force(Host),
+    Regrouping,
 }
 
 /// The faults so far, and what later ones need to know of the past.
@@ -111,6 +115,7 @@ pub struct Injection {
     pub repaired_at: Time,
     pub counts: BTreeMap<Fault, u64>,
     pub split: Split,
+    pub regrouping: Option<Regrouping>,
     pub forced_split_until: Time,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,

@@ -124,6 +124,7 @@ impl World {
             Fault::Force => self.force(any_master),
             Fault::ForcedSplit => self.split_by_force(lasts),
             Fault::Amnesia => self.make_many_forget()?,
+            Fault::Regroup => self.regroup(lasts)?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -164,6 +165,7 @@ impl World {
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
             Repair::Force(master) => self.force(master),
+            Repair::Regrouping => self.end_regrouping()?,
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)
@@ -223,7 +225,7 @@ impl World {
         self.after(STALL + runs_for, Event::Stall(worker));
     }
 
-    fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {
+    pub fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {
         let mut verdict = Ok(());
         if let Host::Worker(worker) = node {
             self.folders[worker].disk.crash(self.random.any());

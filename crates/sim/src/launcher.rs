@@ -1,6 +1,9 @@
 //! What an elastic job's launcher would know and decide: which epoch its trainers should be in.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use reshuffle_node::Time;
 use reshuffle_plan::{Checkpoint, Membership, Portion};
@@ -12,6 +15,16 @@ use crate::{network::Host, random::Random, scenario::Scenario};
 pub type Wish = (Portion, Option<Membership>);
 
 const SKIPPED_PERCENT: [u32; 6] = [0, 0, 0, 5, 50, 90];
+
+/// A process group that lacks some of the job's members.
+pub struct Group {
+    pub members: Membership,
+    /// Its trainers ask for their validation parts before any epoch, if the job has a split.
+    pub validates_first: bool,
+    /// The workers whose trainers have joined it.
+    named_by: BTreeSet<String>,
+    portion: Portion,
+}
 
 pub struct Launcher {
     /// The record that it goes by.
@@ -28,6 +41,8 @@ pub struct Launcher {
     pub resting: bool,
     /// The percentage of their slices that trainers skip in the released epoch, and will in the next.
     pub skipped_percent: [u32; 2],
+    /// Until the job's members or its release change.
+    pub group: Option<Group>,
     resumes: bool,
     next: Portion,
     /// What trainers are to drop their slices for, since the membership has changed.
@@ -71,6 +86,7 @@ impl Launcher {
             restless,
             resting,
             skipped_percent,
+            group: None,
             resumes,
             next,
             redoing,
@@ -88,7 +104,7 @@ impl Launcher {
         (self.record, self.is_filling) = (record, state.is_filling);
         if self.release != state.release {
             (self.earlier, self.redoing) = (mem::replace(&mut self.release, state.release.clone()), None);
-            self.anew = None;
+            (self.anew, self.group) = (None, None);
             if let Some(Release { epoch, .. }) = self.release {
                 self.releases += 1;
                 if self.resumes {
@@ -107,13 +123,29 @@ impl Launcher {
             self.roster = state.roster.members.clone();
             let changed = self.release.as_ref().filter(|release| release.members != self.roster);
             let redone = changed.map(|it| it.epoch).filter(|_| self.restless && self.random.one_in(2));
-            self.redoing = redone.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
+            let joined = self.group.take().filter(|it| it.members == self.roster && changed.is_some());
+            self.redoing = match joined {
+                Some(group) => Some(group.portion),
+                None => redone.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into())),
+            };
         }
         if mem::replace(&mut self.launch, state.roster.launch) != self.launch {
             let overruled = self.release.as_ref().filter(|release| self.launch.overrules(release));
             let begun_anew = overruled.map(|it| it.epoch).filter(|_| !self.random.one_in(3));
             self.anew = begun_anew.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
         }
+    }
+
+    /// These workers' trainers drop their slices, and ask to go on under these members.
+    pub fn regroup(&mut self, members: Membership, named_by: BTreeSet<String>, validates_first: bool) {
+        let begun = self.release.as_ref().filter(|release| release.members != members).map(|it| it.epoch);
+        let portion = begun.map(|epoch| self.maybe_resume(2).unwrap_or(epoch.into()));
+        let portion = portion.unwrap_or_else(|| self.next.clone());
+        self.group = Some(Group { members, validates_first, named_by, portion });
+    }
+
+    pub fn group_of(&self, worker: &str) -> Option<&Group> {
+        self.group.as_ref().filter(|group| group.named_by.contains(worker))
     }
 
     /// The rest after a checkpoint in the last release, or in the one before. Whether trainers had got that far is all
@@ -144,12 +176,17 @@ impl Launcher {
             .as_ref()
             .filter(|release| release.members.contains(worker) && self.redoing.is_none());
         ours.filter(|&release| {
-            !self.launch.overrules(release) && self.finished.get(&trainer) != Some(release)
+            !self.launch.overrules(release)
+                && self.group_of(worker).is_none()
+                && self.finished.get(&trainer) != Some(release)
         })
     }
 
     /// What this worker's trainers ask for. Half of the time the first worker's have loaded another checkpoint.
     pub fn next(&self, now: Time, worker: usize) -> Wish {
+        if let Some(group) = self.group_of(&Host::Worker(worker).to_string()) {
+            return (group.portion.clone(), Some(group.members.clone()));
+        }
         let (mut portion, members) = match &self.redoing {
             Some(portion) => (portion.clone(), Some(self.roster.clone())),
             None => (self.anew.as_ref().unwrap_or(&self.next).clone(), None),

@@ -53,7 +53,7 @@ impl Scenario {
             launch: self.launches.id_of(master),
             link: Arc::new(move |_| link.clone()),
             corpus: Default::default(),
-            evict_after: self.evict_after,
+            evict_after: Some(self.evict_after),
             sealer: if self.has_credentials { Sealer::new(b"the masters' key") } else { Sealer::default() },
         }
     }

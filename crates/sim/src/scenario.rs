@@ -64,6 +64,9 @@ const FIRST_VARIED_FORK_SEED: u64 = FIRST_FORK_SEED + FIRST_VALIDATION_SEED;
 /// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
 pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
+/// From here on, trainers keep making new process groups without some machines.
+pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -159,6 +162,7 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
             FIRST_FORK_SEED.. => return Self::forks(random),
@@ -654,7 +658,7 @@ impl Scenario {
     }
 
     /// In some jobs all trainers ask for an early start, and in a few all but one.
-    fn maybe_start_early(&mut self, random: &mut Random) {
+    pub fn maybe_start_early(&mut self, random: &mut Random) {
         if self.long_pass.is_some() || !random.one_in(3) {
             return;
         }
@@ -667,7 +671,7 @@ impl Scenario {
     }
 
     /// Its samples are like the others. Most fixed disks are given room for a part.
-    fn add_validation(&mut self, random: &mut Random) {
+    pub fn add_validation(&mut self, random: &mut Random) {
         let samples = self.spec.sizes.samples() as usize;
         let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
         let split = (0..=random.below(1 + most))

@@ -1,10 +1,11 @@
 //! A trainer that now and then stops to read its worker's validation part: before its first epoch, and then at
 //! any point. So a part that never becomes readable stalls the job, and the run fails.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, mem, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
+use reshuffle_plan::Membership;
 use reshuffle_wire::{
     local::{Entry, Request, Response, SliceHeader, ValidationRequest},
     message,
@@ -18,6 +19,9 @@ use crate::{
     random::Random,
 };
 
+/// As an elastic `ValidationDataset` does.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Validator {
     trainer: Trainer,
     worker: Host,
@@ -27,6 +31,7 @@ pub struct Validator {
     asking: Option<LinkId>,
     pass: Option<Pass>,
     due_at: Time,
+    is_in_a_new_group: bool,
     random: Random,
 }
 
@@ -55,6 +60,7 @@ impl Validator {
             asking: None,
             pass: None,
             due_at: Time::ZERO,
+            is_in_a_new_group: false,
             random,
         }
     }
@@ -62,6 +68,29 @@ impl Validator {
     fn ask(&mut self, request: ValidationRequest, out: &mut Outbox) {
         let link = *self.asking.insert(dial(&self.worker.to_string(), out));
         send(link, &Request::Validation(request), out);
+    }
+
+    /// A script that validates first never reaches its epoch, and asks again after each refusal.
+    fn poll_in_a_new_group(
+        &mut self,
+        now: Time,
+        members: Membership,
+        validates_first: bool,
+        out: &mut Outbox,
+    ) -> Time {
+        if !mem::replace(&mut self.is_in_a_new_group, true) {
+            out.actions.extend(self.asking.take().map(Action::Close));
+        }
+        self.pass = None;
+        if !validates_first {
+            return self.trainer.poll(now, out);
+        }
+        self.trainer.hang_up(out);
+        self.due_at = self.due_at.min(now + ASK_AGAIN_AFTER);
+        if self.asking.is_none() && now >= self.due_at {
+            self.ask(ValidationRequest { members: Some(members), position: None }, out);
+        }
+        now + ASK_AGAIN_AFTER / 4
     }
 
     fn read_on(&mut self, mut pass: Pass, out: &mut Outbox) {
@@ -119,6 +148,14 @@ impl Machine for Validator {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let launcher = self.launcher.borrow();
+        let group =
+            launcher.group_of(&self.worker.to_string()).map(|it| (it.members.clone(), it.validates_first));
+        drop(launcher);
+        if let Some((members, validates_first)) = group {
+            return self.poll_in_a_new_group(now, members, validates_first, out);
+        }
+        self.is_in_a_new_group = false;
         if self.asking.is_none() && now >= self.due_at {
             self.due_at = now + self.random.millis(500..4000);
             if let Some(pass) = self.pass.take() {

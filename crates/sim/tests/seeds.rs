@@ -2,9 +2,9 @@ use rayon::prelude::*;
 use reshuffle_sim::{
     FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED,
     FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED,
-    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REPLACEMENT_SEED,
-    FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
-    FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
+    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REGROUPING_SEED,
+    FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
+    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -67,6 +67,19 @@ fn the_promises_hold_while_ledgers_and_workers_lose_what_they_have_saved() {
 #[test]
 fn a_job_goes_on_after_every_copy_of_its_record_is_lost_and_backups_are_put_back() {
     assert!(faults_of_passing(FIRST_BACKUP_SEED..FIRST_BACKUP_SEED + 50).contains(&Fault::LoseEverything));
+}
+
+#[test]
+fn a_job_goes_on_without_the_machines_that_its_trainers_have_left_out() {
+    let swept = sweep(FIRST_REGROUPING_SEED..FIRST_REGROUPING_SEED + 80);
+    assert_eq!(swept.failures, Default::default());
+    for mark in [
+        "a master evicts a member that trainers have left out",
+        "trainers leave out a machine that is well",
+        "one machine's trainers still count on a lost one",
+    ] {
+        assert!(swept.total.marks.contains(mark), "{mark}");
+    }
 }
 
 #[test]

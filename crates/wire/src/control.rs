@@ -264,6 +264,9 @@ pub struct WorkerReport {
     pub asks_early: bool,
     /// How long ago the last of them did.
     pub asked_ago: Duration,
+    /// The [digest](Membership::digest) of the members that all its waiting trainers name, unless those are the job's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_members: Option<u64>,
     /// How long its trainers have waited for samples since that release, or since the worker started.
     #[serde(default)]
     pub read_wait: Duration,

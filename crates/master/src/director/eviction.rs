@@ -1,5 +1,7 @@
 //! Which workers are heard, and which members have been silent for too long.
 //!
+//! A member may be silent for `--evict-after`, or only for seconds if the other members' trainers have left it out.
+//!
 //! A master cannot tell silent workers from its own loss of the network. So silence counts only while it has a quorum.
 
 use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
@@ -17,8 +19,11 @@ use crate::{council::Council, wording::removal_command};
 /// A lull lasts until a worker has surely dialled anew, and so much longer for a queue to drain and a handshake.
 const LULL_OUTLASTS_A_CALL_BY: Duration = Duration::from_secs(4);
 
+/// How long a member may be silent once the trainers of all the others wait for a membership without it.
+const LEFT_OUT_AFTER: Duration = Duration::from_secs(3);
+
 pub struct Eviction {
-    /// `--evict-after`.
+    /// `--evict-after`, or [`Duration::MAX`] if that is `never`.
     pub after: Duration,
     /// When silence was last counted.
     had_quorum: bool,
@@ -29,13 +34,27 @@ pub struct Eviction {
 }
 
 impl Eviction {
-    pub fn new(after: Duration) -> Self {
+    pub fn new(after: Option<Duration>) -> Self {
+        let after = after.unwrap_or(Duration::MAX);
         Self { after, had_quorum: false, is_in_a_lull: false, lull: after..after }
     }
 
-    fn is_due(&self, now: Time, slot: &WorkerSlot) -> bool {
+    fn is_on(&self) -> bool {
+        self.after != Duration::MAX
+    }
+
+    /// Whether a member has been silent for `--evict-after`.
+    fn is_overdue(&self, now: Time, slot: &WorkerSlot) -> bool {
         slot.silence >= self.lull.end && !slot.is_live(now)
     }
+}
+
+/// The members that a master is to evict.
+#[derive(Default)]
+pub struct Evictions {
+    pub names: Vec<String>,
+    /// Some have been silent for less than `--evict-after`, and go because trainers have left them out.
+    pub are_early: bool,
 }
 
 impl Director {
@@ -99,7 +118,7 @@ impl Director {
     /// full for any connection. The eviction waits for a whole lull, however short `--evict-after` is.
     fn lull(&self) -> Range<Duration> {
         let after = self.eviction.after;
-        if self.log.link.multicast.is_none() {
+        if self.log.link.multicast.is_none() || !self.eviction.is_on() {
             return after..after;
         }
         let call = Cadence::from(self.state.roster.members.count()).give_up_after(u32::MAX);
@@ -113,24 +132,50 @@ impl Director {
     pub fn are_the_absent_overdue(&self, now: Time, staying: &Membership, council: &Council) -> bool {
         self.members().all(|(name, slot)| {
             slot.is_live(now) && council.is_present(name)
-                || self.eviction.is_due(now, slot)
+                || self.eviction.is_overdue(now, slot)
                 || !staying.contains(name)
         })
     }
 
+    /// The members whose waiting trainers name one membership, if that is exactly those members. Each of the others
+    /// is left out. A worker can only vouch for a membership that it is in, so one that lies adds nobody's voice.
+    pub(super) fn trainers_group(&self, now: Time) -> Option<Membership> {
+        let heard = self.members().filter(|(_, slot)| !slot.is_gone(now));
+        let named = heard.filter_map(|(name, slot)| Some((name, slot.report.as_ref()?.named_members?)));
+        let (_, digest) = named.clone().next()?;
+        named.clone().all(|(_, other)| other == digest).then_some(())?;
+        Membership::new(named.map(|(name, _)| name)).ok().filter(|group| group.digest() == digest)
+    }
+
+    /// Whether the trainers' word makes all the members outside their group due. One that is heard stays, or else a
+    /// launch would add it back at once. So does one that was added and has yet to start.
+    fn may_evict_all_but(&self, now: Time, group: &Membership) -> bool {
+        let has_started = |name: &str, slot: &WorkerSlot| {
+            slot.incarnation.is_some()
+                || self.state.release.as_ref().is_some_and(|it| it.members.contains(name))
+        };
+        let is_lost = |name, slot: &WorkerSlot| {
+            slot.silence >= LEFT_OUT_AFTER && slot.is_gone(now) && has_started(name, slot)
+        };
+        self.eviction.is_on()
+            && self.members().all(|(name, slot)| {
+                group.contains(name) || is_lost(name, slot) || self.eviction.is_overdue(now, slot)
+            })
+    }
+
     /// The members that have been silent for too long, or why they must stay.
-    pub fn members_to_evict(
-        &self,
-        now: Time,
-        is_exempt: impl Fn(&str) -> bool,
-    ) -> Result<Vec<String>, String> {
-        let overdue =
-            self.members().filter(|(name, slot)| self.eviction.is_due(now, slot) && !is_exempt(name));
+    pub fn members_to_evict(&self, now: Time, is_exempt: impl Fn(&str) -> bool) -> Result<Evictions, String> {
+        let group = self.trainers_group(now).filter(|group| self.may_evict_all_but(now, group));
+        let is_due = |name: &str, slot| {
+            self.eviction.is_overdue(now, slot) || group.as_ref().is_some_and(|group| !group.contains(name))
+        };
+        let overdue = self.members().filter(|(name, slot)| is_due(name, slot) && !is_exempt(name));
+        let are_early = overdue.clone().any(|(_, slot)| !self.eviction.is_overdue(now, slot));
         let overdue: Vec<_> = overdue.map(|(name, _)| name.clone()).collect();
         // Nothing is known of a member's disk until it has come and looked. If it never comes, it will be overdue too.
-        let is_known = |slot: &WorkerSlot| {
-            slot.report.as_ref().is_some_and(|it| !it.is_capacity_to_come || it.problem.is_some())
-                || self.eviction.is_due(now, slot)
+        let is_known = |(name, slot): (&String, _)| {
+            is_due(name, slot)
+                || slot.report.as_ref().is_some_and(|it| !it.is_capacity_to_come || it.problem.is_some())
         };
         match self.lack_of_members(&overdue).or_else(|| self.lack_of_disk(&overdue)) {
             Some(lack) => Err(format!(
@@ -138,8 +183,10 @@ impl Director {
                 some_of(overdue.iter()),
                 removal_command(overdue.iter(), ""),
             )),
-            None if overdue.is_empty() || self.members().all(|(_, slot)| is_known(slot)) => Ok(overdue),
-            None => Ok(Vec::new()),
+            None if overdue.is_empty() || self.members().all(is_known) => {
+                Ok(Evictions { names: overdue, are_early })
+            }
+            None => Ok(Evictions::default()),
         }
     }
 

@@ -47,6 +47,7 @@ use reshuffle_wire::{
     version,
 };
 
+pub use self::eviction::Evictions;
 use self::{
     accounts::Accounts,
     callers::{Applicant, Caller, Node, WorkerSlot},

@@ -65,6 +65,7 @@ impl Director {
             }
             self.update_slots(now);
         }
+        self.log.settle(record.payload.release.as_ref());
         if let Some(release) = record.payload.release.clone().filter(|_| is_release) {
             self.has_released = true;
             self.release(now, release, record.payload.is_early);
@@ -90,9 +91,12 @@ impl Director {
         self.set_link_for(&decided.spec);
         let is_other_run = old.is_some_and(|old| old.run != record.run);
         if is_other_run {
-            (self.log.epochs, self.log.proposed, self.log.course) = Default::default();
+            (self.log.epochs, self.log.proposed, self.log.unsettled, self.log.course) = Default::default();
         }
         self.log.align_with(decided.release.as_ref());
+        if record.is_committed {
+            self.log.settle(decided.release.as_ref());
+        }
         self.start_from(now, JobState::new(decided.roster.clone(), decided.release.clone()), out);
         self.accounts.inherited = Some(Inherited { serial: self.state.open_serial(), link_bytes: 0 });
         if is_from_a_worker {

@@ -178,6 +178,14 @@ impl Director {
             reasons.push(reshuffle_wire::local::TO_ASK_ALIKE.into());
         }
 
+        if let Some(group) = self.trainers_group(now) {
+            let left_out = self.members().filter(|(name, slot)| !group.contains(name) && slot.is_live(now));
+            let names = some_of(left_out.map(|(name, _)| name));
+            reasons.extend((!names.is_empty()).then(|| {
+                format!("{names} to join the others' process group, or to be stopped or removed")
+            }));
+        }
+
         let goal = self.goal();
         let mut name = |what: &str, test: &dyn Fn(&WorkerSlot) -> bool| {
             let names = self.members().filter(|(_, slot)| test(slot)).map(|(name, _)| name);

@@ -39,7 +39,7 @@ pub fn config(workers: usize) -> MasterConfig {
         launch: None,
         link: Arc::new(|_| Default::default()),
         corpus: Default::default(),
-        evict_after: Duration::from_secs(EVICT_AFTER_S),
+        evict_after: Some(Duration::from_secs(EVICT_AFTER_S)),
         sealer: Default::default(),
     }
 }

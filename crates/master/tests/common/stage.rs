@@ -33,7 +33,7 @@ impl Stage {
 
     pub fn evicting_after(evict_after: Duration, workers: usize, link: LinkSettings) -> Self {
         let link = Arc::new(move |_: &_| link.clone());
-        let config = MasterConfig { link, evict_after, ..config(workers) };
+        let config = MasterConfig { link, evict_after: Some(evict_after), ..config(workers) };
         let (out, now, holders, seen) = Default::default();
         Self { master: start_master(config, spec(), &TestLedger::default(), now), out, now, holders, seen }
     }

@@ -31,6 +31,8 @@ fn a_masters_flags_come_back_as_they_were_typed() {
         ),
         "--name m0 --dir /m --listen a:1 --workers 3 --corpus /data --copy-of --seed 0 --spare 10 --loss 0 \
          --loss-burst 1 --repair parity --evict-after 600 --insecure",
+        "--name m0 --dir /m --listen a:1 --workers 3 --corpus /data --seed 0 --spare 2 --loss 0 \
+         --loss-burst 1 --repair parity --evict-after never --insecure",
     ]);
 }
 

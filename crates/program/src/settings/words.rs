@@ -14,7 +14,7 @@ use reshuffle_wire::{control::LaunchId, record::JobName, repair::RepairMode};
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use crate::pinning::ManifestPlace;
+use crate::{flags::EvictAfter, pinning::ManifestPlace};
 
 /// The flags in the order of their declaration. A switch that is off, or a flag with no value, is left out.
 pub fn words<T: clap::Args + Serialize>(flags: &T) -> Result<Vec<String>> {
@@ -89,6 +89,7 @@ flag_text!((String, f64), (String, Weight) => |(name, value)| format!("{name}={v
 flag_text!(RepairMode => |mode| format!("{mode:?}").to_lowercase());
 flag_text!(tracing::Level => |level| level.as_str().to_lowercase());
 flag_text!(Duration => |time| time.as_secs_f64().to_string());
+flag_text!(EvictAfter => |after| after.0.map_or("never".into(), |time| time.as_secs_f64().to_string()));
 flag_text!(Membership => |members| members.names().join(","));
 flag_text!((Option<String>, Format) => |(source, format)| match source {
     Some(source) => format!("{source}={format}"),

@@ -94,7 +94,7 @@ fn run_master(mut network: Network, job: Job, observer: Observer) -> Result<()> 
         launch: None,
         link: Arc::new(|_| Default::default()),
         corpus: Default::default(),
-        evict_after: Duration::from_secs(24 * 3600),
+        evict_after: None,
         sealer: Default::default(),
     };
     let mut master = Master::new(config, None, Box::<UnsavedLedger>::default(), network.now())?;

@@ -319,7 +319,10 @@ impl BallotWatch {
         let shown =
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
         let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
-        turnout.awaited = awaited.filter(|name| members.contains(name)).cloned().collect();
+        turnout.awaited = awaited
+            .filter(|name| members.contains(name) || proposal.payload.roster.is_evicted(name))
+            .cloned()
+            .collect();
         turnout.has_etcd = self.has_etcd;
         let lacks_quorum =
             || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);

@@ -1,5 +1,6 @@
 //! Every member that a master removes of its own accord was silent for long enough while it heard a majority, and
-//! leaves a majority whose disks hold the corpus.
+//! leaves a majority whose disks hold the corpus. Some seconds are long enough if all that stay have vouched for
+//! their trainers' naming just those.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +26,7 @@ use crate::{
 /// A worker is heard for this long after each message. A master that stands still for longer was paused.
 const HEARD_FOR: Duration = Duration::from_secs(1);
 const MAY_BE_STALLED_FOR: Duration = Duration::from_secs(10);
+const LEFT_OUT_AFTER: Duration = Duration::from_secs(3);
 /// The master and the judge look at the clock at different moments.
 const TOLERANCE: Duration = Duration::from_millis(250);
 
@@ -36,6 +38,8 @@ pub struct SilenceWatch {
     workers: BTreeMap<String, Heard>,
     /// The open connections on which a worker has said hello, with its name.
     greeted: BTreeMap<End, String>,
+    /// The digest of the members that trainers name, by the last report on each of those.
+    named: BTreeMap<End, u64>,
     last_turn: Option<Time>,
 }
 
@@ -51,19 +55,22 @@ struct Heard {
     longest_silence: Duration,
     /// Whether it has counted as heard at any time since then.
     was_heard: bool,
+    /// The digests that it has vouched for at any time since then.
+    vouched_for: BTreeSet<u64>,
     disk_bytes: Option<u64>,
 }
 
 impl SilenceWatch {
     pub fn new(scenario: &Scenario) -> Self {
         let workers = (0..scenario.workers.len()).map(|it| (Host::Worker(it).to_string(), Heard::default()));
-        let (greeted, last_turn) = Default::default();
+        let (greeted, named, last_turn) = Default::default();
         Self {
             evict_after: scenario.evict_after,
             corpus: scenario.corpus.clone(),
             first_epoch: scenario.first_epoch,
             workers: workers.collect(),
             greeted,
+            named,
             last_turn,
         }
     }
@@ -87,6 +94,10 @@ impl SilenceWatch {
         for heard in self.workers.values_mut() {
             heard.longest_silence = heard.silence;
             heard.was_heard = heard.ago.is_some_and(|ago| ago < HEARD_FOR + TOLERANCE);
+            heard.vouched_for.clear();
+        }
+        for (end, digest) in self.named.clone() {
+            self.on(end).into_iter().for_each(|heard| _ = heard.vouched_for.insert(digest));
         }
     }
 
@@ -113,6 +124,11 @@ impl SilenceWatch {
             self.greeted.insert(at, name.clone());
             heard.before_hello = (heard.ago, heard.silence);
         }
+        if let ToMaster::Worker(report) = message {
+            self.named.remove(&at);
+            self.named.extend(report.named_members.map(|digest| (at, digest)));
+            self.on(at).into_iter().for_each(|heard| heard.vouched_for.extend(report.named_members));
+        }
         if let Some(heard) = self.on(at) {
             (heard.ago, heard.silence, heard.was_heard) = (Some(Duration::ZERO), Duration::ZERO, true);
         }
@@ -131,6 +147,7 @@ impl SilenceWatch {
 
     pub fn closed(&mut self, at: End) {
         self.greeted.remove(&at);
+        self.named.remove(&at);
     }
 
     /// Those that are silent, and have not been so for long enough to go on without them.
@@ -153,12 +170,20 @@ impl SilenceWatch {
         proposal: &JobRecord,
     ) -> Verdict {
         let (members, overdue) = (&proposal.payload.roster.members, self.overdue());
-        for &name in evicted {
+        let dissenter =
+            members.names().iter().find(|it| !self.workers[*it].vouched_for.contains(&members.digest()));
+        for &name in evicted.iter().filter(|name| !overdue.contains(**name)) {
+            let Heard { longest_silence, ago, .. } = self.workers[name];
             ensure!(
-                overdue.contains(name),
-                "eviction: {master} evicts {name}, silent for {:?} while it heard a majority",
-                self.workers[name].longest_silence
+                dissenter.is_none() && longest_silence + TOLERANCE >= LEFT_OUT_AFTER,
+                "eviction: {master} evicts {name}, silent for {longest_silence:?} while it heard a majority; \
+                 the trainers of {dissenter:?} have not left it out"
             );
+            ensure!(
+                ago.is_some() || base.payload.release.as_ref().is_some_and(|it| it.members.contains(name)),
+                "eviction: {master} evicts {name}, which has yet to start"
+            );
+            mark!("a master evicts a member that trainers have left out");
         }
         ensure!(
             is_majority(base, |name| members.contains(name)),

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | warm | F > n/2, and P ≥ n/2 |
 //! | cold | every ledger has answered; N = n; and F ≥ n/2 or no ledger is blank |
-//! | late | every ledger has answered, and none is blank; F - 1 ≥ n/2, or with etcd F > n/2 or N - 1 ≥ n/2; each silent member that stays has been so for `--evict-after` |
+//! | late | every ledger has answered, and none is blank; F - 1 ≥ n/2, or with etcd F > n/2 or N - 1 ≥ n/2; each silent member that no operator removes has been so for `--evict-after` |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +35,7 @@ pub struct Turnout {
     pub has_every_ledger: bool,
     pub has_blank_ledger: bool,
     pub has_etcd: bool,
-    /// The members that stay and are silent, but not yet for `--evict-after`.
+    /// The members that no operator removes and that are silent, but not yet for `--evict-after`.
     pub awaited: BTreeSet<String>,
 }
 

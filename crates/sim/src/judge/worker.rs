@@ -122,6 +122,8 @@ struct Knowledge {
     too_late: BTreeSet<End>,
     /// The connections that asked where a sample is while it was durable and intact, in another place than they knew.
     seeking_moved: BTreeSet<End>,
+    /// The members that requests for the validation split have named.
+    validated_under: Vec<Membership>,
     /// The ranks that have asked for an early start.
     early_ranks: BTreeSet<u16>,
     /// The latest on each connection, and how many entries have been listed in answer.
@@ -396,6 +398,14 @@ impl WorkerWatch {
                 "barrier: not all ranks of {name} would start early"
             );
         }
+        if let Some(digest) = report.named_members {
+            let mut named =
+                known.waiting.values().filter_map(|(_, wish)| wish.1.as_ref()).chain(&known.validated_under);
+            ensure!(
+                named.any(|members| members.digest() == digest),
+                "eviction: {name} vouches for members that none of its waiting trainers names"
+            );
+        }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
         if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
             self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
@@ -505,6 +515,11 @@ impl WorkerWatch {
             self.discarded.extend(positions.iter().map(|&position| (*lease, position)));
         }
         let known = &mut self.process;
+        if let Request::Validation(request) = &request {
+            known
+                .validated_under
+                .extend(request.members.clone().filter(|it| !known.validated_under.contains(it)));
+        }
         known.waiting.remove(&at);
         known.contested.remove(&at);
         known.too_late.remove(&at);

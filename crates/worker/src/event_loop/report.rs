@@ -1,7 +1,7 @@
 //! What the worker says of itself: to the master, and to trainers that wait.
 
 use reshuffle_node::{Outbox, Time};
-use reshuffle_plan::{Portion, ReadingOrder};
+use reshuffle_plan::{Membership, Portion, ReadingOrder};
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{GoalProgress, ToMaster, WorkerReport},
@@ -18,7 +18,7 @@ impl Worker {
         let decisive = |report: &WorkerReport| {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
-            let ask = (report.asking, report.resuming, report.asks_early);
+            let ask = (report.asking, report.resuming, report.asks_early, report.named_members);
             let known = (report.release_serial, report.roster_version, report.has_handed_out);
             (known, ask, progress, report.address.is_some(), report.erasure.as_ref().map(|it| it.serial))
         };
@@ -64,6 +64,13 @@ impl Worker {
         self.trainers.asking(state).or_else(|| self.trainers.asking_again(state))
     }
 
+    /// The members that all waiting trainers name, if they agree and the job has others.
+    fn named_members(&self, now: Time) -> Option<&Membership> {
+        let mut named = self.trainers.named_members().chain(self.validation.named_members(now));
+        let (first, roster) = (named.next()??, &self.state.as_ref()?.job.roster);
+        (*first != roster.members && named.all(|other| other == Some(first))).then_some(first)
+    }
+
     /// Why `--disk` or the memory will not do, and the remedy.
     fn shortfall(&self) -> Option<String> {
         let state = self.state.as_ref()?;
@@ -87,6 +94,7 @@ impl Worker {
             asks_early: self.trainers.early_start().is_some()
                 && cache.is_none_or(|cache| !cache.reservation.may_need_a_repack),
             asked_ago: self.trainers.asked_ago(now),
+            named_members: self.named_members(now).map(Membership::digest),
             read_wait: self.trainers.read_wait(now),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),

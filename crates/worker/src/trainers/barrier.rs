@@ -234,6 +234,11 @@ impl Barrier {
             .then(|| first.for_nodes(state))
     }
 
+    /// The members that each waiting request names, if it names any. Trainers that have hung up do not count.
+    pub fn named_members(&self) -> impl Iterator<Item = Option<&Membership>> {
+        self.waiting.values().filter(|word| !word.is_overtaken).map(|word| word.ask.members.as_ref())
+    }
+
     /// The first position that any rank will read, if all of them have asked for an early start.
     pub fn early_start(&self) -> Option<u32> {
         // `None` is the least.

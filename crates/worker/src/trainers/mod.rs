@@ -50,7 +50,7 @@ use std::{
 
 use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time, names::some_of};
-use reshuffle_plan::{Portion, SampleId};
+use reshuffle_plan::{Membership, Portion, SampleId};
 use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{EarlyStart, Release},
@@ -279,6 +279,11 @@ impl TrainerSessions {
         let (release, _) =
             state.leased().filter(|_| state.is_behind() && self.barrier.first_ask().is_none())?;
         (release.members == state.job.roster.members).then(|| release.portion())
+    }
+
+    /// The members that each request at the barrier names, if it names any.
+    pub fn named_members(&self) -> impl Iterator<Item = Option<&Membership>> {
+        self.barrier.named_members()
     }
 
     /// The first position that local ranks will read, if all have asked for an early start.

@@ -23,6 +23,8 @@ use crate::{cache::SampleCache, config::NewList, epoch::EpochState, tasks::Valid
 
 /// How long a request may name another membership than ours, since a trainer may hear of a change first.
 const MEMBERSHIP_MAY_LAG: Duration = ms(5000);
+/// How long the members in a refused request still count as named. An elastic trainer asks again well within this.
+const ASKS_AGAIN_WITHIN: Duration = ms(2000);
 
 pub struct ValidationSessions {
     name: String,
@@ -32,6 +34,8 @@ pub struct ValidationSessions {
     /// Of each part that has been asked for.
     listings: Vec<(Membership, Listing)>,
     waiters: Waiters<Waiter>,
+    /// The members for which a request was last refused, and until when they count as named.
+    refused: Option<(Membership, Time)>,
 }
 
 struct Waiter {
@@ -46,7 +50,7 @@ impl ValidationSessions {
     pub fn new(name: String, files: &super::TrainerFiles) -> Self {
         let (data_file, lease_file) = (files.data.clone(), files.lease.clone());
         let (listings, waiters) = Default::default();
-        Self { name, data_file, lease_file, new_list: files.new_list, listings, waiters }
+        Self { name, data_file, lease_file, new_list: files.new_list, listings, waiters, refused: None }
     }
 
     pub fn take(&mut self, now: Time, link: LinkId, request: ValidationRequest) {
@@ -60,6 +64,13 @@ impl ValidationSessions {
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
+    }
+
+    /// The members that each waiting request names, if it names any, and those of one that was just refused.
+    pub fn named_members(&self, now: Time) -> impl Iterator<Item = Option<&Membership>> {
+        let refused =
+            self.refused.iter().filter(move |(_, until)| now < *until).map(|(members, _)| Some(members));
+        self.waiters.values().map(|waiter| waiter.request.members.as_ref()).chain(refused)
     }
 
     pub fn listings(&mut self) -> impl Iterator<Item = &mut Listing> {
@@ -128,7 +139,11 @@ impl ValidationSessions {
         let members = waiter.request.members.as_ref().unwrap_or(current);
         let Some(part) = parts.iter().find(|part| part.members == *members) else {
             let has_waited = now >= *waiter.mismatched_at.get_or_insert(now) + MEMBERSHIP_MAY_LAG;
-            return refuse(Refusal::OtherMembers(some_of(current.names().iter()))).filter(|_| has_waited);
+            if !has_waited {
+                return None;
+            }
+            self.refused = waiter.request.members.clone().map(|named| (named, now + ASKS_AGAIN_WITHIN));
+            return refuse(Refusal::OtherMembers(some_of(current.names().iter())));
         };
         if !self.listings.iter().any(|(of, _)| of == members) {
             let listing = Listing::new(part.samples.clone(), part.positions.clone(), self.new_list, cache);

@@ -103,7 +103,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         launch: args.launch,
         link: Arc::new(move |spec| job.link(spec)),
         corpus: corpus.as_ref().map(GivenCorpus::paths).unwrap_or_default(),
-        evict_after: args.job.evict_after,
+        evict_after: args.job.evict_after.0,
         sealer: network.security().sealer(),
     };
     // A master that restarts within its launch has read them, and need not wait for their store again.

@@ -1,0 +1,1 @@
+# The trainers' word shortens the wait for a lost machine
