@@ -181,9 +181,11 @@ impl Director {
         if let Some(group) = self.trainers_group(now) {
             let left_out = self.members().filter(|(name, slot)| !group.contains(name) && slot.is_live(now));
             let names = some_of(left_out.map(|(name, _)| name));
-            reasons.extend((!names.is_empty()).then(|| {
-                format!("{names} to join the others' process group, or to be stopped or removed")
-            }));
+            reasons.extend(
+                (!names.is_empty()).then(|| {
+                    format!("{names} to join the others' process group, or to be stopped or removed")
+                }),
+            );
         }
 
         let goal = self.goal();

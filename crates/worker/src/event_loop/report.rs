@@ -18,7 +18,7 @@ impl Worker {
         let decisive = |report: &WorkerReport| {
             let progress =
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
-            let ask = (report.asking, report.resuming, report.asks_early, report.named_members);
+            let ask = (report.asking, report.resuming, report.asks_early);
             let known = (report.release_serial, report.roster_version, report.has_handed_out);
             (known, ask, progress, report.address.is_some(), report.erasure.as_ref().map(|it| it.serial))
         };
