@@ -708,3 +708,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Trainers read ahead on a cold disk](trainers-read-ahead.md)
 - [Large ranges, many at once](large-ranges.md)
 - [Mirrors that give way](mirrors-that-give-way.md)
+- [A resume of the released epoch starts early by default](an-early-start-on-a-resume.md)
+- [The trainers' word shortens the wait for a lost machine](the-trainers-word.md)
