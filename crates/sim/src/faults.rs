@@ -14,6 +14,7 @@ use reshuffle_wire::{
 use crate::{
     impostor::Impostor,
     network::{End, Host},
+    regroup::Regrouping,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +78,8 @@ pub enum Fault {
     ForcedSplit,
     /// Many ledgers and workers are wiped or put back at once.
     Amnesia,
+    /// Trainers make a new process group without some machines. Only in jobs that are aimed at it.
+    Regroup,
 }
 
 impl Fault {
@@ -101,6 +104,7 @@ pub enum Repair {
     ChangeSides(usize),
     StaleLaunches,
     Force(Host),
+    Regrouping,
 }
 
 /// The faults so far, and what later ones need to know of the past.
@@ -114,6 +118,7 @@ pub struct Injection {
     pub split: Split,
     /// In a job with one loss: the worker, and the epoch that had been released.
     pub loss: Option<(usize, Epoch)>,
+    pub regrouping: Option<Regrouping>,
     pub forced_split_until: Time,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,
