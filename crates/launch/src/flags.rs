@@ -1,6 +1,6 @@
 //! The flags of `reshuffle run`.
 
-use std::{ffi::OsString, path::PathBuf, time::Duration};
+use std::{ffi::OsString, path::PathBuf, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Location;
@@ -70,9 +70,12 @@ pub struct LaunchFlags {
     pub place: PlaceFlags,
     #[command(flatten, next_help_heading = "Nodes")]
     pub worker: WorkerFlags,
-    /// How many of the machines run a sender. With 0, start senders elsewhere
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    pub senders: u8,
+    /// How many of the machines run a sender. With 0, start senders elsewhere. `auto` is up to 16 of those that can read
+    /// the corpus's store, and 1 for a folder or with --rate
+    // `auto` divides the time to index and read a store by the number of senders. It is off until it has been tried
+    // on a real S3 server. Turn it on for a corpus in a store. See journal/automatic-senders.md.
+    #[arg(long, value_name = "N|auto", default_value = "1")]
+    pub senders: SenderCount,
     /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as many as run both a master and a sender, or 1]
     #[arg(long, value_name = "N")]
     pub relays: Option<u8>,
@@ -97,6 +100,34 @@ pub struct LaunchFlags {
     pub job: JobFlags,
     #[command(flatten)]
     pub security: SecurityFlags,
+}
+
+/// `--senders`
+#[derive(Clone, Copy, PartialEq)]
+pub enum SenderCount {
+    Auto,
+    Exactly(u8),
+}
+
+impl SenderCount {
+    /// The senders without which the launch does not begin.
+    pub fn needed(self) -> u8 {
+        match self {
+            Self::Auto => 1,
+            Self::Exactly(count) => count,
+        }
+    }
+}
+
+impl FromStr for SenderCount {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "auto" => Ok(Self::Auto),
+            _ => text.parse().map(Self::Exactly).map_err(|_| "write auto, or a number from 0 to 255"),
+        }
+    }
 }
 
 impl LaunchFlags {

@@ -64,6 +64,7 @@ use self::{
     keeper::Signals,
     meeting::Meeting,
     place::Place,
+    prepare::warn_of_withdrawal,
     rendezvous::protocol::{Job, LastLaunch, NodeKind, Origin, Stage, Start},
     replace::REPLACED,
     session::{Session, stage_after},
@@ -110,7 +111,7 @@ impl Launch {
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
         let outcome = self.await_start(&mut meeting).and_then(|started| {
-            let Some((start, clearing, unkept)) = started else {
+            let Some((mut start, clearing, unkept)) = started else {
                 logging::notice("the launch has succeeded, and did not need this spare");
                 return Ok(0);
             };
@@ -132,8 +133,12 @@ impl Launch {
                 own != grid.order_key() && own.epoch_offset != next
             });
             recorded = Some(record);
-            if let Some(manifest) = unkept {
-                self.keep(&manifest)?;
+            if let Some(Err(error)) = unkept.map(|manifest| self.keep(&manifest)) {
+                start.roles = self.settings().needed_of(&start.roles);
+                if start.roles.reads_the_corpus() {
+                    return Err(error);
+                }
+                warn_of_withdrawal(&format!("{error:#}"));
             }
             if start.roles.reads_the_corpus() {
                 self.cache_under_the_jobs_name();

@@ -142,7 +142,7 @@ impl Launch {
             // Here, where it may take hours. Once the launch runs, a sender that does not come ends it.
             if roles.has(NodeKind::Sender) {
                 self.check_and_stage(&corpus, place, &manifest, earlier_jobs)?;
-            } else if self.args.senders == 0 && self.has_moved(&resumed) {
+            } else if self.args.senders.needed() == 0 && self.has_moved(&resumed) {
                 // The workers' disks need no sender, and so would pass the last corpus off as this one.
                 pinning::hold_to(&corpus, &manifest, Strays::Refuse).with_context(|| format!(
                     "{place} is of a job whose corpus was elsewhere; give the --manifest of this corpus or, if it has \

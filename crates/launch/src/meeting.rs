@@ -3,13 +3,14 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, TcpStream},
+    sync::mpsc,
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail};
 use reshuffle_corpus::{Location, ShareServer};
-use reshuffle_program::{flags::Transport, host, ports::free_ports, settings::words, sharing};
+use reshuffle_program::{flags::Transport, host, logging, ports::free_ports, settings::words, sharing};
 use reshuffle_shell::{
     Network,
     addresses::{self, address_towards, any_address_like},
@@ -19,6 +20,7 @@ use reshuffle_wire::access::Role;
 
 use super::{
     Launch,
+    flags::SenderCount,
     keeper::Signals,
     rendezvous::{
         Attendee, Head, Patience,
@@ -29,6 +31,9 @@ use super::{
 
 pub const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 const PROBE_WITHIN: Duration = Duration::from_secs(1);
+const STORE_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
+/// Under `--senders auto`. Every worker dials every sender, and each sender sorts and keeps the whole manifest.
+const MOST_SENDERS: usize = 16;
 
 pub struct Meeting {
     pub attendee: Attendee,
@@ -67,6 +72,8 @@ impl Launch {
     fn attend_at(&self, mut head: SocketAddr, listener: Option<(Network, u16)>) -> Result<Meeting> {
         let mut arrival = self.arrival(head.ip())?;
         let share = self.offer_a_share(&mut arrival)?;
+        arrival.reads_the_store =
+            share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
@@ -81,7 +88,7 @@ impl Launch {
     /// The server listens from now on, since other machines may be ready to index before this one is.
     fn offer_a_share(&self, arrival: &mut Arrival) -> Result<Option<ShareServer>> {
         let (corpus, head) = (self.args.corpus(), arrival.head_address);
-        let may_share = self.args.senders > 1 && arrival.may_run.contains(&NodeKind::Sender);
+        let may_share = arrival.settings.most_senders() > 1 && arrival.may_run.contains(&NodeKind::Sender);
         if !may_share || matches!(corpus.location, Location::Synthetic(_)) {
             return Ok(None);
         }
@@ -92,6 +99,21 @@ impl Launch {
         let (port, server) = Signals::kept_from_threads(|| free_ports().next().and_then(serve)).unzip();
         arrival.share_port = port;
         Ok(server)
+    }
+
+    /// Whether this machine can read the corpus's store just now. If not, it stays a worker.
+    fn reads_the_store(&self) -> bool {
+        let (location, (send, answer)) = (self.args.location(), mpsc::channel());
+        Signals::kept_from_threads(|| {
+            thread::spawn(move || _ = send.send(location.can_be_read_from_stores()))
+        });
+        let reads = answer.recv_timeout(STORE_ANSWERS_WITHIN).unwrap_or(false);
+        if !reads {
+            logging::notice(
+                "this machine did not read the corpus's store within 5 s, so it runs no automatic sender",
+            );
+        }
+        reads
     }
 
     /// If the head's name has several addresses, takes this machine's own, or else the first at which the head answers.
@@ -190,6 +212,7 @@ impl Launch {
             rivals: self.folder.rivals(),
             released: self.folder.released(),
             share_port: None,
+            reads_the_store: false,
             may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }
@@ -200,12 +223,20 @@ impl Launch {
         let [name, job] =
             [words(&args.job_name), words(&job)].map(|it| it.expect("these flags hold no paths"));
         let corpus = vec!["--corpus".into(), args.location().to_string()];
+        // `--rate` caps what senders send, and not what they pull from the store.
+        let is_automatic =
+            args.senders == SenderCount::Auto && args.location().is_in_stores() && args.job.rate.is_none();
+        let senders = usize::from(args.senders.needed());
+        let automatic_senders =
+            if is_automatic { MOST_SENDERS.min(self.place.machines.max) - senders } else { 0 };
         Settings {
             machines: self.place.machines,
             masters: args.masters.into(),
-            senders: args.senders.into(),
+            senders,
+            automatic_senders,
             relays: if args.job.transport == Transport::Relay {
-                args.relays.unwrap_or(args.masters.min(args.senders).max(1)).into()
+                args.relays
+                    .map_or(usize::from(args.masters).min(senders + automatic_senders).max(1), usize::from)
             } else {
                 0
             },

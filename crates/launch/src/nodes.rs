@@ -38,6 +38,7 @@ impl Launch {
             let restarts = match settings.role() {
                 // The launch has been doing without it.
                 Role::Sender | Role::Relay if start.is_late() => Restarts::Always,
+                Role::Sender if self.settings().has_an_automatic_sender(&start.roles) => Restarts::Always,
                 _ => Restarts::UnlessItRefuses(self.args.launch_timeout),
             };
             let log = self.folder.log(settings.name());

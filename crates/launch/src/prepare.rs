@@ -13,7 +13,8 @@ use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
-    advice::Adviser, host, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging, ports::claim_port, sharing,
+    advice::Adviser, host, kept_changes::MAY_BE_THE_UNNAMED_JOB, logging, ports::claim_port,
+    progress::latest_indexing, sharing,
 };
 use reshuffle_wire::{access::Role, record::JobRecord};
 
@@ -57,6 +58,8 @@ struct Findings {
     unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
+    /// It has been asked to prepare for an automatic sender, and has not withdrawn that itself.
+    is_an_automatic_sender: bool,
     /// The wait for a machine that cannot read the store, and when to ask the store again.
     cut_off: Option<(Wait, Instant)>,
     /// The disks of which the user has heard what the forecast says.
@@ -68,6 +71,10 @@ enum Readiness {
     /// Completes "waiting for ...".
     Awaits(String),
     Reached(Stage),
+}
+
+pub fn warn_of_withdrawal(cause: &str) {
+    logging::warning(&format!("the launch goes on without this machine's automatic sender: {cause}"));
 }
 
 impl Launch {
@@ -84,6 +91,9 @@ impl Launch {
         let offered =
             Vec::from_iter(start.roles.0.extract_if(.., |(kind, _)| is_late && *kind != NodeKind::Relay));
         self.check(&start, &found, meeting.head.is_some())?;
+        if found.is_an_automatic_sender && !start.roles.has(NodeKind::Sender) {
+            warn_of_withdrawal("it has not indexed the same corpus as the master's machine in time");
+        }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
         let record = self.record_of(&start);
@@ -123,7 +133,8 @@ impl Launch {
             })?;
         }
         self.take_on(&offered, &mut start);
-        Ok(Some((start, clearing, found.unkept)))
+        let unkept = found.unkept.filter(|_| start.roles.reads_the_corpus());
+        Ok(Some((start, clearing, unkept)))
     }
 
     /// Adds to the roles of a machine that has come late those of the `offered` ones that it can fill.
@@ -191,14 +202,15 @@ impl Launch {
                         wait.extend_once(self.member_timeout(last.may_go_on || self.evicts()) + STOP_WITHIN);
                     }
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
-                        match self.prepare(preparation, found, meeting)? {
-                            Readiness::Indexing if stuck_at != awaited_request() => {
+                        match self.prepare_or_withdraw(preparation, found, meeting)? {
+                            Readiness::Indexing => {
                                 stuck_at = awaited_request();
+                                let progress = latest_indexing().filter(|_| preparation.takes_progress);
+                                let going_on = progress.map_or(Stage::Waiting, Stage::Indexing);
                                 meeting
                                     .attendee
-                                    .report(stuck_at.clone().map_or(Stage::Waiting, Stage::WaitsForTheStore));
+                                    .report(stuck_at.clone().map_or(going_on, Stage::WaitsForTheStore));
                             }
-                            Readiness::Indexing => {}
                             Readiness::Awaits(line) => awaited = Some(line),
                             Readiness::Reached(stage) => {
                                 meeting.attendee.report(stage);
@@ -261,6 +273,26 @@ impl Launch {
         match meeting.head.is_some() && self.stays_local(meeting.attendee.head().ip()) {
             true => " (the head listens only on loopback; other machines need --credentials)",
             false => "",
+        }
+    }
+
+    /// An error on an automatic sender's machine costs the launch only that sender. If the cause is the line or the corpus,
+    /// the master's machine finds it too.
+    fn prepare_or_withdraw(
+        self: &Arc<Self>,
+        preparation: &Preparation,
+        found: &mut Findings,
+        meeting: &mut Meeting,
+    ) -> Result<Readiness> {
+        let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
+        found.is_an_automatic_sender |= is_automatic;
+        match self.prepare(preparation, found, meeting) {
+            Err(error) if is_automatic => {
+                warn_of_withdrawal(&format!("{error:#}"));
+                (meeting.share, found.indexed, found.is_an_automatic_sender) = (None, None, false);
+                Ok(Readiness::Reached(Stage::Withdrawn))
+            }
+            outcome => outcome,
         }
     }
 
@@ -394,7 +426,11 @@ impl Launch {
             found.has_tried_to_keep = true;
             // The launch may yet be refused, and the last job then needs its own manifest.
             match last.is_none_or(|last| last.job == job).then(|| self.keep(manifest)) {
-                Some(Err(error)) if !host::is_of_a_full_disk(&error) => return Err(error),
+                Some(Err(error))
+                    if !host::is_of_a_full_disk(&error) || self.settings().has_an_automatic_sender(roles) =>
+                {
+                    return Err(error);
+                }
                 Some(Ok(())) => {}
                 _ => found.unkept = Some(manifest.clone()),
             }
@@ -511,7 +547,7 @@ impl Launch {
             NodeKind::Master => {
                 start.masters.get(number).is_some_and(|it| Some(it.port()) == found.master_port)
             }
-            NodeKind::Sender => number < settings.senders,
+            NodeKind::Sender => number < settings.most_senders(),
             NodeKind::Relay => number < settings.relays,
         };
         let kinds = NodeKind::ALL.into_iter().filter(|&kind| start.roles.has(kind)).count();

@@ -81,7 +81,7 @@ impl LaunchFlags {
         let request = self.request();
         let was = earlier.origin.as_ref().and_then(|it| it.corpus.as_ref());
         if self.new_job
-            && (self.senders > 0 || self.manifest.is_none())
+            && (self.senders.needed() > 0 || self.manifest.is_none())
             && (was != request.origin.corpus.as_ref() || given.is_some())
         {
             return self.may_begin_anew(earlier, given);

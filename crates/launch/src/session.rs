@@ -56,6 +56,8 @@ pub struct Session<'a> {
     attendee: &'a mut Attendee,
     signals: &'a mut Signals,
     nodes: Supervisor,
+    /// Some node runs besides the worker and an automatic sender.
+    has_a_needed_node: bool,
     /// The address that the nodes give to other machines.
     address: IpAddr,
     lookout: Lookout,
@@ -111,6 +113,7 @@ impl<'a> Session<'a> {
             attendee,
             signals,
             nodes: launch.start_nodes(start)?,
+            has_a_needed_node: !launch.settings().needed_of(&start.roles).is_empty(),
             address: start.address,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
@@ -474,7 +477,12 @@ impl<'a> Session<'a> {
 
     /// The head says. If that is lost and the job goes on, the masters do.
     fn may_be_needed(&self, code: u8) -> bool {
-        let (silence, has_nodes) = (self.attendee.silence(), !self.start.roles.is_empty());
+        // Without the head, an automatic sender is of use only in a launch that outlives that.
+        let has_nodes = match self.start.needs_the_head {
+            true => self.has_a_needed_node,
+            false => !self.start.roles.is_empty(),
+        };
+        let silence = self.attendee.silence();
         if self.attendee.is_dismissed() {
             return false;
         }

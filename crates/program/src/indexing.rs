@@ -9,12 +9,14 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressStyle};
-use reshuffle_corpus::{
-    Activity, CorpusError, IndexOptions, IndexProgress, IndexStage, Location, Manifest, Patience,
-};
+use reshuffle_corpus::{Activity, CorpusError, IndexOptions, IndexProgress, Location, Manifest, Patience};
 use reshuffle_vetting::vetter;
 
-use crate::{corpus::CorpusSpec, kept_changes::KeptChanges, units::show_bytes};
+use crate::{
+    corpus::CorpusSpec,
+    kept_changes::KeptChanges,
+    progress::{IndexingMeter, describe_indexing},
+};
 
 /// A log gets a line this often, where a terminal gets a bar.
 const LOG_EVERY: Duration = Duration::from_secs(5);
@@ -210,9 +212,10 @@ pub fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T)
     let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
     _ = warnings.without_time().with_target(false).try_init();
     let bar = progress_bar();
-    let logged_at = Mutex::new(Instant::now());
+    let (logged_at, meter) = (Mutex::new(Instant::now()), Mutex::new(IndexingMeter::default()));
     let outcome = work(&|progress| {
-        let text = describe(progress);
+        let report = meter.lock().expect("nothing panics under it").read(Instant::now(), progress);
+        let text = describe_indexing(&report);
         if stderr().is_terminal() {
             bar.set_length(progress.total_bytes.max(1));
             bar.set_position(progress.bytes.min(progress.total_bytes));
@@ -230,16 +233,4 @@ pub fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T)
 pub fn progress_bar() -> ProgressBar {
     let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("the template is valid");
     ProgressBar::new(1).with_style(style)
-}
-
-fn describe(IndexProgress { stage, files, total_files, bytes, total_bytes }: IndexProgress) -> String {
-    let done =
-        format!("{files} of {total_files} files, {} of {}", show_bytes(bytes), show_bytes(total_bytes));
-    match stage {
-        IndexStage::Waiting => "waiting for another process to finish indexing or staging".into(),
-        IndexStage::Listing => format!("listing the corpus: {files} files"),
-        IndexStage::Hashing => format!("hashing: {done}"),
-        IndexStage::Writing => "writing the manifest".into(),
-        IndexStage::Staging => format!("staging: {done}"),
-    }
 }

@@ -14,6 +14,7 @@ pub mod logging;
 pub mod nodes;
 pub mod pinning;
 pub mod ports;
+pub mod progress;
 pub mod reached;
 pub mod readers;
 pub mod security;

@@ -97,6 +97,22 @@ impl Status {
     }
 }
 
+/// How far a process has come with indexing or staging a corpus.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Indexing {
+    /// "waiting", "listing", "hashing", "writing" or "staging". The counts are those of this stage.
+    pub stage: String,
+    pub files: u64,
+    /// Zero while the totals are not known.
+    pub total_files: u64,
+    pub bytes: u64,
+    pub total_bytes: u64,
+    /// Absent until the stage has lasted long enough to measure it.
+    pub bytes_per_second: Option<u64>,
+    pub left_s: Option<u64>,
+}
+
 /// Makes the command in a master's advice ready to paste. Only its reader knows how it reaches the job.
 pub fn with_run(advice: &str, run: &str) -> String {
     let advice = advice.replace("`reshuffle members RUN ", &format!("`reshuffle members {run} "));

@@ -33,7 +33,9 @@ impl Sharing {
     pub(super) fn peers(&self, hello: &Hello) -> Vec<Arc<Peer>> {
         let peer = |address: &String| {
             let (address, guard, hello) = (address.clone(), self.guard.clone(), hello.clone());
-            Arc::new(Peer { address, guard, hello, idle: Mutex::default(), is_lost: false.into() })
+            // Port 0 stands for a sender that has withdrawn. It keeps its place, so that only its own files move.
+            let is_lost = address.ends_with(":0").into();
+            Arc::new(Peer { address, guard, hello, idle: Mutex::default(), is_lost })
         };
         self.senders.iter().map(peer).collect()
     }

@@ -37,6 +37,22 @@ pub fn roles(
             roles[at].0.push((kind, number));
         }
     }
+    // Senders that cannot answer each other would each read all of the corpus.
+    let shares = |at: usize| machines[at].share_port.is_some();
+    if (0..machines.len()).all(|at| !roles[at].has(NodeKind::Sender) || shares(at)) {
+        let mut able = Vec::from_iter((0..machines.len()).filter(|&at| {
+            let Arrival { may_run, reads_the_store, has_manifest, .. } = machines[at];
+            may_run.contains(&NodeKind::Sender)
+                && *reads_the_store
+                && shares(at)
+                && (*has_manifest || !needs_kept_manifests)
+                && !roles[at].has(NodeKind::Sender)
+        }));
+        able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
+        for (number, at) in (settings.senders..settings.most_senders()).zip(able) {
+            roles[at].0.push((NodeKind::Sender, number));
+        }
+    }
     Ok(roles)
 }
 

@@ -249,11 +249,16 @@ impl Machine for HeadLink {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        match self.new_reports.try_recv() {
-            Ok(ToHead::Report(stage)) => (self.stage, self.heartbeat_at) = (stage, now),
-            Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
-            Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
-            Ok(ToHead::Arrive(..)) | Err(TryRecvError::Empty) => {}
+        // The head must see each new stage, so at most one is taken at each turn. Repeats are passed over.
+        loop {
+            match self.new_reports.try_recv() {
+                Ok(ToHead::Report(stage)) if stage == self.stage => continue,
+                Ok(ToHead::Report(stage)) => (self.stage, self.heartbeat_at) = (stage, now),
+                Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
+                Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
+                Ok(ToHead::Arrive(..)) | Err(TryRecvError::Empty) => {}
+            }
+            break;
         }
         if now >= self.deadline {
             let link = out.dial(Role::Worker, &self.head.to_string());

@@ -28,6 +28,8 @@ pub struct Caller {
     /// The launch that it was in when it called.
     pub launch: Option<LaunchId>,
     pub stage: Stage,
+    /// When it last reported another stage, or more progress.
+    pub stage_since: Time,
     /// It has at some time reported [`Stage::LacksManifest`].
     pub lacks_manifest: bool,
     /// It has the manifests of its last job, and has found that the line gives that up.

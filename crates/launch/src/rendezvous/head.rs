@@ -1,7 +1,7 @@
 //! The head of a launch: it keeps the links, and gathers the machines until the launch can start.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     time::Duration,
@@ -17,6 +17,7 @@ use reshuffle_wire::{
 
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
+    automatic::AutomaticSenders,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
@@ -42,6 +43,7 @@ pub struct Head {
     last_arrival_at: Time,
     phase: Phase,
     lists_again: Cell<bool>,
+    automatic: RefCell<AutomaticSenders>,
     decide_at: Time,
     heartbeat_at: Time,
 }
@@ -67,6 +69,7 @@ impl Head {
             last_arrival_at: Time::ZERO,
             phase: Phase::Gathering,
             lists_again: false.into(),
+            automatic: RefCell::default(),
             decide_at: Time::ZERO,
             heartbeat_at: Time::ZERO,
         }
@@ -128,12 +131,15 @@ impl Head {
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {
-        let describe = |Settings { machines, masters, senders, relays, members, job }: &Settings| {
-            let members =
-                members.as_ref().map_or(String::new(), |it| format!(" --members {}", it.names().join(",")));
-            let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
-            format!("--machines {machines} {} {nodes}{members}", job.join(" "))
-        };
+        let describe =
+            |Settings { machines, masters, senders, automatic_senders, relays, members, job }: &Settings| {
+                let senders = if *automatic_senders > 0 { "auto".into() } else { senders.to_string() };
+                let members = members
+                    .as_ref()
+                    .map_or(String::new(), |it| format!(" --members {}", it.names().join(",")));
+                let nodes = format!("--masters {masters} --senders {senders} --relays {relays}");
+                format!("--machines {machines} {} {nodes}{members}", job.join(" "))
+            };
         format!(
             "a head with this machine's settings, `{}`; it has `{}`",
             describe(theirs),
@@ -175,7 +181,7 @@ impl Head {
         let has_stand_ins = stand_ins.is_some();
         let stand_ins = stand_ins.filter(|_| machines.iter().any(|(_, caller)| caller.lacks_manifest));
         let first_round = u64::from(stand_ins.is_some()) + 2 * u64::from(self.lists_again.get());
-        let roles = stand_ins.map_or_else(|| assignment::roles(&arrivals, &self.settings, false), Ok)?;
+        let mut roles = stand_ins.map_or_else(|| assignment::roles(&arrivals, &self.settings, false), Ok)?;
         succession::check_no_trial_has_the_name(&as_they_came, &arrivals)?;
         let given_up = BTreeSet::from_iter(
             arrivals.iter().flat_map(|it| &it.last).flat_map(|last| &last.given_up).copied(),
@@ -184,17 +190,27 @@ impl Head {
         let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
         let round =
             arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
-        let senders = assignment::senders(&arrivals, &roles);
+        let mut senders = assignment::senders(&arrivals, &roles);
+        let (mut automatic, callers) =
+            (self.automatic.borrow_mut(), Vec::from_iter(machines.iter().map(|it| it.1)));
+        automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
+        automatic.withdraw(&self.settings, &callers, &mut roles, &mut senders);
+        // The store's treatment of an automatic sender is no reason to end the launch.
+        let must_read = |roles: &Roles| self.settings.needed_of(roles).reads_the_corpus();
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
-        let stuck = machines.iter().find_map(|(_, it)| match &it.stage {
-            Stage::WaitsForTheStore(request) => Some((it.arrival.host.clone(), request.clone())),
+        let stuck = callers.iter().zip(&roles).find_map(|(it, roles)| match &it.stage {
+            Stage::WaitsForTheStore(request) if must_read(roles) => {
+                Some((it.arrival.host.clone(), request.clone()))
+            }
             _ => None,
         });
         for ((link, caller), roles) in machines.iter().zip(&roles) {
             let last_may_go_on =
                 caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
-            let is_a_reader = roles.reads_the_corpus();
-            let (roles, earlier_jobs) = (roles.clone(), earlier_jobs.clone());
+            let (roles, earlier_jobs) =
+                (automatic.to_prepare_for(&self.settings, roles), earlier_jobs.clone());
+            let (is_a_reader, waits_for_the_store) =
+                (roles.reads_the_corpus(), stuck.clone().filter(|_| must_read(&roles)));
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
             let remembered =
@@ -216,7 +232,8 @@ impl Head {
                     has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
                     lists_again: self.lists_again.get(),
-                    waits_for_the_store: stuck.clone().filter(|_| is_a_reader),
+                    waits_for_the_store,
+                    takes_progress: true,
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
             ));
@@ -226,7 +243,7 @@ impl Head {
             return Ok(None);
         }
         let Some(job) = agreed? else { return Ok(None) };
-        let participants = participants(now, &machines, &arrivals, roles, job)?;
+        let participants = participants(now, &machines, &arrivals, roles, &senders, job)?;
         Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }
 
@@ -295,6 +312,7 @@ fn participants(
     machines: &[(LinkId, &Caller)],
     arrivals: &[&Arrival],
     roles: Vec<Roles>,
+    senders: &[SocketAddr],
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let has_first_master = roles.iter().position(Roles::has_first_master);
@@ -314,7 +332,7 @@ fn participants(
     let mut held = arrivals.iter().filter_map(|it| it.last_launch_of(job.id));
     let was_unnamed = !follows.is_empty() && held.all(|last| last.name().is_none() || last.is_being_named);
 
-    let (addresses, senders) = (assignment::addresses(arrivals), assignment::senders(arrivals, &roles));
+    let addresses = assignment::addresses(arrivals);
     let has_master = |at: &usize| roles[*at].has(NodeKind::Master);
     let masters = (0..machines.len()).filter(has_master).filter_map(|at| match machines[at].1.stage {
         Stage::Prepared { master_port, .. } => Some(SocketAddr::new(addresses[at], master_port?)),
@@ -333,7 +351,7 @@ fn participants(
             recipe: recipe.cloned(),
             members,
             masters,
-            senders: if roles.has(NodeKind::Sender) { senders.clone() } else { Vec::new() },
+            senders: if roles.has(NodeKind::Sender) { senders.to_vec() } else { Vec::new() },
             beside_masters: beside_masters.clone(),
             needs_the_head,
             head,
@@ -372,6 +390,7 @@ impl Machine for Head {
                     arrival: *arrival,
                     launch,
                     stage: Stage::Waiting,
+                    stage_since: now,
                     lacks_manifest: false,
                     gave_up: None,
                     bytes: [body.len(), 0],
@@ -388,6 +407,9 @@ impl Machine for Head {
                 if let Stage::Prepared { given_up, .. } = &stage {
                     let own = caller.arrival.last.as_ref().filter(|_| caller.arrival.has_manifest);
                     caller.gave_up = own.map(|last| last.job).filter(|job| given_up.contains(job));
+                }
+                if stage != caller.stage {
+                    caller.stage_since = now;
                 }
                 caller.lacks_manifest |= stage == Stage::LacksManifest;
                 (caller.stage, caller.heard_at, caller.bytes[1]) = (stage, now, body.len());

@@ -16,7 +16,7 @@ use reshuffle_wire::{
     control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
     record::JobRecord,
-    status::LaunchReport,
+    status::{Indexing, LaunchReport},
 };
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,8 @@ pub struct Preparation {
     pub waits_for_the_store: Option<(String, StoreRequest)>,
     /// As in [`Start`].
     pub senders: Vec<SocketAddr>,
+    /// The head understands [`Stage::Indexing`].
+    pub takes_progress: bool,
 }
 
 /// One `reshuffle run`.
@@ -153,6 +155,9 @@ pub struct Arrival {
     pub rivals: Vec<Rival>,
     /// Where it answers other senders, if it may become one of several.
     pub share_port: Option<u16>,
+    /// It has just read from the corpus's store, and so may run an automatic sender.
+    #[serde(default)]
+    pub reads_the_store: bool,
     /// It understands [`FromHead::Spare`].
     #[serde(default)]
     pub may_be_a_spare: bool,
@@ -208,12 +213,32 @@ pub struct Vote {
 pub struct Settings {
     pub machines: MachineCount,
     pub masters: usize,
+    /// The senders that the launch needs.
     pub senders: usize,
+    /// How many more may run, on machines that can read the store. The launch does without any that fails.
+    #[serde(default)]
+    pub automatic_senders: usize,
     pub relays: usize,
     /// `--members`
     pub members: Option<Membership>,
     /// The job's name, corpus and flags.
     pub job: Vec<String>,
+}
+
+impl Settings {
+    pub fn most_senders(&self) -> usize {
+        self.senders + self.automatic_senders
+    }
+
+    /// These roles without any automatic sender.
+    pub fn needed_of(&self, roles: &Roles) -> Roles {
+        let is_needed = |&(kind, number): &(_, usize)| kind != NodeKind::Sender || number < self.senders;
+        Roles(roles.0.iter().copied().filter(is_needed).collect())
+    }
+
+    pub fn has_an_automatic_sender(&self, roles: &Roles) -> bool {
+        roles.number_of(NodeKind::Sender).is_some_and(|number| number >= self.senders)
+    }
 }
 
 /// The nodes that only some machines run.
@@ -272,6 +297,10 @@ pub enum Stage {
     Ready,
     /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.
     LacksManifest,
+    /// It has come so far. Only for a head that [takes this](Preparation::takes_progress).
+    Indexing(Indexing),
+    /// It cannot do an automatic sender's part, and is to be given no such sender.
+    Withdrawn,
     /// Its indexing waits out what looks like an outage.
     WaitsForTheStore(StoreRequest),
     /// It is ready, has indexed the corpus, and has a port if it is to run a master.
@@ -313,7 +342,8 @@ pub struct Start {
     pub recipe: Option<Recipe>,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
-    /// Where the senders answer each other, by their numbers. Empty unless they share the corpus.
+    /// Where the senders answer each other, by their numbers. Empty unless they share the corpus. One that has withdrawn
+    /// has port 0.
     #[serde(default)]
     pub senders: Vec<SocketAddr>,
     /// The workers of the masters' machines.

@@ -11,7 +11,6 @@ use super::{
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Joining, NodeKind, Outsiders, Roles, Roll, Settings, Stage, Start},
 };
-use crate::place::MachineCount;
 
 /// A machine that lives dials again many times within this.
 const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
@@ -33,7 +32,7 @@ pub struct Patience {
 pub struct Running {
     /// The incarnation of the head's own machine.
     own: u64,
-    count: MachineCount,
+    settings: Settings,
     patience: Patience,
     /// By incarnation.
     machines: BTreeMap<u64, Participant>,
@@ -41,8 +40,6 @@ pub struct Running {
     needed: Vec<NodeKind>,
     /// A machine that has a master has lost its place, and may be going on behind a cut.
     has_stray_master: bool,
-    /// How many senders and relays the line asks for.
-    wanted: [(NodeKind, usize); 2],
     /// What the masters say of the machines.
     outsiders: Outsiders,
     /// The machines that an operator has removed, and whose names others have taken since.
@@ -122,17 +119,14 @@ impl Running {
         let needed = NodeKind::ALL.into_iter().filter(is_run).collect();
         let head_address = machines.iter().any(|it| it.knows_the_head).then(|| machines[0].start.address);
         let machines = machines.into_iter().map(|machine| (machine.incarnation, machine)).collect();
-        let (count, outsiders) = (settings.machines, Outsiders::default());
-        let wanted = [(NodeKind::Sender, settings.senders), (NodeKind::Relay, settings.relays)];
         Self {
             own,
-            count,
+            settings: settings.clone(),
             patience,
             machines,
             needed,
             has_stray_master: false,
-            wanted,
-            outsiders,
+            outsiders: Outsiders::default(),
             turned_away: Vec::new(),
             head_address,
         }
@@ -184,6 +178,8 @@ impl Running {
                 let line = "an operator has removed this machine from the job, and another has its worker's name; \
                             delete the job's folder in --dir to join as a new machine";
                 answers.push((link, FromHead::Abort(line.into())));
+            } else if now >= caller.heard_at + SILENT_AFTER {
+                // A newcomer or spare that is itself silent would only take a place from one that can fill it.
             } else if let Err(awaited) = self.take_in(now, caller) {
                 // A machine that comes once a command has ended is meant for the next launch.
                 let is_a_spare = caller.is_a_spare()
@@ -231,6 +227,8 @@ impl Running {
                 | Stage::Spare
                 | Stage::Ready
                 | Stage::LacksManifest
+                | Stage::Indexing(_)
+                | Stage::Withdrawn
                 | Stage::WaitsForTheStore(_)
                 | Stage::Prepared { .. }
                 | Stage::Stopping
@@ -247,20 +245,37 @@ impl Running {
     }
 
     fn answer(&self, now: Time, machine: &Participant, caller: &Caller) -> Option<FromHead> {
-        let serves_others = machine.incarnation == self.own || !machine.start.roles.is_empty();
         match machine.stage {
             _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
-            Stage::Failed if !serves_others => Some(FromHead::Over),
+            Stage::Failed if !self.serves_others(now, machine) => Some(FromHead::Over),
             _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
             _ => None,
         }
     }
 
+    /// Whether the machine has any node besides its worker and an automatic sender.
+    fn has_a_needed_node(&self, machine: &Participant) -> bool {
+        !self.settings.needed_of(&machine.start.roles).is_empty()
+    }
+
+    /// Whether the machine must stay after its command has failed. An automatic sender stays only as the last sender.
+    fn serves_others(&self, now: Time, machine: &Participant) -> bool {
+        let keeps_a_sender = |it: &Participant| {
+            it.start.roles.has(NodeKind::Sender)
+                && !it.is_absent(now)
+                && (it.stage != Stage::Failed || self.has_a_needed_node(it))
+        };
+        machine.incarnation == self.own
+            || self.has_a_needed_node(machine)
+            || machine.start.roles.has(NodeKind::Sender) && !self.machines.values().any(keeps_a_sender)
+    }
+
     /// Whether its command is over, and the launcher will not go on without it or start it again.
     fn has_ended(&self, machine: &Participant) -> bool {
-        machine.stage == Stage::Succeeded || machine.stage == Stage::Failed && self.count.is_fixed()
+        machine.stage == Stage::Succeeded
+            || machine.stage == Stage::Failed && self.settings.machines.is_fixed()
     }
 
     fn roll(&self, now: Time) -> Roll {
@@ -313,21 +328,19 @@ impl Running {
         let is_run = |kind| machines().any(|machine| machine.start.roles.has(kind) && is_there(machine));
         let lost = self.needed.iter().copied().find(|&kind| !is_run(kind));
         // A launch takes effect only with all the machines that it was started for.
-        let needs_all = self.count.is_fixed() || !machines().any(|machine| machine.has_begun);
+        let needs_all = self.settings.machines.is_fixed() || !machines().any(|machine| machine.has_begun);
         for machine in self.members().filter(|machine| machine.has_begun || !machine.start.is_late()) {
-            // An elastic launch has done without one that came late.
-            let has_vital_node = match machine.start.is_late() {
-                true => lost.is_some_and(|kind| machine.start.roles.has(kind)),
-                false => !machine.start.roles.is_empty(),
-            };
+            // An elastic launch has done without a machine that came late, and can do without an automatic sender.
+            let has_vital_node = lost.is_some_and(|kind| machine.start.roles.has(kind))
+                || !machine.start.is_late() && self.has_a_needed_node(machine);
             if let (Stage::Broken(line), true) = (&machine.stage, needs_all || has_vital_node) {
                 return Some(FromHead::Abort(format!("on {}: {line}", machine.host)));
             }
         }
-        if needs_all && !self.count.is_fixed() && !self.head().is_absent(now) {
+        if needs_all && !self.settings.machines.is_fixed() && !self.head().is_absent(now) {
             let is_missed = |machine: &Participant| machine.is_absent(now) && !machine.start.is_late();
             let present = machines().filter(|machine| !machine.is_absent(now)).count();
-            if machines().any(is_missed) && present >= self.count.min {
+            if machines().any(is_missed) && present >= self.settings.machines.min {
                 return Some(FromHead::StartOver);
             }
         }
@@ -346,7 +359,7 @@ impl Running {
         let is_no_member = all.contains(worker) || machine.start.is_late() && !machine.has_begun;
         // A launch of a fixed size has no spares. A second machine with a rank is the user's word that the first is to
         // go, even if only its `run` is silent.
-        let is_given_up = self.count.is_fixed() && silent.contains(worker);
+        let is_given_up = self.settings.machines.is_fixed() && silent.contains(worker);
         let to_the_masters = match unheard {
             Some(unheard) if !is_no_member && !is_given_up => unheard.get(worker).copied(),
             _ => Some(Duration::MAX),
@@ -370,7 +383,7 @@ impl Running {
             return Ok(Some(former_self));
         }
         // A spare has no rank of its own, since all are taken.
-        let takes_any_rank = self.is_full() && !self.count.is_fixed();
+        let takes_any_rank = self.is_full() && !self.settings.machines.is_fixed();
         let candidates = absent()
             .filter(|it| has_its_name(it) || it.rank == arrival.rank || takes_any_rank)
             .filter(|it| self.absence_of(now, it) != Absence::FromTheHeadAlone);
@@ -390,7 +403,7 @@ impl Running {
     }
 
     fn is_full(&self) -> bool {
-        self.machines.len() >= self.count.max
+        self.machines.len() >= self.settings.machines.max
     }
 
     /// Gives a machine that comes after the start the place of one that is absent, or a new place if the launcher
@@ -416,7 +429,7 @@ impl Running {
         let former_self = predecessor.filter(is_its_folder);
         let (is_same_folder, returns) = (
             former_self.is_some(),
-            !self.count.is_fixed() && former_self.is_some_and(|it| it.was_a_member(arrival)),
+            !self.settings.machines.is_fixed() && former_self.is_some_and(|it| it.was_a_member(arrival)),
         );
         let is_removed = |it: &&Participant| {
             let Start { worker, joining, returns, .. } = &it.start;
@@ -424,7 +437,8 @@ impl Running {
                 && self.outsiders.all.contains(worker)
                 && !self.outsiders.evicted.contains(worker)
         };
-        let removed = predecessor.filter(|it| !self.count.is_fixed() && !is_same_folder && is_removed(it));
+        let removed =
+            predecessor.filter(|it| !self.settings.machines.is_fixed() && !is_same_folder && is_removed(it));
         let removed = removed.map(|it| (it.start.worker.clone(), it.start.joining));
         let predecessor = predecessor.map(|it| it.incarnation);
         self.turned_away.extend(removed);
@@ -485,7 +499,9 @@ impl Running {
             start.masters[number].ip() == address && arrival.may_run.contains(&NodeKind::Master)
         };
         start.roles.0.extend(number.filter(can_run).map(|number| (NodeKind::Master, number)));
-        for (kind, count) in self.wanted.into_iter().filter(|(kind, _)| arrival.may_run.contains(kind)) {
+        // It gets no automatic sender, for which it would have to index all of the corpus while the others wait.
+        let wanted = [(NodeKind::Sender, self.settings.senders), (NodeKind::Relay, self.settings.relays)];
+        for (kind, count) in wanted.into_iter().filter(|(kind, _)| arrival.may_run.contains(kind)) {
             let is_vacant = |role: &_| self.machines.values().all(|it| !it.start.roles.0.contains(role));
             start.roles.0.extend((0..count).map(|number| (kind, number)).find(is_vacant));
         }

@@ -8,6 +8,7 @@ use reshuffle_wire::{
     frame::Incarnation,
     message::{self, LENGTH_BYTES},
     record::{Decisions, JobRecord, seat_of},
+    status::Indexing,
 };
 
 use super::{
@@ -29,6 +30,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         has_manifest: false,
         incarnation: number,
         share_port: None,
+        reads_the_store: false,
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
@@ -38,6 +40,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
             machines: machines.parse().unwrap(),
             masters: 1,
             senders: 1,
+            automatic_senders: 0,
             relays: 0,
             members: None,
             job: Vec::new(),
@@ -374,4 +377,82 @@ fn a_machine_may_bring_a_long_record_under_credentials() {
     meeting.say(1, &long);
     meeting.pass(2, &[0, 1], &prepared(1));
     assert!(meeting.start_of(1).is_some());
+}
+
+/// Machines 0 to 3 under `--senders auto`. Machine 3 cannot read the store.
+fn with_automatic_senders() -> Meeting {
+    let able = |number| {
+        let mut machine =
+            Arrival { share_port: Some(9000), reads_the_store: number != 3, ..arrival(number, "2:4") };
+        machine.settings.automatic_senders = 3;
+        machine
+    };
+    let mut meeting = Meeting::headed_by("2:4", &able(0));
+    (0..4).for_each(|machine| meeting.say(machine, &ToHead::Arrive(able(machine).into(), None)));
+    meeting
+}
+
+fn senders_of(meeting: &Meeting) -> [Option<usize>; 4] {
+    [0, 1, 2, 3].map(|machine| match meeting.last_word_to(machine) {
+        Some(FromHead::Prepare(it)) => it.roles.number_of(NodeKind::Sender),
+        Some(FromHead::Start(it)) => it.roles.number_of(NodeKind::Sender),
+        other => panic!("{other:?}"),
+    })
+}
+
+#[test]
+fn an_automatic_sender_is_awaited_while_it_gets_on_and_keeps_its_number_when_it_is_dropped() {
+    let progress = |bytes| Stage::Indexing(Indexing { bytes, ..Indexing::default() });
+    let mut meeting = with_automatic_senders();
+    meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+    assert_eq!(senders_of(&meeting), [Some(0), None, None, None], "the master's machine indexes first");
+    meeting.pass(600, &[0, 1, 2, 3], &progress(0));
+    assert_eq!(senders_of(&meeting), [Some(0), Some(1), Some(2), None]);
+    for second in 0..400 {
+        meeting.say(1, &ToHead::Report(progress(second.min(300))));
+        meeting.pass(1, &[0, 2, 3], &prepared(3));
+        assert_eq!(senders_of(&meeting)[1].is_some(), second < 359, "at {second}");
+    }
+    meeting.say(1, &ToHead::Report(Stage::Ready));
+    meeting.pass(2, &[0, 2, 3], &prepared(3));
+    let ports = Vec::from_iter(meeting.start_of(2).unwrap().senders.iter().map(|it| it.port()));
+    assert_eq!((senders_of(&meeting), ports), ([Some(0), None, Some(2), None], vec![9000, 0, 9000]));
+}
+
+#[test]
+fn an_automatic_sender_that_finds_another_corpus_twice_is_dropped() {
+    let mut meeting = with_automatic_senders();
+    for round in [6, 8] {
+        for (machine, id) in [(0, 1), (1, 2), (2, 1), (3, 1)] {
+            let mut stage = prepared(3);
+            if let Stage::Prepared { job, round: theirs, .. } = &mut stage {
+                (job.id, *theirs) = (JobId([id; 16]), round);
+            }
+            meeting.say(machine, &ToHead::Report(stage));
+        }
+        meeting.pass(2, &[], &Stage::Waiting);
+    }
+    assert!(meeting.start_of(0).is_some());
+    assert_eq!(senders_of(&meeting), [Some(0), None, Some(2), None]);
+}
+
+#[test]
+fn an_error_or_a_failed_command_beside_an_automatic_sender_ends_only_its_machine() {
+    for ending in [Stage::Broken("no disk".into()), Stage::Failed] {
+        let mut meeting = with_automatic_senders();
+        meeting.pass(2, &[0, 1, 2, 3], &prepared(3));
+        meeting.pass(1, &[0, 1, 2, 3], &Stage::Running);
+        meeting.say(1, &ToHead::Report(ending));
+        meeting.pass(2, &[0, 2, 3], &Stage::Running);
+        assert_eq!(meeting.last_word_to(1), Some(FromHead::Over));
+        assert!(meeting.start_of(0).is_some());
+    }
+}
+
+#[test]
+fn a_spare_that_has_fallen_silent_takes_no_place() {
+    let mut meeting = with_a_silent_machine_and_a_newcomer("2:3");
+    meeting.arrive(4);
+    meeting.pass(10, &[0, 1, 4], &Stage::Running);
+    assert_eq!((meeting.start_of(3), meeting.start_of(4).unwrap().worker), (None, "w2".into()));
 }

@@ -1,0 +1,113 @@
+//! How far long work has come, how fast it goes, and how long it still needs.
+
+use std::{
+    collections::VecDeque,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use reshuffle_corpus::{IndexProgress, IndexStage};
+use reshuffle_wire::status::Indexing;
+
+use crate::units::show_bytes;
+
+/// A rate is that of the last so many seconds, so that it follows a store that slows down.
+const RATE_OVER: Duration = Duration::from_secs(30);
+/// Work is counted in bursts, so a rate over less time than this would mislead.
+const RATE_OVER_AT_LEAST: Duration = Duration::from_secs(1);
+
+static LATEST: Mutex<Option<Indexing>> = Mutex::new(None);
+
+/// The last report of any indexing or staging in this process.
+pub fn latest_indexing() -> Option<Indexing> {
+    LATEST.lock().expect("nothing panics under it").clone()
+}
+
+/// Turns the counts of one indexing into reports with a rate.
+#[derive(Default)]
+pub(crate) struct IndexingMeter {
+    stage: IndexStage,
+    /// The bytes done at each recent report of this stage.
+    readings: VecDeque<(Instant, u64)>,
+}
+
+impl IndexingMeter {
+    /// Also keeps the report for [`latest_indexing`].
+    pub fn read(&mut self, now: Instant, progress: IndexProgress) -> Indexing {
+        let IndexProgress { stage, files, total_files, bytes, total_bytes } = progress;
+        let has_begun_again = self.readings.back().is_some_and(|&(_, before)| bytes < before);
+        if std::mem::replace(&mut self.stage, stage) != stage || has_begun_again {
+            self.readings.clear();
+        }
+        while self.readings.get(1).is_some_and(|&(then, _)| now - then >= RATE_OVER) {
+            self.readings.pop_front();
+        }
+        self.readings.push_back((now, bytes));
+        let (then, before) = self.readings[0];
+        let bytes_per_second = (now - then >= RATE_OVER_AT_LEAST && total_bytes > 0)
+            .then(|| ((bytes - before) as f64 / (now - then).as_secs_f64()) as u64);
+        let left_s = bytes_per_second.and_then(|rate| total_bytes.saturating_sub(bytes).checked_div(rate));
+        let stage = match stage {
+            IndexStage::Waiting => "waiting",
+            IndexStage::Listing => "listing",
+            IndexStage::Hashing => "hashing",
+            IndexStage::Writing => "writing",
+            IndexStage::Staging => "staging",
+        };
+        let report = Indexing {
+            stage: stage.into(),
+            files,
+            total_files,
+            bytes,
+            total_bytes,
+            bytes_per_second,
+            left_s,
+        };
+        *LATEST.lock().expect("nothing panics under it") = Some(report.clone());
+        report
+    }
+}
+
+/// One line, such as "hashing: 12 of 64 files, 1.2 GB of 6.4 GB, 400 MB/s, 13s left".
+pub fn describe_indexing(indexing: &Indexing) -> String {
+    let Indexing { stage, files, total_files, bytes, total_bytes, bytes_per_second, left_s } = indexing;
+    let (bytes, total_bytes) = (show_bytes(*bytes), show_bytes(*total_bytes));
+    let pace = describe_pace(*bytes_per_second, *left_s);
+    match stage.as_str() {
+        "waiting" => "waiting for another process to finish indexing or staging".into(),
+        "listing" => format!("listing the corpus: {files} files"),
+        "writing" => "writing the manifest".into(),
+        "hashing" => format!("hashing: {files} of {total_files} files, {bytes} of {total_bytes}{pace}"),
+        _ => format!("staging: {files} of {total_files} files, {bytes} of {total_bytes}{pace}"),
+    }
+}
+
+/// The end of a line of progress, such as ", 400 MB/s, 13s left". It leaves out what is not known.
+pub fn describe_pace(bytes_per_second: Option<u64>, left_s: Option<u64>) -> String {
+    let rate = bytes_per_second.map(|rate| format!(", {}/s", show_bytes(rate)));
+    let left = left_s.map(|seconds| {
+        let rounded = if seconds < 600 { seconds } else { seconds / 60 * 60 };
+        format!(", {} left", humantime::format_duration(Duration::from_secs(rounded)))
+    });
+    rate.into_iter().chain(left).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_left_follows_the_recent_rate_of_the_present_stage() {
+        let (mut meter, start) = (IndexingMeter::default(), Instant::now());
+        let mut line = |second, stage, megabytes: u64| {
+            let (bytes, total_bytes) = (megabytes * 1_000_000, 9_000_000_000);
+            let progress = IndexProgress { stage, files: 1, total_files: 9, bytes, total_bytes };
+            describe_indexing(&meter.read(start + Duration::from_secs(second), progress))
+        };
+        assert!(line(0, IndexStage::Hashing, 0).ends_with("GB"));
+        assert!(line(10, IndexStage::Hashing, 1000).ends_with("100 MB/s, 1m 20s left"));
+        assert!(line(40, IndexStage::Hashing, 1030).ends_with("MB/s, 2h 12m left"));
+        assert!(line(80, IndexStage::Hashing, 1030).ends_with("B/s"));
+        assert!(line(81, IndexStage::Staging, 2000).ends_with("GB"));
+    }
+}
