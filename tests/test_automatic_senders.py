@@ -25,7 +25,9 @@ class Store:
         self.objects = {path.name: path.read_bytes() for path in folder.iterdir()}
 
     def start(self, host, machines, *flags, interfere=lambda _request: None, **options):
-        self.logs[host] = self.stack.enter_context(bucket(self.monkeypatch, self.objects, interfere=interfere))
+        self.logs[host] = self.stack.enter_context(
+            bucket(self.monkeypatch, self.objects, interfere=interfere)
+        )
         usual = {
             "XDG_CACHE_HOME": self.site.folder / f"cache-{host}",
             "AWS_ENDPOINT_URL": os.environ["AWS_ENDPOINT_URL"],
@@ -72,7 +74,10 @@ def test_machines_that_have_the_credentials_and_can_read_the_store_divide_it(sto
 def test_a_machine_whose_store_is_silent_stays_a_worker(store):
     is_over = threading.Event()
     store.stack.callback(is_over.set)
-    machines = [store.start("a", 2), store.start("b", 2, interfere=lambda _: is_over.wait(PATIENCE_S) and None)]
+    machines = [
+        store.start("a", 2),
+        store.start("b", 2, interfere=lambda _: is_over.wait(PATIENCE_S) and None),
+    ]
     train(machines, 0, store.samples)
     is_over.set()
     assert have_senders(machines) == [True, False]
@@ -91,7 +96,8 @@ def test_there_is_one_sender_for_a_folder_or_under_a_cap(site, store, folder, ca
 @pytest.mark.parametrize("full", ["cache-c", "c"], ids=["its cache", "its folder"])
 def test_an_automatic_sender_with_no_room_for_the_manifest_withdraws(store, tmp_path, full):
     if full == "cache-c":
-        fill = 'mkdir "$0" && mount -t tmpfs -o size=4k tmpfs "$0" && head -c 4096 /dev/zero >"$0/x" && exec "$@"'
+        fill = 'mkdir "$0" && mount -t tmpfs -o size=4k tmpfs "$0"'
+        fill += ' && head -c 4096 /dev/zero >"$0/x" && exec "$@"'
     else:  # The manifest's place is taken, which leaves room for the worker.
         fill = 'mkdir -p "$0/run-0/manifest/x" && touch "$0/run-0/run.lock" && exec "$@"'
     prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", fill, tmp_path / full]
@@ -162,4 +168,22 @@ def test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start(store):
     machines[1].nodes()["sender"].send_signal(signal.SIGKILL)
     wait_until(lambda: machines[1].log.read_text().count("starting s1 again") > 7, "it has tried for 5 s")
     train(machines, 1, store.samples)
+    finish(machines)
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+@pytest.mark.parametrize("status", [403, 500])
+def test_the_other_senders_fill_the_disks_once_the_store_fails_an_automatic_one(
+    store, corpus, transport, status
+):
+    store.objects, is_down = corpus, threading.Event()
+    flags = ("--transport", transport)
+    machines = [
+        store.start("a", 2, *flags),
+        store.start("b", 2, *flags, interfere=lambda _: is_down.is_set() and (status, b"", {})),
+    ]
+    wait_until(lambda: all(have_senders(machines)), "both senders run")
+    is_down.set()
+    train(machines, 0, corpus)
+    train(machines, 1, corpus)
     finish(machines)

@@ -1,0 +1,42 @@
+# Automatic senders
+
+## The problem
+
+By default one machine reads the whole store, through one port. Epoch 0 ended after 32 s where a plain streaming loader needed 8, and more machines did not help.
+`--senders N` divided the work, but it cannot be a default as it is: the user has chosen those senders, so any fault of one ends the launch. A machine with no access to the store, a small home folder, or a failed command would then break a line that works today.
+
+## The choice
+
+`--senders auto` keeps the one sender that the launch had, with all its rules, and adds up to 15 that the launch can do without. So the test of every case is simple: does the launch do what it would have done with one sender?
+
+Not every machine gets one, because every worker dials every sender, and each sender sorts and keeps the whole manifest. There is one sender with `--rate`, since that cap covers what senders send and not what they pull, and one for a folder, which other machines may lack.
+
+| when | an automatic sender | then |
+|---|---|---|
+| before it arrives | lacks the sender's credentials, or cannot find a file in the store and read its first byte within 5 s | stays a worker. A listing alone was not enough: keys may list and not read |
+| while indexing | meets any error, such as no room for the manifest or its staged share | withdraws. An error in the line or the corpus still ends the launch, since the master's machine meets it too |
+| | waits 10 s for the store, or reports no progress for 60 s, after the needed machines are prepared | is dropped by the head |
+| | finds other samples than the master's machine, also after a second listing | is dropped |
+| while running | refuses to start again | is tried again for ever |
+| | has its command fail, or its `run` break | leaves like a worker, unless it is the last sender |
+
+## Options that were rejected
+
+These were reasoned, and not built.
+
+- **A fixed deadline for indexing,** such as twice the master's time. On a relaunch the first sender has its share staged and is ready at once, while a new machine rightly needs minutes. So the head goes by reported progress.
+- **Numbering the senders anew after a withdrawal.** Files are dealt by the number of senders, so nearly all would move, and be read again. A withdrawn sender keeps its number, with port 0, and the others count it as lost from the start instead of after 10 s.
+  A machine that *dies* while an elastic launch indexes still changes the numbers. That costs a second read of much of the corpus, and nothing else.
+- **Letting all begin at once.** Machines that share a cache index under one lock. An automatic sender that took it and then stood still would hold the master's machine for ever. They now begin once that machine has reported its first progress. Their shares are indexed on request meanwhile, so this costs one round trip.
+- **A sender for a machine that joins later.** It would have to index the whole corpus while the job waits, and has no share. Under churn the number of senders therefore falls towards one.
+
+## Figures
+
+Four machines with ports of 500 Mbit/s, 396 MB of tar shards with samples of 110 KB, a store that answers after 30 ms, and no manifest. Three runs of each, in turn, with a development build on a shared machine.
+
+| | the command starts | epoch 0 ends | store reads |
+|---|---|---|---|
+| `--senders 1` | 7.1, 7.4, 7.4 s | 14.6, 15.3, 15.7 s | 1.0 passes, 32 requests |
+| `--senders auto` | 2.5, 2.6, 2.6 s | 8.2, 8.6, 8.8 s | 1.0 passes, 36 requests |
+
+The cost in requests is each machine's probe, and its own listing and look for checksum files: 8 listings for 1, and 24 misses for 6.
