@@ -253,7 +253,13 @@ def _leave_children_to_the_parent() -> None:
 os.register_at_fork(after_in_child=_leave_children_to_the_parent)
 
 
-def open(corpus: Corpus | None = None, manifest: Place | None = None, **index_flags: Any) -> OpenCorpus:
+def open(
+    corpus: Corpus | None = None,
+    manifest: Place | None = None,
+    *,
+    view: str | None = None,
+    **index_flags: Any,
+) -> OpenCorpus:
     """Opens a corpus for reading by key. It needs no job, and never disturbs one.
 
     Args:
@@ -261,7 +267,12 @@ def open(corpus: Corpus | None = None, manifest: Place | None = None, **index_fl
             path or URL.
         manifest: The corpus's manifest, as a path or URL. With it, every sample is verified. Without it,
             only the file that holds a sample is read, and `len` raises `TypeError`.
+        view: The name of a view of that manifest. The samples that it has not chosen are absent.
         index_flags: The flags of `reshuffle index`, such as `format="tokens", window=2048` or
             `exclude=["*.txt"]`. A manifest knows its own.
     """
-    return OpenCorpus([*corpus_words(corpus), *flag_words({"manifest": manifest, **index_flags})])
+    if view is not None and manifest is None:
+        raise ValueError("a view lies beside its manifest, so view= needs manifest=")
+    return OpenCorpus(
+        [*corpus_words(corpus), *flag_words({"manifest": manifest, "view": view, **index_flags})]
+    )

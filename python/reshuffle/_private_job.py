@@ -16,16 +16,17 @@ from reshuffle.errors import Error
 
 # A shell outlives this process however that ends. It makes the folder, so that none is ever without a keeper.
 # Once its input is closed, it kills the job and deletes the folder. Its arguments are the folder, any
-# manifest to copy, and the job's command.
+# manifest to copy, the ending of its view's name if there is one, and the job's command.
 #
 # The job has nothing to save, and a starting process can lose any signal but KILL. The kernel kills the nodes
 # with `up`, but one of them may still finish making a file, so the deletion gets a second try.
 KEEPER = """
 trap : HUP INT PIPE TERM
-folder=$1 manifest=$2
-shift 2
+folder=$1 manifest=$2 view=$3
+shift 3
+copy() { cp -- "$manifest$1" "$folder/manifest$1"; }
 mkdir -m 700 -- "$folder" || exit
-if [ -z "$manifest" ] || cp -- "$manifest" "$folder/manifest"; then
+if [ -z "$manifest" ] || { copy "" && { [ -z "$view" ] || copy "$view"; }; }; then
     "$@" </dev/null &
     exec >/dev/null 2>&1
     read -r _
@@ -60,17 +61,18 @@ class PrivateJob:
     """
 
     def __init__(self, corpus: Corpus | None, flags: Sequence[Place]) -> None:
-        words, manifest = _checked(flags)
+        words, manifest, view = _checked(flags)
         folder = os.path.join(tempfile.gettempdir(), f"reshuffle-private-{secrets.token_hex(6)}")
         command = [installed_program(), "up", "--flags-only", f"--dir={folder}/job", "--workers=1"]
         command += [*corpus_words(corpus), *words]
         if manifest is not None:
             os.stat(manifest)  # raises the usual error if there is none
+            os.stat(manifest + view)
             # The job gets a copy, since it writes notes beside its manifest.
             command.append(f"--manifest={folder}/manifest")
         environment = {name: it for name, it in os.environ.items() if not name.startswith("RESHUFFLE_")}
         keeper = subprocess.Popen(
-            ["/bin/sh", "-c", KEEPER, "reshuffle-private-job", folder, manifest or "", *command],
+            ["/bin/sh", "-c", KEEPER, "reshuffle-private-job", folder, manifest or "", view, *command],
             env=environment | {"XDG_CACHE_HOME": os.path.join(folder, "cache")},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
@@ -104,8 +106,10 @@ class PrivateJob:
         return object, ()
 
 
-def _checked(flags: Sequence[Place]) -> tuple[list[str], str | None]:
-    """The words to pass on, and the value of `--manifest`, which is not among them."""
+def _checked(flags: Sequence[Place]) -> tuple[list[str], str | None, str]:
+    """The words to pass on, the value of `--manifest`, which is not among them, and what the path of any view
+    adds to that.
+    """
     if isinstance(flags, str):
         raise TypeError('flags is a list of words, such as ["--readers", "8"]')
     words: list[str] = []
@@ -115,7 +119,7 @@ def _checked(flags: Sequence[Place]) -> tuple[list[str], str | None]:
         flag, has_value, value = word.partition("=")
         if flag in REFUSED_FLAGS:
             raise ValueError(f"a private job shares nothing with other jobs, so it takes no {flag}")
-        if flag in ("--manifest", "--transport"):
+        if flag in ("--manifest", "--transport", "--view"):
             taken[flag] = value if has_value else next(given, "")
         else:
             words.append(word)
@@ -124,7 +128,9 @@ def _checked(flags: Sequence[Place]) -> tuple[list[str], str | None]:
         raise ValueError("a private job stays on this machine, so it takes no --transport multicast")
     if is_url(taken.get("--manifest", "")):
         raise ValueError("a private job works on a copy of its --manifest; download it, and give its path")
-    return [f"--transport={transport}", *words], taken.get("--manifest")
+    view = taken.get("--view")
+    words = [f"--transport={transport}", *words, *([] if view is None else [f"--view={view}"])]
+    return words, taken.get("--manifest"), f".view-{view}" if view else ""
 
 
 def _pass_on(output: IO[bytes], last_lines: deque[str]) -> None:

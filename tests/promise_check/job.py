@@ -18,6 +18,7 @@ import threading
 import time
 from pathlib import Path
 
+import views
 from bad_rows import write_shards
 from reader_jobs import Curator
 
@@ -106,8 +107,9 @@ def write_corpus(folder, settings, rng):
     the same.
     """
     samples, sigma = {}, settings["sigma"]
-    for i in range(settings["samples"] + 23 * settings["validation"]):
-        is_training = i < settings["samples"]
+    more_training, more_held_out = views.extras(settings)
+    for i in range(settings["samples"] + more_training + 23 * settings["validation"] + more_held_out):
+        is_training = i < settings["samples"] + more_training
         mean = settings["size"] if is_training else min(settings["size"], 900_000)
         data = rng.randbytes(int(mean * rng.lognormvariate(-(sigma**2) / 2, sigma)))
         if i == 7 and sigma:
@@ -237,16 +239,18 @@ class Job:
     def __enter__(self):
         settings, rng = self.settings, self.rng
         corpus, self.row_flags = write_corpus(self.root / "corpus", settings, rng)
+        corpus, lists = views.choose(self.root, corpus, settings)
         self.files = [*dict.fromkeys(self.root / "corpus" / key.partition("#")[0] for key in corpus)]
         self.keys = ["--credentials", self.root / "keys"]
         self.selection = ["--manifest", self.root / "manifest"] + ["--validation", "val"] * settings[
             "validation"
         ]
+        self.selection += views.flags(settings)
         self.disk = settings["disk"] and int(settings["disk"] * sum(size for _, size in corpus.values()))
         sh(self.program("operator"), "credentials", self.root / "keys")
-        self.sources = [f"--source={it}={self.root}/corpus/{it}" for it in settings["weights"] or ()]
+        self.sources = views.sources(self.root / "corpus", settings)
         index = ["index", *(self.sources or [self.root / "corpus"]), *self.selection, *self.row_flags]
-        sh(self.program("operator"), *index)
+        sh(self.program("operator"), *index, *lists)
         self.curator = Curator(self, corpus) if settings["changes"] else None
         self.note(
             "job",

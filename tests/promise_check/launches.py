@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 import launch_references
+import views
 from checker import load
 from job import ETCD, IP, NAME, WORKERS, Disk, command, etcd_argv, sh, write_corpus
 from reader_jobs import Curator
@@ -71,12 +72,13 @@ class Site:
 
     def __enter__(self):
         corpus, self.row_flags = write_corpus(self.root / "corpus", self.settings, self.rng)
+        corpus, lists = views.choose(self.root, corpus, self.settings)
         self.note("job", settings=self.settings, corpus=corpus)
         sh("reshuffle", "credentials", self.root / "keys")
         self.corpus_bytes = sum(size for _, size in corpus.values())
         self.curator = Curator(self, corpus) if self.settings["changes"] else None
-        if self.curator:
-            sh("reshuffle", "index", *(it for it in self.selection() if it != "--corpus"))
+        if self.curator or lists:
+            sh("reshuffle", "index", *(it for it in self.selection() if it != "--corpus"), *lists)
         self.disks = {host: Disk(self.root / host) for host in MACHINES}
         self.start_etcd()
         return self
@@ -109,14 +111,15 @@ class Site:
         return found[0] if found else f"{self.head}:7400"
 
     def selection(self):
-        """The guide asks for a manifest if the corpus may change."""
+        """The guide asks for a manifest if the corpus may change, and a view needs one."""
         s, corpus = self.settings, self.root / "corpus"
-        flags = [f"--source={name}={corpus / name}" for name in s["weights"] or ()] or ["--corpus", corpus]
+        flags = views.sources(corpus, s) or ["--corpus", corpus]
         return (
             flags
             + self.row_flags
             + ["--validation=val"] * s["validation"]
-            + [f"--manifest={self.root}/manifest"] * s["changes"]
+            + [f"--manifest={self.root}/manifest"] * (s["changes"] or s["view"])
+            + views.flags(s)
         )
 
     def job_flags(self):

@@ -55,7 +55,9 @@ class Curator:
         self.additions, self.began = 0, float("inf")
 
     def change(self, masters=None, drops=()):
-        adds = not drops and self.additions < 4 and self.job.rng.random() < 0.4
+        adds = (
+            not drops and not self.job.settings["view"] and self.additions < 4 and self.job.rng.random() < 0.4
+        )
         change = self.addition() if adds else self.removal(drops)
         if not self.put(*change, masters):
             self.unconfirmed.append(change)

@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 
+import views
 from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
 import reshuffle
@@ -1047,7 +1048,7 @@ def audit(job):
     job.curator.search([job.folder(name) for name in WORKERS])
     where = [job.addresses(), *job.keys]
     if any("--manifest" not in job.nodes[master].args for master in job.masters):  # As `slice` then asks.
-        where += ["--manifest", job.root / "manifest"]
+        where += ["--manifest", job.root / "manifest", *views.flags(job.settings)]
     reference(job, max(job.last_got.copy().values(), key=lambda got: got["t"]), *where)
     return True
 

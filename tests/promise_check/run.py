@@ -65,6 +65,8 @@ def settings_for(args, rng):
     # A generator of its own leaves a seed's other settings as they are.
     is_drawn = random.Random(f"bad rows {settings['seed']}").random() < 0.2
     settings["bad_rows"] = (args.bad_rows or is_drawn) and not (settings["changes"] or args.upgrade_from)
+    is_drawn = random.Random(f"view {settings['seed']}").random() < 0.25
+    settings["view"] = (args.view or is_drawn) and not args.upgrade_from
     return settings
 
 
@@ -156,6 +158,7 @@ def main():
     parser.add_argument(
         "--bad-rows", action="store_true", help="malformed JSONL lines, in every job whose corpus is fixed"
     )
+    parser.add_argument("--view", action="store_true", help="every job is on a view of a larger corpus")
     parser.add_argument(
         "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"
     )

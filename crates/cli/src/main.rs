@@ -3,7 +3,6 @@
 mod bench;
 mod cluster;
 mod commands;
-mod keys;
 mod network_check;
 mod run_argument;
 #[cfg(test)]

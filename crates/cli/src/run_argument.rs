@@ -14,7 +14,9 @@ use reshuffle_corpus::Manifest;
 use reshuffle_launch::MachineFolder;
 use reshuffle_master::Saved;
 use reshuffle_plan::JobSpec;
-use reshuffle_program::{flags, pinning::ManifestPlace, security::SecurityFlags, settings::words};
+use reshuffle_program::{
+    flags, pinning::ManifestPlace, security::SecurityFlags, settings::words, views::ViewName,
+};
 use reshuffle_shell::{
     ledger::FileLedger,
     operator::{self, OperatorError},
@@ -178,7 +180,8 @@ impl RunArgument {
         &self,
         status: &Status,
         spec: &JobSpec,
-        given: Option<ManifestPlace>,
+        given: Option<&ManifestPlace>,
+        view: Option<&ViewName>,
     ) -> Result<Manifest> {
         let is_the_jobs = |path: &PathBuf| Manifest::open(path).is_ok_and(|it| it.digest() == spec.corpus);
         let own_manifests = self.own_manifests()?;
@@ -193,9 +196,13 @@ impl RunArgument {
             given.is_some() || !path.as_os_str().is_empty(),
             "the master was given no corpus; give --manifest"
         );
-        let place = given.unwrap_or(ManifestPlace::Path(path));
-        let manifest = place.open_existing()?;
-        ensure!(manifest.digest() == spec.corpus, "{place} is not this job's manifest; give --manifest");
+        let own = ManifestPlace::Path(path);
+        let manifest = given.map_or_else(|| own.open_existing(), |it| it.open_as(view))?;
+        let place = given.map_or(own, |it| it.viewed_as(view));
+        ensure!(
+            manifest.digest() == spec.corpus,
+            "{place} is not this job's manifest; give --manifest, and --view if it has one"
+        );
         Ok(manifest)
     }
 

@@ -45,6 +45,10 @@ pub enum CorpusError {
     #[error("manifest {} {problem}; delete it and run `reshuffle index` on the corpus", shown(path))]
     BadManifest { path: PathBuf, problem: String },
 
+    /// `problem` ends with the remedy. Unlike a manifest, a view cannot be made again from the corpus alone.
+    #[error("view {name} {problem}")]
+    BadView { name: String, problem: String },
+
     /// The manifest is sound, and may be all that a job has.
     #[error(
         "manifest {} belongs to another corpus, and was made with {made_with}; give the corpus and the flags that \

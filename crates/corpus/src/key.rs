@@ -60,6 +60,17 @@ pub fn printable(name: &[u8]) -> String {
     text
 }
 
+/// A JSON string. Bytes that are not UTF-8 become lone surrogates, so a key reads the same here as in Python.
+pub fn quoted(key: &[u8]) -> String {
+    let mut text = String::from('"');
+    for chunk in key.utf8_chunks() {
+        let quoted = serde_json::Value::from(chunk.valid()).to_string();
+        text.push_str(&quoted[1..quoted.len() - 1]);
+        text.extend(chunk.invalid().iter().map(|byte| format!("\\udc{byte:02x}")));
+    }
+    text + "\""
+}
+
 /// A few of a corpus's ids, which are enough to estimate the size of its keys.
 pub(crate) fn evenly_spaced(samples: u64) -> impl Iterator<Item = u64> {
     const COUNT: u64 = 500;

@@ -21,6 +21,7 @@
 //! | `mixture` | several named sources as one corpus |
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
+//! | `key_list`, `view` | the lists of keys that users give; choosing a view's samples by them, and reading those |
 //! | `inspect` | reading samples by key, with no job |
 //! | [`vet`] | the traits through which indexing has a corpus vetted, and what the vetting may use |
 
@@ -34,6 +35,7 @@ mod hashing;
 mod index;
 mod inspect;
 mod key;
+mod key_list;
 mod location;
 mod lock;
 mod manifest;
@@ -52,6 +54,7 @@ mod source;
 mod staging;
 mod synthetic;
 pub mod vet;
+mod view;
 
 pub use cache::{default_staging_root, keep_cache_under_at_worst};
 pub use doubt::Waiver;
@@ -61,6 +64,8 @@ pub use index::{
     globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
+pub use key::quoted;
+pub use key_list::{KeyList, Listed};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
     MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, earlier_manifest_paths, key_under, locate,
@@ -75,3 +80,4 @@ pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
 pub use source::{Patience, StoreRequest, awaited_request, store_bytes, store_requests};
 pub use staging::Erasure;
 pub use synthetic::Synthetic;
+pub use view::{Lists, ViewDraft};

@@ -14,6 +14,7 @@ use crate::{
     sharing::{Deal, Sharing},
     source::{self, Patience, Storage},
     staging::{LEAST_FILE_BYTES, StagingFolder, restore},
+    view::ViewCorpus,
 };
 
 /// Completes the staging folder, so that a sender can start. It reads nothing that is staged already, so an
@@ -27,6 +28,7 @@ pub fn stage(
     patience: Patience,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
+    let manifest = manifest.whole();
     if let Location::Mixture(sources) = location {
         return with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
             let folder = staging_of(source, &part.selection(), folder);
@@ -85,6 +87,10 @@ pub fn open_among(
     manifest: Manifest,
     staging: &Path,
 ) -> Result<Arc<dyn Corpus>, CorpusError> {
+    if manifest.is_view() {
+        let whole = open_among(sharing, location, manifest.whole().clone(), staging)?;
+        return Ok(Arc::new(ViewCorpus { view: manifest, whole }));
+    }
     let storage = match (source::connect(location, Patience::Reports), location) {
         (Err(CorpusError::NoCorpus { .. }), Location::Folder(path)) => {
             let Entry { key, place, .. } = manifest.entry(SampleId(0))?;

@@ -104,7 +104,7 @@ impl LaunchFlags {
     pub fn check(&self) -> Result<()> {
         self.etcd.urls()?;
         self.job.check_transport()?;
-        self.job.check(Some(&self.selection.location(self.corpus.as_ref())?))
+        self.job.check(Some(&self.selection.location(self.corpus.as_ref())?), self.selection.view())
     }
 
     /// The corpus or the sources, as they were typed.
@@ -113,7 +113,7 @@ impl LaunchFlags {
     }
 
     pub(crate) fn typed_manifest(&self) -> String {
-        self.manifest.as_ref().map(ToString::to_string).unwrap_or_default()
+        self.manifest.as_ref().map(|it| it.viewed_as(self.selection.view()).to_string()).unwrap_or_default()
     }
 
     pub fn has_etcd(&self) -> bool {

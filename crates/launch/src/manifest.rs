@@ -125,6 +125,7 @@ impl Launch {
             let has_readers = self.args.job.grid.key().is_some();
             let manifest = place
                 .open(&corpus, has_readers, || self.own_manifest(&corpus, stored, round, &mut others))?;
+            self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;

@@ -110,7 +110,9 @@ impl Launch {
         if !start.roles.has(NodeKind::Sender) && self.args.job.grid.key().is_some() {
             let own =
                 [self.folder.manifest(), self.args.corpus().default_manifest_path()].map(ManifestPlace::Path);
-            let places = own.iter().chain(&self.args.manifest);
+            let view = self.args.manifest.as_ref().zip(self.args.selection.view());
+            let view = view.map(|(place, name)| place.viewed_as(Some(name)));
+            let places = own.iter().chain(&view).chain(&self.args.manifest);
             worker.erase_by = places.map(ManifestPlace::absolute).collect::<Result<_, _>>()?;
             worker.erase_under = self.args.corpus().staging_root.map(path::absolute).transpose()?;
         }

@@ -52,7 +52,7 @@ impl LaunchFlags {
         let Some(place) = self.manifest.as_ref().filter(|_| is_new && given.is_none()) else {
             return self.has_a_sound_corpus(earlier, manifest, given);
         };
-        let ManifestPlace::Url(url) = place else { return Ok(false) };
+        let (ManifestPlace::Url(url), None) = (place, self.selection.view()) else { return Ok(false) };
         // Other machines need no keys for it.
         if !self.security.has(Role::Master)? || !self.is_on_the_head() && !manifest.exists() {
             return Ok(false);
@@ -146,12 +146,14 @@ impl LaunchFlags {
     fn check_given_manifest(&self, earlier: &LastLaunch) -> Result<Option<Manifest>> {
         let given = match &self.manifest {
             // Other machines need not have it.
-            Some(place @ ManifestPlace::Path(_))
-                if self.is_on_the_head() && self.security.has(Role::Master)? =>
+            Some(place)
+                if (matches!(place, ManifestPlace::Path(_)) || self.selection.view().is_some())
+                    && self.is_on_the_head()
+                    && self.security.has(Role::Master)? =>
             {
-                Some(place.open_existing()?)
+                Some(place.open_as(self.selection.view())?)
             }
-            place => place.as_ref().and_then(|it| it.open_existing().ok()),
+            place => place.as_ref().and_then(|it| it.open_as(self.selection.view()).ok()),
         };
         let is_meant = self.request().judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another;
         ensure!(

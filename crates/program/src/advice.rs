@@ -19,6 +19,7 @@ pub struct Adviser {
 
 impl Adviser {
     pub fn new(job: &JobFlags, manifest: &Manifest) -> Result<Self> {
+        job.check_view(manifest)?;
         let spec = job.spec(manifest);
         check_spec(&spec)?;
         Ok(Self {

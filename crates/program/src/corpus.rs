@@ -21,7 +21,7 @@ use reshuffle_plan::SizeProfile;
 use reshuffle_vetting::{Verdicts, vetter};
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::{flags::CorpusFlags, host::path_text, settings::text, units::show_bytes};
+use crate::{flags::CorpusFlags, host::path_text, settings::text, units::show_bytes, views::ViewName};
 
 /// These go wherever `--corpus` goes.
 #[derive(clap::Args, serde::Serialize, Clone, Debug, Default)]
@@ -32,6 +32,11 @@ pub struct SelectionFlags {
     // A node gets its sources within --corpus.
     #[serde(skip)]
     source: Vec<NamedSource>,
+    /// Only the samples of this view of --manifest, which `reshuffle index` makes with --select or --block. Each view
+    /// is another job
+    #[arg(long, value_name = "NAME", requires = "manifest")]
+    #[serde(serialize_with = "text")]
+    view: Option<ViewName>,
     /// How files divide into samples: auto (by their names), files (each is one, whatever it holds), tar,
     /// parquet, arrow, jsonl, mds or tokens. Write NAME=FORMAT for one --source [default: auto]
     #[arg(long, value_parser = format_of_source)]
@@ -92,6 +97,10 @@ impl SelectionFlags {
         !self.source.is_empty()
     }
 
+    pub fn view(&self) -> Option<&ViewName> {
+        self.view.as_ref()
+    }
+
     /// The value of `--corpus`, or else the sources.
     pub fn location(&self, corpus: Option<&Location>) -> Result<Location> {
         let sources = self.with_formats(self.source.clone())?;
@@ -140,6 +149,7 @@ impl SelectionFlags {
             location: location.absolute(),
             typed_paths: location.typed_paths(),
             selection,
+            view: self.view.clone(),
             waiver: match (self.trust_corpus, self.allow_missing_shards) {
                 (true, _) => Waiver::Everything,
                 (false, true) => Waiver::MissingShards,
@@ -169,6 +179,8 @@ pub struct CorpusSpec {
     /// See [`IndexOptions::typed_paths`].
     pub typed_paths: Vec<PathBuf>,
     pub selection: Selection,
+    /// `--view`. The job's manifest is then that view of `--manifest`, and is never made from the corpus.
+    pub view: Option<ViewName>,
     pub waiver: Waiver,
     /// See [`IndexOptions::max_bad_rows`]. Like the waiver, it is no part of a job's identity.
     pub max_bad_rows: Option<u64>,
@@ -190,7 +202,7 @@ impl CorpusSpec {
 
     /// Each source as a corpus, with its part of the manifest. Just this corpus, unless the manifest has those sources.
     pub fn by_source(&self, manifest: &Manifest) -> Vec<(Self, Manifest)> {
-        let parts = manifest.parts().iter();
+        let parts = manifest.whole().parts().iter();
         match &self.location {
             Location::Mixture(sources)
                 if parts.clone().map(|it| &it.name).eq(sources.iter().map(NamedSource::name)) =>
@@ -198,6 +210,7 @@ impl CorpusSpec {
                 let of = |source: &NamedSource| Self {
                     location: source.location.clone(),
                     selection: sources.selection_for(source, &self.selection),
+                    view: None,
                     ..self.clone()
                 };
                 sources.iter().map(of).zip(parts.map(|it| it.manifest.clone())).collect()
@@ -242,6 +255,7 @@ impl CorpusSpec {
         let Selection { format, exclude, validation, columns, window, train_on } = self.selection.clone();
         Ok(SelectionFlags {
             source: Vec::new(),
+            view: self.view.clone(),
             format: vec![(None, format)],
             exclude: Vec::from_iter(exclude),
             validation: Vec::from_iter(validation),

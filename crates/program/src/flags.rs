@@ -25,10 +25,12 @@ use serde::Serialize;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
+    pinning::ManifestPlace,
     readers::ReaderFlags,
     security::SecurityFlags,
     settings::{text, words},
     units,
+    views::ViewName,
 };
 
 /// The help of `--scheme` under `plan` and `bench`. Other commands take `structured` only for the jobs that have it.
@@ -182,9 +184,9 @@ impl JobFlags {
         if self.grid.readers.is_some() { &SchemeKind::WITH_READERS } else { &SchemeKind::ALL }
     }
 
-    /// Fails if the flags contradict each other.
-    pub fn check(&self, corpus: Option<&Location>) -> Result<()> {
-        corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus))?;
+    /// Fails if the flags contradict each other. A view has sources of its own, which [`Self::check_view`] judges.
+    pub fn check(&self, corpus: Option<&Location>, view: Option<&ViewName>) -> Result<()> {
+        corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus, view.is_some()))?;
         match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
             Some(SchemeKind::Grid) => {
                 bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take")
@@ -194,6 +196,11 @@ impl JobFlags {
             }
             None => Ok(()),
         }
+    }
+
+    /// Fails if the manifest is a view whose sources do not suit these flags.
+    pub fn check_view(&self, manifest: &Manifest) -> Result<()> {
+        self.grid.check_view(manifest)
     }
 
     /// Fails on a flag that the job's transport would ignore. `plan` allows those, since it compares the transports.
@@ -304,6 +311,10 @@ pub struct CorpusFlags {
     pub corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
+    /// The corpus's manifest, which `reshuffle index --manifest` has made. `show` reads a job's additions and drops from
+    /// the files beside it [default: index the corpus]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    pub manifest: Option<ManifestPlace>,
     /// Generate this many samples of incompressible content
     #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude", "source"])]
     pub samples: Option<u64>,

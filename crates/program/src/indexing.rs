@@ -95,10 +95,15 @@ pub fn note_as_chosen(path: &Path) {
 pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
     let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && !was_left_by_an_old_node(it));
     let Some(other) = other else { return Ok(()) };
+    anyhow::ensure!(
+        !other.is_view(),
+        "the view {} belongs to another job; give this job's --view, or none if it has none",
+        given.display()
+    );
     let own = match other.predecessor(digest) {
         Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),
         Some(aside) => format!(", which is now {}", aside.display()),
-        None => ", or none".into(),
+        None => ", with its --view if it has one, or none".into(),
     };
     anyhow::bail!("--manifest {} belongs to another job; give this job's{own}", given.display())
 }

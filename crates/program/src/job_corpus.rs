@@ -150,7 +150,7 @@ impl JobManifests {
     /// A path may mean another file on this machine than on the master's.
     pub fn is_at(&self, place: &ManifestPlace) -> bool {
         matches!(place, ManifestPlace::Url(_))
-            || place.open_existing().is_ok_and(|it| it.digest() == self.first.digest())
+            || place.open_existing().is_ok_and(|it| it.whole().digest() == self.first.whole().digest())
     }
 
     /// Where this machine has the first manifest. Under `run` and `up` that is in the job's folder.
@@ -242,6 +242,13 @@ impl JobManifests {
 
     /// The training sample that has each key, if any. It reads only the sources that the keys name.
     pub fn find_keys(&self, keys: &[Vec<u8>]) -> Result<Vec<Option<SampleId>>, CorpusError> {
+        if self.first.is_view() {
+            let in_whole = Self::new(self.first.whole().clone(), None, None).find_keys(keys)?;
+            return in_whole
+                .into_iter()
+                .map(|id| id.map_or(Ok(None), |it| self.first.id_if_chosen(it)))
+                .collect();
+        }
         let parts = self.first.parts().iter().map(|part| Some(&*part.name));
         let names = parts.chain(self.first.parts().is_empty().then_some(None));
         let names = names.chain(self.added.iter().map(|source| Some(&*source.name)));

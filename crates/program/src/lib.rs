@@ -20,6 +20,7 @@ pub mod security;
 pub mod settings;
 pub mod sharing;
 pub mod units;
+pub mod views;
 
 /// The exit code for bad input, which restarting would not cure.
 pub const REFUSED: u8 = 2;

@@ -6,7 +6,7 @@
 use std::{
     ffi::{OsStr, OsString},
     fmt, fs,
-    io::{self, Read},
+    io::{self, Read, Write},
     iter,
     path::{self, Path, PathBuf},
 };
@@ -44,17 +44,20 @@ impl ManifestPlace {
         }
     }
 
-    /// A URL that has no manifest yet gets the one from `make`. A path must have one.
+    /// A URL that has no manifest yet gets the one from `make`. A path must have one, and so must a view.
     pub fn open<E: From<CorpusError>>(
         &self,
         corpus: &CorpusSpec,
         has_readers: bool,
         make: impl FnOnce() -> Result<Manifest, E>,
     ) -> Result<Manifest, E> {
+        if let Some(name) = &corpus.view {
+            return Ok(self.open_view(name)?);
+        }
         match self {
-            Self::Path(path) => Ok(open_named(path)?),
+            Self::Path(path) => Ok(self.check_kind(None, open_named(path)?)?),
             Self::Url(shared) => match with_progress(|_| shared.fetch_before_writing())? {
-                Some(manifest) => Ok(manifest),
+                Some(manifest) => Ok(self.check_kind(None, manifest)?),
                 None => {
                     shared.refuse_inside(&corpus.location)?;
                     let made = make()?;
@@ -67,14 +70,18 @@ impl ManifestPlace {
         }
     }
 
-    /// Fails if it is shown that no manifest is there. A store that does not answer, or denies it, shows nothing.
-    pub fn rule_out_absence(&self) -> Result<()> {
+    /// Whether it is shown that nothing is there. A store that does not answer, or denies it, shows nothing.
+    pub fn is_shown_absent(&self) -> bool {
         let exists = match self {
             Self::Path(path) => path.try_exists().ok(),
             Self::Url(shared) => shared.exists().ok(),
         };
+        exists == Some(false)
+    }
+
+    pub fn rule_out_absence(&self) -> Result<()> {
         ensure!(
-            exists != Some(false),
+            !self.is_shown_absent(),
             "there is no manifest at {self}; mount its share, or give the master the right --manifest"
         );
         Ok(())
@@ -193,35 +200,46 @@ impl ManifestPlace {
 
     /// Returns once it is durable. Does nothing if somebody else has written it first.
     pub fn create(&self, content: &mut dyn Read) -> Result<()> {
-        self.write(content, false)
+        self.create_with(|file| io::copy(content, file).map(drop))
     }
 
-    pub fn replace(&self, mut content: &[u8]) -> Result<()> {
+    /// As [`Self::create`], with the content that `fill` writes.
+    pub fn create_with(&self, fill: impl FnOnce(&mut fs::File) -> io::Result<()>) -> Result<()> {
+        self.write(fill, false)
+    }
+
+    pub fn replace(&self, content: &[u8]) -> Result<()> {
         match self {
-            Self::Path(_) => self.write(&mut content, true),
+            Self::Path(_) => self.write(|file| file.write_all(content), true),
             Self::Url(shared) => Ok(shared.replace(content)?),
         }
     }
 
-    fn write(&self, content: &mut dyn Read, replaces: bool) -> Result<()> {
-        let path = match self {
-            Self::Path(path) => path.clone(),
-            Self::Url(shared) => shared.path_of_copy(),
-        };
-        let draft = path.with_added_extension(format!("{:016x}", host::random()));
-        let mut write = || {
-            if let Self::Url(_) = self {
-                create_parents(&draft)?;
+    /// A path that nobody else uses: beside this place, or for a URL in the user's cache.
+    pub fn draft_path(&self) -> io::Result<PathBuf> {
+        let extension = format!("{:016x}", host::random());
+        match self {
+            Self::Path(path) => Ok(path.with_added_extension(extension)),
+            Self::Url(shared) => {
+                let draft = shared.path_of_copy().with_added_extension(extension);
+                create_parents(&draft).map(|()| draft)
             }
+        }
+    }
+
+    fn write(&self, fill: impl FnOnce(&mut fs::File) -> io::Result<()>, replaces: bool) -> Result<()> {
+        let draft = self.draft_path()?;
+        let write = || {
             let mut file = create_anew(&draft, if matches!(self, Self::Path(_)) { 0o666 } else { 0o600 })?;
-            io::copy(content, &mut file)?;
-            if let Self::Url(shared) = self {
-                return Ok(shared.upload(&draft)?);
-            }
+            fill(&mut file)?;
+            let path = match self {
+                Self::Path(path) => path,
+                Self::Url(shared) => return Ok(shared.upload(&draft)?),
+            };
             file.sync_all()?;
             // Some file systems have no links.
-            if replaces || fs::hard_link(&draft, &path).is_err() && !path.exists() {
-                fs::rename(&draft, &path)?;
+            if replaces || fs::hard_link(&draft, path).is_err() && !path.exists() {
+                fs::rename(&draft, path)?;
             }
             Ok(fs::File::open(path.parent().context("it is in no folder")?)?.sync_all()?)
         };
@@ -271,6 +289,14 @@ impl fmt::Display for ManifestPlace {
 
 /// Holds the corpus to a job's manifest, and says how many files are new. See [`reshuffle_corpus::check_files`].
 pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Result<(), CorpusError> {
+    // A stored job's manifest may be a view, and a line without `--view` asks for the whole corpus.
+    if let (Some(name), None) = (manifest.view_name(), &corpus.view) {
+        return Err(CorpusError::OtherSelection {
+            path: manifest.path().into(),
+            made_with: format!("{} --manifest ... --view {name}", manifest.selection()),
+            wanted: corpus.selection.to_string(),
+        });
+    }
     let new = with_progress(|progress| {
         reshuffle_corpus::check_files(&corpus.location, &corpus.selection, vetter, manifest, strays, progress)
     })?;

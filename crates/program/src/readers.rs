@@ -24,7 +24,7 @@ pub struct ReaderFlags {
     #[arg(long, value_name = "R", requires = "readers", allow_negative_numbers = true)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(GridSpec::MAX_ROUNDS)))]
     pub rounds: Option<u32>,
-    /// Read that --source so many times an epoch, such as web=0.3 or books=2.5; may be repeated [default: 1]
+    /// Read that --source, or that source of the --view, so many times an epoch, such as web=0.3 or books=2.5; may be repeated [default: 1]
     #[arg(long, value_name = "NAME=W", requires = "readers", value_parser = weight_of_source)]
     #[serde(serialize_with = "text")]
     pub repeat: Vec<(String, Weight)>,
@@ -41,10 +41,10 @@ pub struct ReaderFlags {
 impl ReaderFlags {
     /// Without a manifest, the corpus counts as one source.
     pub fn spec(&self, seed: u64, manifest: Option<&Manifest>) -> Option<GridSpec> {
-        let sources = manifest.into_iter().flat_map(Manifest::parts).map(|part| Source {
-            name: part.name.clone(),
-            samples: part.manifest.sizes().samples(),
-            weight: self.repeat.iter().find(|(name, _)| *name == part.name).map_or(Weight::ONE, |it| it.1),
+        let sources = manifest.into_iter().flat_map(Manifest::named_sources).map(|(name, samples)| Source {
+            name: name.into(),
+            samples,
+            weight: self.repeat.iter().find(|it| it.0 == name).map_or(Weight::ONE, |it| it.1),
             added_at: None,
         });
         let OrderKey { order_seed, epoch_offset } = self.order(seed);
@@ -77,17 +77,34 @@ impl ReaderFlags {
     }
 
     /// Fails unless sources and weights go together.
-    pub fn check_sources(&self, corpus: &Location) -> Result<()> {
+    pub fn check_sources(&self, corpus: &Location, has_view: bool) -> Result<()> {
         let names = match corpus {
             Location::Mixture(sources) => Vec::from_iter(sources.iter().map(|source| source.name())),
             _ => Vec::new(),
         };
         ensure!(names.is_empty() || self.readers.is_some(), "--source needs --readers; or give one --corpus");
         for (number, (name, _)) in self.repeat.iter().enumerate() {
-            if !names.contains(&name.as_str()) {
+            if !has_view && !names.contains(&name.as_str()) {
                 bail!("--repeat names {name:?}, which is no --source; correct the name");
             }
             ensure!(self.repeat[..number].iter().all(|it| it.0 != *name), "--repeat names {name} twice");
+        }
+        Ok(())
+    }
+
+    /// As [`Self::check_sources`], for the sources of a view. Any other manifest passes.
+    pub fn check_view(&self, manifest: &Manifest) -> Result<()> {
+        let Some(view) = manifest.view_name() else { return Ok(()) };
+        let names = Vec::from_iter(manifest.named_sources().into_iter().map(|(name, _)| name));
+        let listed = if names.is_empty() { "none with a name".into() } else { names.join(", ") };
+        ensure!(
+            names.len() <= 1 || self.readers.is_some(),
+            "the view {view} has several sources ({listed}), and so needs --readers; or make it from a list with no sources"
+        );
+        if let Some((name, _)) = self.repeat.iter().find(|(name, _)| !names.contains(&name.as_str())) {
+            bail!(
+                "--repeat names {name:?}, which is no source of the view {view} (it has {listed}); correct the name"
+            );
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{JobFlags, NodeFlags},
     indexing::progress_bar,
+    pinning::ManifestPlace,
     units::show_bytes,
 };
 use reshuffle_wire::status::{EpochFigures, Status};
@@ -31,7 +32,7 @@ use self::{
     trainer::Checksum,
     usage::{FolderPeak, Usage},
 };
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GivenManifest};
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 const LAST_FIGURES_WITHIN: Duration = Duration::from_secs(120);
@@ -56,6 +57,7 @@ pub struct Outcome {
 pub fn measure(
     dir: Option<&Path>,
     corpus: &CorpusSpec,
+    manifest: Option<&ManifestPlace>,
     job: &JobFlags,
     nodes: &NodeFlags,
     training: &Training,
@@ -64,10 +66,13 @@ pub fn measure(
     let temporary = temporary.context("cannot make a temporary folder; set TMPDIR")?;
     let dir = dir.unwrap_or(temporary.path());
     // A generated corpus need not be hashed to know that it is too large.
-    let known_bytes = if let Location::Synthetic(it) = &corpus.location { it.sizes().bytes() } else { 0 };
+    let known_bytes = match &corpus.location {
+        Location::Synthetic(it) if corpus.view.is_none() => it.sizes().bytes(),
+        _ => 0,
+    };
     free_space::check_for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
-    let mut cluster = Cluster::start(dir, corpus, None, job, nodes, |_| ())?;
+    let mut cluster = Cluster::start(dir, corpus, manifest.map(GivenManifest::ToRead), job, nodes, |_| ())?;
     let up_s = began.elapsed().as_secs_f64();
     let is_fresh = cluster.status().is_some_and(|status| status.epoch.is_none());
     ensure!(

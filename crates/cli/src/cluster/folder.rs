@@ -18,8 +18,7 @@ use reshuffle_program::{
     corpus::CorpusSpec,
     host, indexing,
     kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST, without_suffix},
-    logging,
-    pinning::{self, ManifestPlace},
+    logging, pinning,
 };
 use reshuffle_shell::ledger::{
     FileLedger,
@@ -28,6 +27,8 @@ use reshuffle_shell::ledger::{
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::record::{Decisions, JobKey, RecordLabel};
 use reshuffle_worker::WorkerRecord;
+
+use super::GivenManifest;
 
 /// Marks the folder as a job's, and names the corpus that it was started on.
 const MARKER: &str = "reshuffle.run";
@@ -105,7 +106,7 @@ impl RunFolder {
     pub fn index(
         &self,
         spec: &CorpusSpec,
-        given: Option<&ManifestPlace>,
+        given: Option<GivenManifest>,
         has_readers: bool,
         is_named: bool,
         allow_for_changes: AllowForChanges,
@@ -115,9 +116,25 @@ impl RunFolder {
         {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
-        let Some(place) = given else { return self.own_manifest(spec, is_named, allow_for_changes) };
-        let manifest = place.open(spec, has_readers, || self.own_manifest(spec, true, allow_for_changes))?;
+        let (place, manifest) = match given {
+            None => return self.own_manifest(spec, is_named, allow_for_changes),
+            Some(GivenManifest::ToRead(place)) => (place, place.inspect(spec)?),
+            Some(GivenManifest::Pinned(place)) => {
+                (place, place.open(spec, has_readers, || self.own_manifest(spec, true, allow_for_changes))?)
+            }
+        };
         let recorded = self.recorded_corpus();
+        if let Some(kept) = Manifest::open(&self.manifest()).ok().filter(|it| Some(it.digest()) == recorded)
+            && (kept.is_view() || manifest.is_view())
+        {
+            ensure!(
+                kept.digest() == manifest.digest(),
+                "{} belongs to a job on {}, and {} has other samples; give that job's --manifest and --view, or another --dir",
+                self.path.display(),
+                kept.view_name().map_or("the whole corpus".into(), |name| format!("the view {name}")),
+                place.viewed_as(spec.view.as_ref())
+            );
+        }
         ensure!(
             recorded.is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to a job with another manifest than {place}; {}, or give another --dir",

@@ -65,18 +65,33 @@ pub struct Cluster {
     interrupted: Arc<AtomicBool>,
 }
 
+/// The `--manifest` of a job on this machine.
+#[derive(Clone, Copy)]
+pub enum GivenManifest<'a> {
+    /// The job keeps its changes and notes beside it. A URL that has no manifest gets one.
+    Pinned(&'a ManifestPlace),
+    /// It must exist, and nothing is read or written beside it. A benchmark must not pass for a job that trains.
+    ToRead(&'a ManifestPlace),
+}
+
+impl<'a> GivenManifest<'a> {
+    fn home(self) -> Option<&'a ManifestPlace> {
+        if let Self::Pinned(place) = self { Some(place) } else { None }
+    }
+}
+
 impl Cluster {
     /// Returns once every node has reached the master, and `cluster.json` is written. That may take an operator, and
     /// `once_masters_run` is called before any such wait.
     pub fn start(
         dir: &Path,
         corpus: &CorpusSpec,
-        given_manifest: Option<&ManifestPlace>,
+        given_manifest: Option<GivenManifest>,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
     ) -> Result<Self> {
-        job.check(Some(&corpus.location))?;
+        job.check(Some(&corpus.location), corpus.view.as_ref())?;
         job.check_transport()?;
         job.check_workers(nodes.workers.count())?;
         host::allow_many_files();
@@ -96,7 +111,8 @@ impl Cluster {
         let mut name = masters::job_name(nodes, &folder, stored_name.as_ref().filter(|_| !may_take_over))?;
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
-        let place = given_manifest.filter(|_| job.grid.key().is_some());
+        let home = given_manifest.and_then(GivenManifest::home);
+        let place = home.filter(|_| job.grid.key().is_some());
         let read_changes = || place.map(|it| KeptChanges::read(it, name.as_ref())).transpose();
         // A denial can mean "missing" only once the manifest is there.
         let early = match read_changes() {
@@ -112,6 +128,7 @@ impl Cluster {
             is_named,
             allow_for_changes,
         )?;
+        job.check_view(&manifest)?;
         allow_for_changes(&manifest)?;
         let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
         ensure!(
@@ -160,7 +177,7 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), given_manifest)?;
+        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), home)?;
         // 0.1.0 kept the number only in `cluster.json`, which goes now.
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;

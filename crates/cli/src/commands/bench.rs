@@ -63,7 +63,8 @@ pub fn run(args: Args) -> Result<()> {
         rounds: args.job.grid.rounds(),
     };
     let corpus = args.corpus.spec_for(&args.job)?;
-    let outcome = bench::measure(args.dir.as_deref(), &corpus, &args.job, &args.nodes, &training)?;
+    let manifest = args.corpus.manifest.as_ref();
+    let outcome = bench::measure(args.dir.as_deref(), &corpus, manifest, &args.job, &args.nodes, &training)?;
 
     let out = &mut stdout().lock();
     if args.json {

@@ -1,14 +1,13 @@
 //! Adds samples to a running job that has readers, or takes some out. Each change is a ballot.
 
 use std::{
-    fs,
     io::{Write, stdout},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, Resettable, TypedValueParser};
-use reshuffle_corpus::{CorpusError, NamedSource, NewFiles};
+use reshuffle_corpus::{CorpusError, KeyList, NamedSource, NewFiles, quoted};
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
@@ -35,10 +34,7 @@ use super::{
         rule_out_a_stray_master, rule_out_a_twin,
     },
 };
-use crate::{
-    keys,
-    run_argument::{RunArgument, Unconfirmed},
-};
+use crate::run_argument::{RunArgument, Unconfirmed};
 
 #[derive(clap::Args)]
 #[command(mut_arg("source", |flag| flag.hide(true).conflicts_with(Resettable::Reset)))]
@@ -51,7 +47,7 @@ pub struct Args {
     #[arg(id = "corpus", value_name = "NAME=PATH_OR_URL", required_if_eq("change", "add"))]
     #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
     addition: Option<NamedSource>,
-    /// With drop: a file with one key a line, bare or as `reshuffle slice` prints it
+    /// With drop: a file with one key a line, bare or as `reshuffle slice` prints it, or Parquet with a column `key`
     #[arg(long, value_name = "FILE", required_if_eq("change", "drop"), conflicts_with = "corpus")]
     keys: Option<PathBuf>,
     /// With add: read it so many times an epoch [default: as the source is read already; else 1]
@@ -103,8 +99,8 @@ fn change(args: &Args) -> Result<()> {
     let status = args.run.ask(&ToMaster::AskStatus)?;
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
-    let manifests =
-        JobManifests::of(args.run.manifest(&status, &spec, args.manifest.clone())?, &status.corpus, &spec)?;
+    let first = args.run.manifest(&status, &spec, args.manifest.as_ref(), args.selection.view())?;
+    let manifests = JobManifests::of(first, &status.corpus, &spec)?;
     let job = Job { spec, grid, manifests, status };
     let status = &job.status;
     args.check_weights(&job)?;
@@ -151,6 +147,10 @@ impl Args {
     fn add(&self, job: &Job, source: &NamedSource) -> Result<(Epoch, String)> {
         let name = source.name();
         let first = job.manifests.first();
+        ensure!(
+            !first.is_view(),
+            "a job on a view takes no additions; index the larger corpus, make a view of that, and begin another job"
+        );
         ensure!(
             !first.parts().is_empty() || !first.has_keys_under(name)?,
             "the job's corpus has keys that begin with {name}/, as those of this source would; give it another name"
@@ -233,15 +233,10 @@ impl Args {
     }
 
     fn drop(&self, job: &Job, path: &Path) -> Result<(Epoch, String)> {
-        let text = fs::read(path).with_context(|| format!("cannot read --keys {}", path.display()))?;
-        let listed = keys::parse_lines(&text).with_context(|| format!("--keys {}", path.display()))?;
-        ensure!(!listed.is_empty(), "{} has no keys; write one on each line", path.display());
+        let listed = KeyList::open("--keys", path)?.keys()?;
         let found = job.manifests.find_keys(&listed)?;
         if let Some((unknown, _)) = listed.iter().zip(&found).find(|(_, id)| id.is_none()) {
-            bail!(
-                "the job trains on no sample {}, so nothing was dropped; correct --keys",
-                keys::quoted(unknown)
-            );
+            bail!("the job trains on no sample {}, so nothing was dropped; correct --keys", quoted(unknown));
         }
         let samples = SampleSet::from_iter(found.into_iter().flatten());
         // A master could not even read a list that is far too long.

@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     let training =
         Training { epochs: 0..EPOCHS, time: Duration::ZERO, spread: 0.0, discard: false, rounds: 1 };
     let corpus = CorpusSpec {
+        view: None,
         sharing: None,
         typed_paths: Vec::new(),
         waiver: Default::default(),
@@ -68,6 +69,7 @@ pub fn run(args: Args) -> Result<()> {
         let outcome = bench::measure(
             None,
             &corpus,
+            None,
             &JobFlags { scheme: Some(scheme), ..job.clone() },
             &nodes,
             &training,

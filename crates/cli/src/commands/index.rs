@@ -1,7 +1,7 @@
 use std::io::{Write, stdout};
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
+use reshuffle_corpus::{IndexOptions, Location, Manifest, default_staging_root};
 use reshuffle_program::{
     corpus::{SelectionFlags, describe_validation},
     flags, indexing,
@@ -9,7 +9,12 @@ use reshuffle_program::{
     units::show_bytes,
 };
 
+use super::index_view::{self, ViewLists};
+
 #[derive(clap::Args)]
+#[command(mut_arg("view", |flag| flag.help(
+    "Also make a view of --manifest under this name, with the samples that --select and --block choose. It is written only once"
+)))]
 pub struct Args {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(value_parser = flags::location(), required_unless_present = "source")]
@@ -26,6 +31,8 @@ pub struct Args {
     no_staging: bool,
     #[command(flatten)]
     selection: SelectionFlags,
+    #[command(flatten)]
+    lists: ViewLists,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -34,17 +41,21 @@ pub fn run(args: Args) -> Result<()> {
         .of(&args.selection.location(args.corpus.as_ref())?)
         .staged_by_default_in(default_staging_root());
     let place = args.manifest.unwrap_or_else(|| ManifestPlace::Path(corpus.default_manifest_path()));
+    let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
     let manifest = match &place {
         ManifestPlace::Path(path) => {
+            if let Ok(found) = Manifest::open(path) {
+                place.check_kind(None, found)?;
+            }
             let made = indexing::index_again(&corpus.location, path, &options)?;
             indexing::note_as_chosen(path);
             made
         }
         ManifestPlace::Url(shared) => {
             shared.refuse_inside(&corpus.location)?;
-            let found = shared.fetch_before_writing()?;
+            let found = shared.fetch_before_writing()?.map(|it| place.check_kind(None, it)).transpose()?;
             let made = indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
             ensure!(
                 found.map_or_else(|| shared.publish(&made), Ok)?.digest() == made.digest(),
@@ -70,5 +81,5 @@ pub fn run(args: Args) -> Result<()> {
     if options.staging.is_some_and(|folder| folder.exists()) {
         writeln!(stdout(), "the staged samples are in {}", corpus.staging_path().display())?;
     }
-    Ok(())
+    view.map_or(Ok(()), |(name, lists)| index_view::make(&manifest, &place, name, lists))
 }

@@ -9,6 +9,7 @@ mod corpus_keeping;
 pub mod credentials;
 pub mod demo;
 pub mod index;
+mod index_view;
 pub mod init;
 pub mod master;
 pub mod members;

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use reshuffle_corpus::{Cursor, Inspector, Location, Selection};
+use reshuffle_corpus::{Cursor, Inspector, Location};
 use reshuffle_program::{corpus::SelectionFlags, flags, host, pinning::ManifestPlace};
 
 const ABSENT: u64 = u64::MAX;
@@ -57,10 +57,7 @@ fn open(args: &Args) -> Result<(Inspector, Fields)> {
     let Some(place) = &args.manifest else {
         return Ok((Inspector::without_manifest(&corpus.location, &corpus.index_options())?, Vec::new()));
     };
-    let manifest = place.open_privately()?;
-    if corpus.selection != Selection::default() {
-        manifest.check_selection(&corpus.selection)?;
-    }
+    let manifest = place.inspect(&corpus)?;
     let samples = manifest.sizes().all_samples().to_le_bytes();
     let inspector = Inspector::with_manifest(&corpus.location, &manifest, corpus.staging_root)?;
     Ok((inspector, vec![Some(manifest.digest().into()), Some(samples.into())]))

@@ -23,7 +23,12 @@ pub fn run(args: SenderSettings) -> Result<()> {
     );
     let (corpus, path) = args.corpus.resolve(sharing)?;
     if let Some(place) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised() && !path.exists()) {
-        tracing::warn!("there is no manifest at {place}, so this sender uses one in its cache");
+        match &corpus.view {
+            // The manifest is there, so its share is mounted.
+            Some(name) if !place.is_shown_absent() => return Err(place.no_view(name).into()),
+            Some(_) => {}
+            None => tracing::warn!("there is no manifest at {place}, so this sender uses one in its cache"),
+        }
     }
     let corpus = corpus.staged_by_default_in(default_staging_root());
     let search = ManifestSearch {
@@ -31,6 +36,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
         path,
         is_named: args.corpus.names_a_manifest(),
         is_supervised: args.corpus.is_supervised(),
+        pinned: args.corpus.pinned()?,
         job: job.clone(),
         sender: identity.name.clone(),
         masters: masters.clone(),

@@ -2,6 +2,7 @@
 //! file may come back. So it waits for whatever is wrong with the corpus, and tells the masters why.
 
 use std::{
+    fs,
     path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -10,7 +11,12 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{Activity, CorpusError, Manifest, take_back};
-use reshuffle_program::{corpus::CorpusSpec, indexing, pinning};
+use reshuffle_program::{
+    corpus::CorpusSpec,
+    indexing,
+    pinning::{self, ManifestPlace},
+    views::ViewName,
+};
 use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     control::{Order, ToMaster},
@@ -33,6 +39,8 @@ pub struct ManifestSearch {
     pub is_named: bool,
     /// `run` or `up` has given the path.
     pub is_supervised: bool,
+    /// The `--manifest` that the user gave.
+    pub pinned: Option<ManifestPlace>,
     pub job: Option<JobName>,
     pub sender: String,
     pub masters: Vec<String>,
@@ -47,6 +55,7 @@ impl ManifestSearch {
         let path = self.own_path();
         let own = match Manifest::open(&path) {
             Err(CorpusError::BadManifest { .. }) => None,
+            Err(CorpusError::BadView { .. }) if self.is_supervised => None,
             Err(error) if self.is_named && path.exists() => return Err(error.into()),
             outcome => outcome.ok(),
         };
@@ -76,7 +85,7 @@ impl ManifestSearch {
                 Err(error) if is_a_mistake_in_the_flags(&error) => return Err(error.into()),
                 Err(error) => error.to_string(),
             };
-            let lost = wanted.filter(|_| rejected != wanted);
+            let lost = wanted.filter(|_| rejected != wanted && self.corpus.view.is_none());
             if let Some(manifest) = lost.and_then(|digest| self.recover(digest, &problem)) {
                 return Ok(manifest);
             }
@@ -105,7 +114,8 @@ impl ManifestSearch {
     }
 
     fn own_path(&self) -> PathBuf {
-        path_to_remake_at(&self.corpus, &self.path, self.is_named && !self.is_supervised)
+        let falls_back_on_the_cache = self.is_named && !self.is_supervised && self.corpus.view.is_none();
+        path_to_remake_at(&self.corpus, &self.path, falls_back_on_the_cache)
     }
 
     /// The manifest that was `rejected` may have the wanted digest, and be damaged further on.
@@ -114,6 +124,9 @@ impl ManifestSearch {
         wanted: Option<Digest>,
         rejected: Option<Digest>,
     ) -> Result<Option<Manifest>, CorpusError> {
+        if let Some(name) = &self.corpus.view {
+            return self.find_view(name, wanted);
+        }
         let Some(digest) = wanted else {
             // The corpus may have changed since the job began, so this manifest belongs only in the cache.
             let cached = self.corpus.default_manifest_path();
@@ -123,6 +136,24 @@ impl ManifestSearch {
         // A node that shares the path, or an operator, may have put it in place.
         let is_sound = |it: &Manifest| it.digest() == digest && rejected != wanted;
         Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
+    }
+
+    /// No indexing gives a view. So the job's own copy is renewed from where the user has it, once that is sound.
+    fn find_view(&self, name: &ViewName, wanted: Option<Digest>) -> Result<Option<Manifest>, CorpusError> {
+        let view =
+            self.pinned.as_ref().map_or_else(|| Manifest::open(&self.path), |it| it.open_view(name))?;
+        if wanted.is_some_and(|digest| digest != view.digest()) {
+            return Ok(None);
+        }
+        view.verify_view()?;
+        if self.is_supervised {
+            let draft = self.path.with_extension("renewed");
+            reshuffle_folder::copy(view.path(), &draft)
+                .and_then(|copy| copy.sync_all())
+                .and_then(|()| fs::rename(&draft, &self.path))
+                .map_err(|cause| CorpusError::Write { path: self.path.clone(), cause })?;
+        }
+        Manifest::open(&self.path).map(Some)
     }
 
     /// Makes the manifest of a corpus that may have grown by the job's own additions.

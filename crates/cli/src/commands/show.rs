@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{IndexOptions, Manifest, Selection, check_files_privately, private_manifest_path};
+use reshuffle_corpus::{IndexOptions, Manifest, check_files_privately, private_manifest_path, quoted};
 use reshuffle_plan::{
     Epoch, JobSpec, SampleId, SchemeKind,
     grid::{Grid, Order, Reader, Step},
@@ -24,7 +24,6 @@ use reshuffle_program::{
 use reshuffle_vetting::vetter;
 
 use super::slice::{reading_order, with_changes};
-use crate::keys;
 
 /// A mixture's order takes memory for every step of each reader that is asked about, so readers take turns.
 const READERS_AT_ONCE: usize = 64;
@@ -44,9 +43,6 @@ pub struct Args {
     epoch: Epoch,
     #[command(flatten)]
     job_name: JobNameFlag,
-    /// The job's manifest. Its additions and drops are read from the files beside it [default: index the corpus]
-    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
-    manifest: Option<ManifestPlace>,
     #[command(flatten)]
     corpus: CorpusFlags,
     #[command(flatten)]
@@ -73,8 +69,9 @@ pub fn run(args: Args) -> Result<()> {
         "--global-batch must be a multiple of the {readers} readers, not {global_batch}"
     );
     let corpus = args.corpus.spec_for(&args.job)?;
-    args.job.check(Some(&corpus.location))?;
-    let manifest = manifest_of(&corpus, args.manifest.as_ref())?;
+    args.job.check(Some(&corpus.location), corpus.view.as_ref())?;
+    let manifest = manifest_of(&corpus, args.corpus.manifest.as_ref())?;
+    args.job.check_view(&manifest)?;
     let spec = settings(&args, &manifest)?;
     flags::check_spec(&spec)?;
 
@@ -90,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     let [first, end] = [args.step.start, args.step.end].map(|it| (it * steps_a_batch).min(steps) as Step);
 
-    let mut manifests = JobManifests::new(manifest, Some(corpus.location), args.manifest);
+    let mut manifests = JobManifests::new(manifest, Some(corpus.location), args.corpus.manifest);
     manifests.catch_up_privately(&spec)?;
     let (mut out, steps_at_once) = (BufWriter::new(stdout().lock()), (SAMPLES_AT_ONCE / readers).max(1));
     let mut dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
@@ -103,7 +100,7 @@ pub fn run(args: Args) -> Result<()> {
                 out,
                 r#"{{"step":{},"reader":{reader},"key":{},"dropped":{}}}"#,
                 u64::from(step) / steps_a_batch,
-                keys::quoted(&manifests.label(sample)?.key),
+                quoted(&manifests.label(sample)?.key),
                 dropped.binary_search(&sample).is_ok()
             )?;
         }
@@ -125,11 +122,7 @@ fn drawn(order: &Order, readers: Reader, steps: Range<Step>) -> Vec<(Step, Reade
 /// The job's manifest. No file that a job uses is written or locked.
 fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Manifest> {
     if let Some(place) = given {
-        let manifest = place.open_privately()?;
-        if corpus.selection != Selection::default() {
-            manifest.check_selection(&corpus.selection)?;
-        }
-        return Ok(manifest);
+        return Ok(place.inspect(corpus)?);
     }
     let of_jobs = corpus.default_manifest_path();
     match Manifest::open(&of_jobs) {
@@ -150,7 +143,7 @@ fn manifest_of(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Man
 /// flags, or only jobs with other flags. Warns if they know no job at all.
 fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
     let (name, typed) = (args.job_name.name(), args.job.spec(manifest));
-    let Some(place) = &args.manifest else {
+    let Some(place) = &args.corpus.manifest else {
         logging::warning(&format!(
             "without --manifest, no additions or drops are known; showing a new job with --scheme {}",
             typed.scheme
@@ -192,7 +185,7 @@ fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
     ensure!(
         !Reached::is_any_beside(place)? && KeptChanges::read(place, name)?.all().is_empty(),
         "{none}, but another has; give the launch's --job, --seed, --order-seed, --epoch-offset, --readers, --rounds, \
-         --repeat, --spare and --scheme. For a job that has yet to start, give a copy of the manifest"
+         --repeat, --spare, --scheme and --view. For a job that has yet to start, give a copy of the manifest"
     );
     logging::warning(&format!("{none}; showing a new one with --scheme {}", typed.scheme));
     Ok(typed)

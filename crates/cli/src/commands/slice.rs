@@ -1,6 +1,7 @@
 use std::io::{BufWriter, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::quoted;
 use reshuffle_plan::{
     Checkpoint, Epoch, JobId, JobSpec, Membership, Rest,
     grid::{Dealing, Grid, Order},
@@ -10,10 +11,11 @@ use reshuffle_program::{
     job_corpus::JobManifests,
     kept_changes::{KeptChanges, is_or_was_a_copy},
     pinning::ManifestPlace,
+    views::ViewName,
 };
 use reshuffle_wire::status::Status;
 
-use crate::{keys, run_argument::RunArgument};
+use crate::run_argument::RunArgument;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +47,9 @@ pub struct Args {
     /// The corpus's manifest [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
+    /// With --manifest: the job's view of it
+    #[arg(long, value_name = "NAME", requires = "manifest")]
+    view: Option<ViewName>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -53,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
         .spec
         .clone()
         .context("this master has never led, and knows of no job yet; give the leader")?;
-    let manifest = args.run.manifest(&status, spec, args.manifest.clone())?;
+    let manifest = args.run.manifest(&status, spec, args.manifest.as_ref(), args.view.as_ref())?;
 
     let is_settled = args.members.is_some() && spec.grid.is_none();
     let status = if is_settled { status } else { args.run.latest_after(status) };
@@ -131,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
     let manifests = JobManifests::of(manifest, &status.corpus, spec)?;
     let mut out = BufWriter::new(stdout().lock());
     for sample in slice {
-        writeln!(out, "{}", keys::quoted(&manifests.label(sample)?.key))?;
+        writeln!(out, "{}", quoted(&manifests.label(sample)?.key))?;
     }
     Ok(out.flush()?)
 }

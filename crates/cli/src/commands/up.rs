@@ -10,7 +10,7 @@ use reshuffle_program::{
     units::show_bytes,
 };
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GivenManifest};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::start(
         &args.dir,
         &corpus,
-        args.manifest.as_ref(),
+        args.manifest.as_ref().map(GivenManifest::Pinned),
         &args.job,
         &args.nodes,
         Cluster::announce_when_blocked,

@@ -72,6 +72,7 @@ fn check(
 ) -> Result<Vec<String>, CorpusError> {
     let options = IndexOptions { selection: selection.clone(), ..IndexOptions::vetted_by(vetter) };
     options.check(location)?;
+    let manifest = manifest.whole();
     match compare(location, &options, manifest, strays, notes, progress) {
         // A source whose samples were all dropped may be deleted, or its keys withdrawn.
         Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
@@ -150,6 +151,7 @@ fn compare(
 /// short plain file at its top, such as a note, since that is no corpus that has replaced them.
 pub fn is_a_bare_folder(location: &Location, selection: &Selection, manifest: &Manifest) -> bool {
     const MOST_NOTE_BYTES: u64 = 4096;
+    let manifest = manifest.whole();
     let look = || {
         let (Location::Folder(_), Storage::Files(source), Origin::Files(indexed)) =
             (location, source::connect(location, Patience::Waits)?, manifest.origin())

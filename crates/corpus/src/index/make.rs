@@ -144,7 +144,7 @@ pub fn take_back(
     if *found != aside {
         reshuffle_folder::copy(found, &aside).and_then(|file| file.sync_all()).map_err(&failed)?;
     }
-    existing(&aside)?
+    stored_at(&aside)?
         .filter(|it| it.digest() == digest)
         .map(|it| put_in_place(&it, manifest_path))
         .transpose()
@@ -152,7 +152,7 @@ pub fn take_back(
 
 /// The one that is there may be another job's only copy, so it is set aside. The caller holds the lock.
 fn put_in_place(manifest: &Manifest, path: &Path) -> Result<Manifest, CorpusError> {
-    if let Some(old) = existing(path)?.filter(|old| old.digest() != manifest.digest()) {
+    if let Some(old) = stored_at(path)?.filter(|old| old.digest() != manifest.digest()) {
         fs::rename(path, set_aside_path(path, old.digest())).map_err(CorpusError::writing(path))?;
     }
     fs::rename(manifest.path(), path).map_err(CorpusError::writing(path))?;
@@ -167,7 +167,7 @@ impl Manifest {
 
     /// Whether indexing may now find other samples in the very same files.
     pub fn predates_a_check(&self) -> bool {
-        self.is_of_an_earlier_version() || !listing::has_todays_checks(self)
+        self.is_of_an_earlier_version() || !listing::has_todays_checks(self.whole())
     }
 }
 
@@ -294,9 +294,17 @@ pub(super) fn path_of_part(mixture: &Path, source: &NamedSource, selection: &Sel
     beside(mixture, &format!(".{:.16}", cached.file_name().unwrap_or_default().to_string_lossy()))
 }
 
+/// The manifest that indexing is to check or replace, if there is one. A view is refused.
+fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
+    match stored_at(path)? {
+        Some(view) if view.is_view() => Err(view.of_another_corpus()),
+        other => Ok(other),
+    }
+}
+
 /// Opens the manifest, if there is one. A damaged one counts as none, since all of it can be made again. Someone else's file does not,
 /// nor does one of another version.
-fn existing(path: &Path) -> Result<Option<Manifest>, CorpusError> {
+fn stored_at(path: &Path) -> Result<Option<Manifest>, CorpusError> {
     match path.exists().then(|| Manifest::open(path)).transpose() {
         Err(CorpusError::BadManifest { problem, .. }) => {
             tracing::warn!("manifest {} {problem}; indexing again", shown(path));

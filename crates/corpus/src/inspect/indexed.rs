@@ -21,6 +21,7 @@ use super::{
     key_index::KeyIndex,
     key_search::KeySearch,
     unpacked::{Divide, UnpackedFiles},
+    visible::Visible,
 };
 use crate::{
     Change, CorpusError, Location, Manifest, Patience, Synthetic,
@@ -39,6 +40,7 @@ const BY_FILE: u64 = 1;
 
 pub struct Indexed {
     manifest: Manifest,
+    visible: Visible,
     bytes: Bytes,
     /// The last page of keys, which are the likeliest to be asked for.
     listed: FxHashMap<Vec<u8>, SampleId>,
@@ -56,7 +58,8 @@ enum Bytes {
 }
 
 impl Indexed {
-    pub fn open(location: &Location, manifest: &Manifest, staging: &Path) -> Result<Self, CorpusError> {
+    pub fn open(location: &Location, visible: Visible, staging: &Path) -> Result<Self, CorpusError> {
+        let manifest = &visible.source().clone();
         let bytes = match (source::connect(location, Patience::Reports)?, manifest.origin()) {
             (Storage::Synthetic(given), Origin::Synthetic(indexed)) if given == indexed => {
                 Bytes::Generated(*indexed)
@@ -70,6 +73,7 @@ impl Indexed {
         };
         Ok(Self {
             manifest: manifest.clone(),
+            visible,
             bytes,
             listed: FxHashMap::default(),
             by_file: Vec::new(),
@@ -83,6 +87,14 @@ impl Indexed {
         if let Some(&sample) = self.listed.get(key) {
             return Ok(Some(sample));
         }
+        match self.find_in_manifest(key)? {
+            Some(sample) if self.visible.has(sample)? => Ok(Some(sample)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Finds a sample also if a view hides it. So all views of a manifest share its key index.
+    fn find_in_manifest(&mut self, key: &[u8]) -> Result<Option<SampleId>, CorpusError> {
         if let Some(synthetic) = self.manifest.origin().computed() {
             return Ok(number_in(synthetic, key).map(SampleId));
         }
@@ -135,17 +147,17 @@ impl Indexed {
 
 impl Samples for Indexed {
     fn keys(&mut self, from: Cursor) -> Result<Page, CorpusError> {
-        let count = self.manifest.sizes().all_samples();
+        let count = self.visible.count();
         if from.sample == 0 && count > 0 && self.needs_unpacking() {
-            let key = self.manifest.entry(SampleId(0))?.key;
-            self.listed = FxHashMap::from_iter([(key.clone(), SampleId(0))]);
+            let (id, Entry { key, .. }) = self.visible.entries(0..1)?.remove(0);
+            self.listed = FxHashMap::from_iter([(key.clone(), id)]);
             return Ok((vec![key], Some(Cursor { file: BY_FILE, sample: 1, ..from })));
         }
         let ids = from.sample.min(count)..from.sample.saturating_add(KEYS_A_PAGE).min(count);
         let next = (ids.end < count).then_some(Cursor { sample: ids.end, ..from });
         if let (BY_FILE, Bytes::InFiles { files, .. }) = (from.file, &self.bytes) {
             if self.by_file.is_empty() {
-                self.by_file = ids_by_file(&self.manifest, files)?;
+                self.by_file = ids_by_file(&self.visible, files)?;
             }
             let ids = &self.by_file[ids.start as usize..ids.end as usize];
             let keys = ids.iter().map(|&id| self.manifest.entry(id).map(|entry| entry.key));
@@ -153,11 +165,8 @@ impl Samples for Indexed {
             self.listed = keys.iter().cloned().zip(ids.iter().copied()).collect();
             return Ok((keys, next));
         }
-        let keys = match self.manifest.origin().computed() {
-            Some(_) => Vec::from_iter(ids.clone().map(Synthetic::key)),
-            None => self.manifest.entries(ids.clone())?.into_iter().map(|entry| entry.key).collect(),
-        };
-        self.listed = keys.iter().cloned().zip(ids.map(SampleId)).collect();
+        let (ids, keys): (Vec<_>, Vec<_>) = self.visible.keys(ids)?.into_iter().unzip();
+        self.listed = keys.iter().cloned().zip(ids).collect();
         Ok((keys, next))
     }
 

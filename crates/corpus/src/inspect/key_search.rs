@@ -10,7 +10,7 @@ use std::{
 
 use reshuffle_plan::SampleId;
 
-use crate::{CorpusError, Manifest, key::tie_break, manifest::Origin};
+use crate::{CorpusError, Manifest, key::tie_break};
 
 /// A range of so few entries is read at once, which is cheaper than probing it.
 const LEAF_ENTRIES: u64 = 4;
@@ -60,8 +60,6 @@ impl KeySearch<'_> {
     fn rank(&self, sample: SampleId) -> Result<Rank, CorpusError> {
         self.entries_read.fetch_add(1, Relaxed);
         let entry = self.manifest.entry(sample)?;
-        let by_stored_size =
-            matches!(self.manifest.origin(), Origin::Files(it) if it.findings.by_stored_size);
-        Ok((entry.uncompressed_size.filter(|_| !by_stored_size).unwrap_or(entry.size), tie_break(&entry.key)))
+        Ok((self.manifest.ranked_size(&entry), tie_break(&entry.key)))
     }
 }

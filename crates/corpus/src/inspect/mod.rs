@@ -10,11 +10,12 @@ mod key_index;
 mod key_search;
 mod listed;
 mod unpacked;
+mod visible;
 
 use std::path::PathBuf;
 
 pub use self::cache::{private_copy, private_manifest_path};
-use self::indexed::Indexed;
+use self::{indexed::Indexed, visible::Visible};
 use crate::{
     CorpusError, IndexOptions, Location, Manifest, Selection, default_staging_root, key_under, staging_path,
 };
@@ -57,22 +58,23 @@ trait Samples {
 }
 
 impl Inspector {
-    /// Reads the samples that `manifest` lists, and verifies each. It uses any copies that are staged under `staging_root`.
+    /// Reads the samples that a manifest or a view lists, and verifies each. It uses any copies that are staged under `staging_root`.
     pub fn with_manifest(
         location: &Location,
         manifest: &Manifest,
         staging_root: Option<PathBuf>,
     ) -> Result<Self, CorpusError> {
         let root = staging_root.unwrap_or_else(default_staging_root);
-        let open = |location: &Location, part: &Manifest| {
-            let staging = staging_path(&root, location, &part.selection());
-            Ok::<Box<dyn Samples>, CorpusError>(Box::new(Indexed::open(location, part, &staging)?))
+        let open = |location: &Location, name| {
+            let visible = Visible::of(manifest, name)?;
+            let staging = staging_path(&root, location, &visible.source().selection());
+            Ok::<Box<dyn Samples>, CorpusError>(Box::new(Indexed::open(location, visible, &staging)?))
         };
         let sources = match location {
-            Location::Mixture(sources) => crate::mixture::with_manifests(sources, manifest)?
-                .map(|(source, part)| Ok((key_under(source.name(), b""), open(&source.location, part)?)))
+            Location::Mixture(sources) => crate::mixture::with_manifests(sources, manifest.whole())?
+                .map(|(it, _)| Ok((key_under(it.name(), b""), open(&it.location, Some(it.name()))?)))
                 .collect::<Result<_, CorpusError>>()?,
-            _ => vec![(Vec::new(), open(location, manifest)?)],
+            _ => vec![(Vec::new(), open(location, None)?)],
         };
         Ok(Self { sources })
     }

@@ -61,6 +61,9 @@ pub enum Origin {
     Synthetic(Synthetic),
     Files(Files),
     Mixture(Mixed),
+    /// Some samples of another manifest, which was made with this selection. A view has a file format of its own.
+    #[serde(skip)]
+    View(Selection),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -233,6 +236,7 @@ impl Origin {
             Self::Synthetic(_) => Selection::default(),
             Self::Files(files) => files.selection.clone(),
             Self::Mixture(mixed) => mixed.selection.clone(),
+            Self::View(selection) => selection.clone(),
         }
     }
 }

@@ -13,6 +13,7 @@ mod spent;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod view;
 mod write;
 
 pub use format::{BadRows, MAX_BAD_ROWS};
@@ -25,4 +26,5 @@ pub(crate) use read::{Part, batches_of_ids};
 pub use scan::scan;
 pub use shared::SharedManifest;
 pub(crate) use tally::Tally;
+pub(crate) use view::Chosen;
 pub(crate) use write::Draft;

@@ -2,7 +2,7 @@
 
 use std::{
     fmt, fs,
-    io::{BufReader, Read},
+    io::{self, BufReader, Read, Write},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -20,6 +20,7 @@ use super::{
         VERSION, slot_offset, slot_seed,
     },
     parts::{key_under, locate},
+    view::{self, View},
 };
 use crate::{
     CorpusError, Selection,
@@ -42,12 +43,21 @@ pub struct Manifest(pub(super) Arc<Opened>);
 pub(super) struct Opened {
     path: PathBuf,
     file: Arc<fs::File>,
-    /// Where it begins in the file, which is not at 0 for one source of a mixture.
-    start: u64,
+    /// Where it lies in the file. A source of a mixture, or the parent of a view, is only a part of that.
+    bytes: Range<u64>,
     parts: Vec<Part>,
+    pub view: Option<View>,
     version: u8,
     pub summary: Summary,
     pub allowance: OnceLock<Allowance>,
+}
+
+/// What a manifest lies in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Nesting {
+    Alone,
+    InView,
+    InMixture,
 }
 
 /// How a job's corpus may rightly differ from the manifest that it began with.
@@ -70,17 +80,21 @@ impl Manifest {
             )
         })?;
         let bytes = file.metadata().map_or(0, |metadata| metadata.len());
-        Self::within(path, file.into(), 0..bytes)
+        Self::within(path, file.into(), 0..bytes, Nesting::Alone)
     }
 
-    fn within(
+    pub(super) fn within(
         path: &Path,
         file: Arc<fs::File>,
         Range { start, end }: Range<u64>,
+        nesting: Nesting,
     ) -> Result<Self, CorpusError> {
         let mut header = [0; HEADER_BYTES];
         let bad = |problem: &str| CorpusError::BadManifest { path: path.into(), problem: problem.into() };
         if file.read_exact_at(&mut header, start).is_err() || !header.starts_with(MAGIC) {
+            if nesting == Nesting::Alone && header.starts_with(view::MAGIC) {
+                return Self::open_view(path, file, &header, end);
+            }
             if start > 0 || has_lost_its_start(&file, end) {
                 return Err(bad("has lost its start"));
             }
@@ -99,30 +113,57 @@ impl Manifest {
         let mut parts = Vec::new();
         if let Origin::Mixture(mixed) = &summary.origin {
             for (name, range) in mixed.parts.iter().cloned() {
-                if start > 0 || range.start == 0 || range.end > end {
+                let is_inside = 0 < range.start && range.start <= range.end && range.end <= end - start;
+                if nesting == Nesting::InMixture || !is_inside {
                     return Err(bad("has a source out of place"));
                 }
-                parts.push(Part { name, manifest: Self::within(path, file.clone(), range)? });
+                let range = start + range.start..start + range.end;
+                parts.push(Part {
+                    name,
+                    manifest: Self::within(path, file.clone(), range, Nesting::InMixture)?,
+                });
             }
         }
         Ok(Self(Arc::new(Opened {
             path: path.into(),
             file,
-            start,
+            bytes: start..end,
             parts,
+            view: None,
             version,
             summary,
             allowance: OnceLock::new(),
         })))
     }
 
-    /// The sources, if it is of a mixture.
+    pub(super) fn of_view(path: &Path, file: Arc<fs::File>, summary: Summary, view: View) -> Self {
+        let (path, allowance) = (path.into(), OnceLock::new());
+        let (bytes, parts, view) = (0..u64::MAX, Vec::new(), Some(view));
+        Self(Arc::new(Opened { path, file, bytes, parts, view, version: VERSION, summary, allowance }))
+    }
+
+    /// Writes this very manifest, whatever lies at its path by now. Returns its length.
+    pub(super) fn copy_to(&self, out: &mut fs::File) -> io::Result<u64> {
+        const PIECE_BYTES: u64 = 1 << 20;
+        let (Range { start, end }, mut buffer) = (self.0.bytes.clone(), vec![0; PIECE_BYTES as usize]);
+        for offset in (start..end).step_by(PIECE_BYTES as usize) {
+            let piece = &mut buffer[..PIECE_BYTES.min(end - offset) as usize];
+            self.0.file.read_exact_at(piece, offset)?;
+            out.write_all(piece)?;
+        }
+        Ok(end - start)
+    }
+
+    /// The sources, if it is of a mixture. A view has none, but its [`whole`](Self::whole) manifest may.
     pub fn parts(&self) -> &[Part] {
         &self.0.parts
     }
 
     /// Completes "made with ...": the flags, and the names of any sources. It does not note their places.
     pub fn made_with(&self) -> String {
+        if let Some(name) = self.view_name() {
+            return format!("{} and `--manifest ... --view {name}`", self.whole().made_with());
+        }
         let whole = self.selection();
         let formats = self.parts().iter().map(|part| (&part.name, part.manifest.selection().format));
         let formats = formats.filter(|(_, format)| *format != whole.format);
@@ -148,14 +189,15 @@ impl Manifest {
     }
 
     pub fn warn_of_what_it_leaves_out(&self) {
-        for source in self.parts().iter().map(|part| &part.manifest).chain([self]) {
+        let whole = self.whole();
+        for source in whole.parts().iter().map(|part| &part.manifest).chain([whole]) {
             if let Origin::Files(files) = source.origin() {
                 for notice in &files.findings.notices {
                     tracing::warn!("{}", printable(notice.as_bytes()));
                 }
             }
         }
-        self.warn_of_bad_rows(None);
+        whole.warn_of_bad_rows(None);
     }
 
     /// Refuses a manifest that was made under other settings, since it would list other samples.
@@ -170,7 +212,7 @@ impl Manifest {
 
     /// Such a manifest serves its job, but indexing may now refuse its corpus or find other samples there.
     pub fn is_of_an_earlier_version(&self) -> bool {
-        self.0.version < VERSION
+        self.whole().0.version < VERSION
     }
 
     /// For the job's spec. Only a tree of plain files has any.
@@ -179,6 +221,7 @@ impl Manifest {
             Origin::Files(files) => files.classes.clone(),
             Origin::Synthetic(_) => Classes::default(),
             Origin::Mixture(_) => shared_classes(self.parts()),
+            Origin::View(_) => self.whole().classes(),
         }
     }
 
@@ -215,6 +258,9 @@ impl Manifest {
     }
 
     pub fn label(&self, sample: SampleId) -> Result<Label, CorpusError> {
+        if self.is_view() {
+            return Ok(Label { sample, ..self.whole().label(self.id_in_whole(sample)?)? });
+        }
         if let Some((source, own_id)) = locate(self.parts().iter().map(|it| it.manifest.sizes()), sample) {
             let Part { name, manifest } = &self.parts()[source];
             return manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own });
@@ -223,18 +269,14 @@ impl Manifest {
     }
 
     /// The training sample that has each key, if any. Ids go by size, so this reads on until it has found them all.
-    /// It is not for a mixture, but for each of its parts.
+    /// It is not for a mixture or a view, but for the manifest of each source.
     pub fn find_keys(&self, keys: &[&[u8]]) -> Result<Vec<Option<SampleId>>, CorpusError> {
         let mut found = FxHashMap::from_iter(keys.iter().map(|&key| (key, None)));
         let (mut left, mut batches) = (found.len(), batches_of_ids(self.sizes().samples()));
         while left > 0
             && let Some(ids) = batches.next()
         {
-            let entries = match self.origin().computed() {
-                Some(_) => ids.clone().into_par_iter().map(|id| self.entry(SampleId(id))).collect(),
-                None => self.entries(ids.clone()),
-            }?;
-            let wanted = entries.into_par_iter().enumerate().filter_map(|(at, entry)| {
+            let wanted = self.entries(ids.clone())?.into_par_iter().enumerate().filter_map(|(at, entry)| {
                 Some((*found.get_key_value(&entry.key[..])?.0, Some(ids.start + at as u64)))
             });
             let wanted: Vec<_> = wanted.collect();
@@ -258,11 +300,32 @@ impl Manifest {
         }
     }
 
-    /// Takes one read for all of them. They must have slots.
+    /// Takes one read for all of them. It is not for a mixture or a view, but for the manifest of each source.
     pub(crate) fn entries(&self, ids: Range<u64>) -> Result<Vec<Entry>, CorpusError> {
-        let slots = self.slots(ids.clone())?;
-        let slots = slots.par_chunks(self.0.summary.slot_bytes).enumerate();
-        slots.map(|(index, slot)| self.entry_in(slot, SampleId(ids.start + index as u64))).collect()
+        self.map_entries(ids, |_| true, |entry| entry)
+    }
+
+    /// As [`Self::entries`], but decodes only those that are wanted, by their places in the range, and converts each.
+    pub(crate) fn map_entries<T: Send>(
+        &self,
+        ids: Range<u64>,
+        is_wanted: impl Fn(usize) -> bool + Sync,
+        convert: impl Fn(Entry) -> T + Sync,
+    ) -> Result<Vec<T>, CorpusError> {
+        let (width, computed) = (self.0.summary.slot_bytes, self.origin().computed());
+        let slots = if computed.is_some() { Vec::new() } else { self.slots(ids.clone())? };
+        let entry = |at: usize| match computed {
+            Some(synthetic) => Ok(Entry::generated(synthetic, ids.start + at as u64)),
+            None => self.entry_in(&slots[at * width..][..width], SampleId(ids.start + at as u64)),
+        };
+        let wanted = (0..(ids.end - ids.start) as usize).into_par_iter().filter(|&at| is_wanted(at));
+        wanted.map(|at| entry(at).map(&convert)).collect()
+    }
+
+    /// The size by which indexing has put this entry in its place.
+    pub(crate) fn ranked_size(&self, entry: &Entry) -> u64 {
+        let by_stored_size = matches!(self.origin(), Origin::Files(it) if it.findings.by_stored_size);
+        entry.uncompressed_size.filter(|_| !by_stored_size).unwrap_or(entry.size)
     }
 
     /// The sample among these few that has the key. It takes one read, and no other thread.
@@ -276,6 +339,7 @@ impl Manifest {
     }
 
     fn slots(&self, Range { start, end }: Range<u64>) -> Result<Vec<u8>, CorpusError> {
+        assert!(!self.is_view(), "a view's entries are those of its whole manifest");
         let slot_bytes = self.0.summary.slot_bytes;
         self.read(SampleId(start), slot_offset(start, slot_bytes), (end - start) as usize * slot_bytes)
     }
@@ -299,9 +363,19 @@ impl Manifest {
 
     fn read(&self, sample: SampleId, offset: u64, bytes: usize) -> Result<Vec<u8>, CorpusError> {
         let mut read = vec![0; bytes];
-        match self.0.file.read_exact_at(&mut read, self.0.start.saturating_add(offset)) {
-            Ok(()) => Ok(read),
-            Err(cause) if cause.kind() == std::io::ErrorKind::UnexpectedEof => Err(self.damaged_at(sample)),
+        self.read_into(sample, offset, &mut read).map(|()| read)
+    }
+
+    /// `sample` is only for the error.
+    pub(super) fn read_into(
+        &self,
+        sample: SampleId,
+        offset: u64,
+        into: &mut [u8],
+    ) -> Result<(), CorpusError> {
+        match self.0.file.read_exact_at(into, self.0.bytes.start.saturating_add(offset)) {
+            Ok(()) => Ok(()),
+            Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => Err(self.damaged_at(sample)),
             Err(cause) => Err(CorpusError::reading(self.path(), cause)),
         }
     }

@@ -193,6 +193,9 @@ impl SharedManifest {
             CorpusError::OtherVersion { .. } => {
                 self.unusable("is of a later version of reshuffle", "install that version")
             }
+            CorpusError::BadView { problem, .. } => {
+                CorpusError::BadView { name: self.0.to_string(), problem: problem.clone() }
+            }
             _ => self.unusable(
                 "is damaged, or is not a manifest",
                 "put the job's manifest back, or give another URL",

@@ -14,10 +14,11 @@ use crate::CorpusError;
 impl Manifest {
     /// From now on, checking and staging the corpus allow for this job's changes. Only the first call counts.
     pub fn allow_for_changes(&self, job: &JobSpec) -> Result<(), CorpusError> {
-        let dropped = Vec::from_iter(job.grid.iter().flat_map(|grid| grid.dropped()));
-        let sources = self.parts().iter().map(|part| &part.manifest);
+        let dropped = job.grid.iter().flat_map(|grid| grid.dropped()).map(|it| self.id_in_whole(it));
+        let (dropped, whole) = (dropped.collect::<Result<Vec<_>, _>>()?, self.whole());
+        let sources = whole.parts().iter().map(|part| &part.manifest);
         let mut first = 0;
-        for source in sources.chain(self.parts().is_empty().then_some(self)) {
+        for source in sources.chain(whole.parts().is_empty().then_some(whole)) {
             let ids = first..first + source.sizes().samples();
             let own = Vec::from_iter(
                 dropped.iter().filter(|it| ids.contains(&it.0)).map(|it| SampleId(it.0 - first)),
@@ -37,7 +38,7 @@ impl Manifest {
 
     /// Whether a job is known to have changed this manifest's samples, and so to have begun on it.
     pub fn has_allowance(&self) -> bool {
-        self.parts().first().map_or(self, |part| &part.manifest).0.allowance.get().is_some()
+        self.whole().parts().first().map_or(self.whole(), |part| &part.manifest).0.allowance.get().is_some()
     }
 
     pub(crate) fn is_spent(&self, path: &[u8]) -> bool {

@@ -48,6 +48,7 @@ impl Erasure {
 
     /// For one that is new, or has just been cleared.
     pub fn add(&mut self, manifest: &Manifest, sample: SampleId) -> Result<(), CorpusError> {
+        let (manifest, sample) = (manifest.whole(), manifest.id_in_whole(sample)?);
         if let Some((part, own_id)) = locate(manifest.parts().iter().map(|it| it.manifest.sizes()), sample) {
             return self.add(&manifest.parts()[part].manifest, own_id);
         }

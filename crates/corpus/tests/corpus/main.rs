@@ -9,3 +9,4 @@ mod shards;
 mod staging;
 mod support;
 mod synthetic;
+mod views;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::{Location, Sharing};
+use reshuffle_corpus::{Location, Manifest, Sharing};
 use reshuffle_wire::access::Role;
 use serde::Serialize;
 
@@ -15,6 +15,7 @@ use crate::{
     security::SecurityFlags,
     settings::text,
     sharing::SendersFlag,
+    views::ViewName,
 };
 
 /// The flags of every node but the master.
@@ -105,6 +106,10 @@ impl NodeCorpus {
         self.manifest.is_some()
     }
 
+    pub fn view(&self) -> Option<&ViewName> {
+        self.selection.view()
+    }
+
     /// Whether `run` or `up` has started this node.
     pub fn is_supervised(&self) -> bool {
         self.copy_of.is_some()
@@ -128,11 +133,18 @@ impl NodeCorpus {
     /// Also returns the path of its manifest, where there may be no file. A manifest at a URL is fetched, never written.
     pub fn resolve(&self, sharing: Option<Sharing>) -> Result<(CorpusSpec, PathBuf)> {
         let corpus = CorpusSpec { sharing, ..self.spec()? };
-        let manifest = match &self.manifest {
+        // The job's own copy is the view itself.
+        let view = self.view().filter(|_| !self.is_supervised());
+        let manifest = match &self.manifest.as_ref().map(|it| it.viewed_as(view)) {
             None => corpus.default_manifest_path(),
             Some(ManifestPlace::Path(path)) => std::path::absolute(path)?,
             Some(place @ ManifestPlace::Url(shared)) => place.find().map(|_| shared.path_of_copy())?,
         };
+        if let Some(given) = self.manifest.as_ref().filter(|_| !self.is_supervised())
+            && let Ok(found) = Manifest::open(&manifest)
+        {
+            given.check_kind(view, found)?;
+        }
         Ok((corpus, manifest))
     }
 }

@@ -14,7 +14,7 @@ use reshuffle_wire::{control::LaunchId, record::JobName, repair::RepairMode};
 use serde::{Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use crate::pinning::ManifestPlace;
+use crate::{pinning::ManifestPlace, views::ViewName};
 
 /// The flags in the order of their declaration. A switch that is off, or a flag with no value, is left out.
 pub fn words<T: clap::Args + Serialize>(flags: &T) -> Result<Vec<String>> {
@@ -84,7 +84,7 @@ macro_rules! flag_text {
     )+};
 }
 
-flag_text!(Ipv4Net, JobName, LaunchId, Location, ManifestPlace, SchemeKind => Self::to_string);
+flag_text!(Ipv4Net, JobName, LaunchId, Location, ManifestPlace, SchemeKind, ViewName => Self::to_string);
 flag_text!((String, f64), (String, Weight) => |(name, value)| format!("{name}={value}"));
 flag_text!(RepairMode => |mode| format!("{mode:?}").to_lowercase());
 flag_text!(tracing::Level => |level| level.as_str().to_lowercase());

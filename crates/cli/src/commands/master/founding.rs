@@ -43,7 +43,7 @@ fn settings(manifest: &Manifest, job: &JobFlags, changed: &ChangedJobs) -> Setti
         Ok(spec) => (spec, None),
         Err(error) => (job.spec(manifest), Some(error.to_string())),
     };
-    check_spec(&spec).map_err(|error| error.to_string())?;
+    job.check_view(manifest).and_then(|()| check_spec(&spec)).map_err(|error| error.to_string())?;
     Ok((spec, objection))
 }
 

@@ -4,18 +4,23 @@
 use std::{thread, time::Duration};
 
 use anyhow::{Result, bail};
-use reshuffle_program::pinning::ManifestPlace;
+use reshuffle_program::{pinning::ManifestPlace, views::ViewName};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Returns once a sound manifest is there. If there is none, it fails, unless it `keeps_trying`.
-pub fn require(place: &ManifestPlace, keeps_trying: bool) -> Result<()> {
-    let line = format!(
+/// Returns once a sound manifest is there, and its view if one is named. If there is none, it fails, unless it `keeps_trying`.
+pub fn require(place: &ManifestPlace, view: Option<&ViewName>, keeps_trying: bool) -> Result<()> {
+    let no_manifest = format!(
         "there is no manifest at {place}; mount its share, or correct --manifest. Only for a new job, make it with \
          `reshuffle index CORPUS --manifest {place}`"
     );
     let mut has_warned = false;
-    while place.find()?.is_none() {
+    loop {
+        let line = match view {
+            _ if place.find()?.is_none() => no_manifest.clone(),
+            Some(name) if place.viewed_as(view).find()?.is_none() => place.no_view(name).to_string(),
+            _ => return Ok(()),
+        };
         if !keeps_trying {
             bail!(line);
         }
@@ -24,5 +29,4 @@ pub fn require(place: &ManifestPlace, keeps_trying: bool) -> Result<()> {
         }
         thread::sleep(LOOK_EVERY);
     }
-    Ok(())
 }

@@ -163,6 +163,14 @@ impl GivenCorpus {
         if let Some(manifest) = at_hand.as_ref().filter(holds) {
             return Ok(manifest.clone());
         }
+        // No indexing gives a view, and the whole corpus must never take its place.
+        if let Some(name) = &self.corpus.view {
+            if let Some(given) = self.pinned.as_ref().filter(|_| !self.manifest_path.exists()) {
+                return Err(given.no_view(name));
+            }
+            let view = at_hand.map_or_else(|| Manifest::open(&self.manifest_path), Ok)?;
+            return pinning::hold_to(&self.corpus, &view, Strays::Ignore).map(|()| view);
+        }
         let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
         // Only `index`, `run` and `up` make the manifest at a path that somebody has named.
         let path = if is_pinned { self.manifest_path.clone() } else { self.corpus.default_manifest_path() };
@@ -219,6 +227,9 @@ impl GivenCorpus {
     fn may_give(&self, job: &JobSpec) -> bool {
         if Manifest::open(&self.manifest_path).is_ok_and(|manifest| manifest.digest() == job.corpus) {
             return true;
+        }
+        if self.corpus.view.is_some() {
+            return Manifest::open(&self.manifest_path).is_err();
         }
         let is_the_users = self.is_manifest_named && !self.is_supervised;
         let path = path_to_remake_at(&self.corpus, &self.manifest_path, is_the_users);

@@ -64,7 +64,7 @@ pub struct Args {
 
 pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let members = args.workers.or(args.members).context("give --workers or --members")?;
-    args.job.check(args.corpus.location()?.as_ref())?;
+    args.job.check(args.corpus.location()?.as_ref(), args.corpus.view())?;
     args.job.check_transport()?;
     args.job.check_workers(members.count())?;
     let (identity, mut network) = node::begin(Role::Master, args.name.clone(), &args.security)?;
@@ -84,7 +84,9 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
     let is_recorded = |place: &ManifestPlace| record.is_some() && recorded.pinned == place.to_string();
     if let Some(place) = args.corpus.pinned()?.filter(|it| !is_supervised && !is_recorded(it)) {
-        network.reject_callers_during(|| given_manifest::require(&place, args.keep_trying))??;
+        network.reject_callers_during(|| {
+            given_manifest::require(&place, args.corpus.view(), args.keep_trying)
+        })??;
     }
     let mut corpus = args
         .corpus

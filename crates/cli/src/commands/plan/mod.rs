@@ -23,7 +23,9 @@ use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProf
 use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, Transport},
-    indexing, units,
+    indexing,
+    pinning::ManifestPlace,
+    units,
 };
 use reshuffle_wire::repair::RepairMode;
 use serde::Serialize;
@@ -129,8 +131,9 @@ pub fn run(args: Args) -> Result<()> {
     let flags = &args.job;
     args.check()?;
     let corpus = args.corpus.spec_for(flags)?;
-    flags.check(Some(&corpus.location))?;
-    let corpus = Samples::open(&corpus)?;
+    flags.check(Some(&corpus.location), corpus.view.as_ref())?;
+    let corpus = Samples::open(&corpus, args.corpus.manifest.as_ref())?;
+    corpus.manifest.iter().try_for_each(|it| flags.check_view(it))?;
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
     let job = args.job(&corpus, rates, validation)?;
@@ -318,15 +321,19 @@ struct Samples {
 }
 
 impl Samples {
-    fn open(corpus: &CorpusSpec) -> Result<Self> {
+    fn open(corpus: &CorpusSpec, given: Option<&ManifestPlace>) -> Result<Self> {
         // Indexing a generated corpus would hash every byte of it, and only the sizes are needed.
-        if let Location::Synthetic(synthetic) = corpus.location {
+        if let (&Location::Synthetic(synthetic), None) = (&corpus.location, given) {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
             return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, manifest: None });
         }
-        let manifest =
-            indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
+        let manifest = match given {
+            Some(place) => place.inspect(corpus)?,
+            None => {
+                indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?
+            }
+        };
         Ok(Self {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),

@@ -1,0 +1,132 @@
+//! The lists of keys that users give to commands, as text or as Parquet. Every command reads them through [`KeyList`].
+
+mod parquet;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use crate::{CorpusError, error::shown, key::quoted};
+
+/// A file of keys, which is read from its start to its end and is never held in memory.
+pub struct KeyList {
+    /// The flag that gave it, for messages.
+    flag: &'static str,
+    path: PathBuf,
+    /// Absent once it has been read.
+    file: Option<fs::File>,
+    is_parquet: bool,
+}
+
+/// One line or row of a list.
+pub struct Listed<'a> {
+    pub key: &'a [u8],
+    pub source: Option<&'a [u8]>,
+    /// The number of the line or row, counting from 1.
+    pub at: u64,
+    unit: &'static str,
+}
+
+type Take<'a> = &'a mut dyn FnMut(Listed) -> Result<(), CorpusError>;
+
+enum Failure {
+    /// What is wrong with the list, and the remedy.
+    Refused(String, &'static str),
+    /// The error that the taker of the keys gave.
+    Passed(CorpusError),
+}
+
+impl KeyList {
+    /// The path may be a pipe's, if the list is text.
+    pub fn open(flag: &'static str, path: &Path) -> Result<Self, CorpusError> {
+        let refuse =
+            |problem, remedy| CorpusError::unusable(format!("{flag} {}", shown(path)), problem, remedy);
+        if path.is_dir() {
+            return Err(refuse("is a folder".into(), "save the list as one file"));
+        }
+        let file = fs::File::open(path)
+            .map_err(|cause| refuse(format!("cannot be read: {cause}"), "give a file on this machine"))?;
+        Ok(Self { flag, path: path.into(), is_parquet: parquet::is_parquet(&file), file: Some(file) })
+    }
+
+    /// The flag and its value, with which a message begins.
+    pub fn name(&self) -> String {
+        format!("{} {}", self.flag, shown(&self.path))
+    }
+
+    /// Gives each key to `take`, in order. Fails if there is none. It may be called only once.
+    pub fn read(
+        &mut self,
+        mut take: impl FnMut(Listed) -> Result<(), CorpusError>,
+    ) -> Result<(), CorpusError> {
+        let (file, mut is_empty) = (self.file.take().expect("a list is read once"), true);
+        let take: Take = &mut |listed| {
+            is_empty = false;
+            take(listed)
+        };
+        match if self.is_parquet { parquet::read(file, take) } else { text::read(file, take) } {
+            Ok(()) if is_empty => {
+                Err(CorpusError::unusable(self.name(), "has no keys", "write one on each line or row"))
+            }
+            Ok(()) => Ok(()),
+            Err(Failure::Refused(problem, remedy)) => {
+                Err(CorpusError::unusable(self.name(), problem, remedy))
+            }
+            Err(Failure::Passed(error)) => Err(error),
+        }
+    }
+
+    /// All keys at once, without their sources.
+    pub fn keys(mut self) -> Result<Vec<Vec<u8>>, CorpusError> {
+        let mut keys = Vec::new();
+        self.read(|listed| {
+            keys.push(listed.key.into());
+            Ok(())
+        })?;
+        Ok(keys)
+    }
+
+    /// Such as "line 7".
+    pub(crate) fn place(&self, at: u64) -> String {
+        format!("{} {at}", if self.is_parquet { parquet::UNIT } else { text::UNIT })
+    }
+
+    /// Such as `"a.jpg" (line 7)`. This reads the list again, so a pipe's key is known only by its place.
+    pub(crate) fn describe_key_at(&self, at: u64) -> String {
+        let mut found = None;
+        if let Some(Ok(mut again)) = self.path.is_file().then(|| Self::open(self.flag, &self.path)) {
+            _ = again.read(|listed| match listed.at < at {
+                true => Ok(()),
+                false => {
+                    found = Some(quoted(listed.key));
+                    Err(CorpusError::unusable(String::new(), "the key is found", "stop reading"))
+                }
+            });
+        }
+        let place = self.place(at);
+        found.map_or_else(|| format!("the key in {place}"), |key| format!("{key} ({place})"))
+    }
+}
+
+impl Listed<'_> {
+    /// Such as "line 7".
+    pub fn place(&self) -> String {
+        format!("{} {}", self.unit, self.at)
+    }
+}
+
+impl From<CorpusError> for Failure {
+    fn from(error: CorpusError) -> Self {
+        Self::Passed(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(cause: io::Error) -> Self {
+        Self::Refused(format!("cannot be read: {cause}"), "check its disk")
+    }
+}

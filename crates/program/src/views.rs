@@ -1,0 +1,112 @@
+//! Where a view lies, and how commands open one. The view NAME of the manifest at URL is the file `URL.view-NAME`.
+//!
+//! Only `reshuffle index` makes a view. Whatever else is given `--view` needs it to exist, and never falls back on the
+//! whole corpus. A job's change files and notes lie beside the manifest, and not beside its view.
+
+use std::{fmt, str::FromStr};
+
+use anyhow::Result;
+use reshuffle_corpus::{CorpusError, Manifest, Selection};
+use reshuffle_plan::Membership;
+
+use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
+
+const STEM: &str = "view-";
+
+/// The value of `--view`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ViewName(String);
+
+impl ViewName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for ViewName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Membership::check_name(text).map(|()| Self(text.into())).map_err(|_| {
+            "write the view's name and not its place: 1 to 128 letters, digits, '-', '_' or '.', with no '.' first"
+        })
+    }
+}
+
+impl fmt::Display for ViewName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl ManifestPlace {
+    /// Where this manifest's view of that name lies. Without a name, the manifest's own place.
+    pub fn viewed_as(&self, view: Option<&ViewName>) -> Self {
+        view.map_or_else(|| self.clone(), |name| self.beside(&format!("{STEM}{name}")))
+    }
+
+    /// This manifest or its view, which must exist.
+    pub fn open_as(&self, view: Option<&ViewName>) -> Result<Manifest> {
+        match view {
+            Some(name) => Ok(self.open_view(name)?),
+            None => Ok(self.check_kind(None, self.open_existing()?)?),
+        }
+    }
+
+    /// As [`Self::open_as`], for a command that is no part of a job, and so writes and locks none of its files. The
+    /// flags of the `corpus` may be left out, but must not contradict the manifest.
+    pub fn inspect(&self, corpus: &CorpusSpec) -> Result<Manifest, CorpusError> {
+        let view = corpus.view.as_ref();
+        let manifest = self.viewed_as(view).open_privately().map_err(|error| match view {
+            Some(name) if !error.is_transient() && self.viewed_as(view).is_shown_absent() => {
+                self.no_view(name)
+            }
+            _ => error,
+        })?;
+        let manifest = self.check_kind(view, manifest)?;
+        if corpus.selection != Selection::default() {
+            manifest.check_selection(&corpus.selection)?;
+        }
+        Ok(manifest)
+    }
+
+    pub fn open_view(&self, name: &ViewName) -> Result<Manifest, CorpusError> {
+        let found = match self.viewed_as(Some(name)) {
+            Self::Url(shared) => with_progress(|_| shared.fetch_before_writing())?,
+            path => path.find()?,
+        };
+        self.check_kind(Some(name), found.ok_or_else(|| self.no_view(name))?)
+    }
+
+    /// Refuses a view where a manifest was asked for, and the reverse. `found` was opened at [`Self::viewed_as`].
+    pub fn check_kind(&self, view: Option<&ViewName>, found: Manifest) -> Result<Manifest, CorpusError> {
+        match (view, found.is_view()) {
+            (None, true) => Err(CorpusError::unusable(
+                format!("--manifest {self}"),
+                "is a view",
+                "give the manifest that it was made of, and the view's name as --view",
+            )),
+            (Some(_), false) => Err(CorpusError::unusable(
+                self.viewed_as(view).to_string(),
+                "is a whole corpus's manifest, and no view",
+                "move it away, or give another --view",
+            )),
+            _ => Ok(found),
+        }
+    }
+
+    /// The error for a view that is not there. It names those that are.
+    pub fn no_view(&self, name: &ViewName) -> CorpusError {
+        const MOST_NAMED: usize = 10;
+        let mut others = self.endings_beside(STEM).ok().flatten().unwrap_or_default();
+        others.sort();
+        others.truncate(MOST_NAMED);
+        let others =
+            if others.is_empty() { String::new() } else { format!(" (it has {})", others.join(", ")) };
+        CorpusError::unusable(
+            format!("--manifest {self}"),
+            format!("has no view {name} at {}{others}", self.viewed_as(Some(name))),
+            "correct --view, or make it with `reshuffle index CORPUS --manifest URL --select FILE --view NAME`",
+        )
+    }
+}
