@@ -97,7 +97,7 @@ AMBIGUOUS = [
     (text("a/1.bin\n\nb/3.bin \nb/5.bin"), 'lacks (2 of 3), first "b/3.bin " (line 3)'),
     (table(key=["a/1.bin", "./b/3.bin"]), 'first "./b/3.bin" (row 2)'),
     (text("a/1.bin,0.9\nb/3.bin,0.8"), 'matches no key of the corpus: its first is "a/1.bin,0.9"'),
-    (text('a/1.bin\n"b/3.bin'), "line 2 with a quote"),
+    (text('a/1.bin\n"b/3.bin'), "line 2 is no JSON string"),
     (text("a/1.bin\tx\nb/3.bin"), "a source in line 1, and none in line 2"),
     (table(key=KEYS, source=[None, "x", "x"]), "a source in row 2, and none in row 1"),
     (

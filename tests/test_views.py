@@ -48,7 +48,7 @@ def some_of(corpus, step=3, start=0):
 
 
 def write_shards(folder, shards=3, count=40):
-    """Returns {key: bytes}. The samples have many sizes, and random marks by which they are known on a disk."""
+    """Returns {key: bytes}. The rows are random, and of many sizes."""
     rng, corpus = random.Random(1), {}
     for shard in range(shards):
         name, texts = f"{shard}.jsonl", [rng.randbytes(rng.randint(100, 900)).hex() for _ in range(count)]
@@ -197,7 +197,7 @@ def test_no_command_takes_the_whole_corpus_for_a_view_or_a_view_for_a_manifest(c
     assert (tmp_path / "manifest.view-good").read_bytes() == before
     with pytest.raises(reshuffle.Error, match=r"has no view god .*\(it has cut, good, whole\)"):
         reshuffle.open(tmp_path / "corpus", manifest, view="god")
-    with pytest.raises(ValueError, match="needs manifest="):
+    with pytest.raises(reshuffle.Error, match="--manifest"):
         reshuffle.open(tmp_path / "corpus", view="good")
 
 

@@ -272,7 +272,7 @@ def open(
             `exclude=["*.txt"]`. A manifest knows its own.
     """
     if view is not None and manifest is None:
-        raise ValueError("a view lies beside its manifest, so view= needs manifest=")
+        raise Error("a view lies beside its manifest, so view= needs manifest=, as --view needs --manifest")
     return OpenCorpus(
         [*corpus_words(corpus), *flag_words({"manifest": manifest, "view": view, **index_flags})]
     )

@@ -1,4 +1,4 @@
-"""Jobs on a view. The corpus has more samples than the record tells the checker of, and none of those may come."""
+"""Jobs on a view. The checker is told only of the chosen samples, so no other may come."""
 
 import json
 import random

@@ -241,7 +241,7 @@ impl ManifestPlace {
             if replaces || fs::hard_link(&draft, path).is_err() && !path.exists() {
                 fs::rename(&draft, path)?;
             }
-            Ok(fs::File::open(path.parent().context("it is in no folder")?)?.sync_all()?)
+            Ok(fs::File::open(path::absolute(path)?.parent().context("it is in no folder")?)?.sync_all()?)
         };
         let outcome = write();
         _ = fs::remove_file(&draft);

@@ -48,7 +48,7 @@ pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
         };
         let no_string = || {
             Failure::Refused(
-                format!("begins line {at} with a quote, but that is no JSON string"),
+                format!("has a quoted key that cannot be read: line {at} is no JSON string"),
                 "correct it",
             )
         };
