@@ -28,13 +28,23 @@ def test_the_job_gets_the_good_rows_but_for_the_blocked_one(tmp_path, folder):
     assert json.dumps([f"a.jsonl#{row}" for row in (6, 8, 9)]) in printed
 
 
-def test_the_example_learns_from_the_good_images_and_resumes_exactly(tmp_path):
-    (commands,) = code_blocks(GUIDE, "sh", "An example with images")
-    launch = commands[commands.index("reshuffle run") :].replace("pictures.pt", "broken.pt").rstrip()
-    printed = paste(f"{commands}{launch} --steps 70\n{launch}", tmp_path)
+def test_the_example_learns_from_the_good_images(tmp_path):
+    printed = paste(*code_blocks(GUIDE, "sh", "An example with images"), tmp_path)
     assert float(re.search(r"saved step 200, in epoch \d+: accuracy (.*)", printed)[1]) > 0.85
-    whole, broken = (torch.load(tmp_path / name)["model"] for name in ("pictures.pt", "broken.pt"))
-    torch.testing.assert_close(broken, whole, rtol=0, atol=0)
+
+
+@pytest.mark.slow
+def test_the_example_resumes_exactly_and_does_worse_on_the_whole_corpus(tmp_path):
+    (commands,) = code_blocks(GUIDE, "sh", "An example with images")
+    launch = commands[commands.index("reshuffle run") :].rstrip()
+    broken = launch.replace("pictures.pt", "broken.pt")
+    unfiltered = (
+        launch.replace("--view good", "").replace("job pictures", "job all").replace("pictures.pt", "all.pt")
+    )
+    printed = paste(f"{commands}{broken} --steps 70\n{broken}\n{unfiltered}", tmp_path)
+    whole, resumed = (torch.load(tmp_path / name)["model"] for name in ("pictures.pt", "broken.pt"))
+    torch.testing.assert_close(resumed, whole, rtol=0, atol=0)
+    assert float(re.findall(r"accuracy (.*)", printed)[-1]) < 0.65
 
 
 def test_the_benchmark_runs():
