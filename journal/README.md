@@ -710,3 +710,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Mirrors that give way](mirrors-that-give-way.md)
 - [A resume of the released epoch starts early by default](an-early-start-on-a-resume.md)
 - [The trainers' word shortens the wait for a lost machine](the-trainers-word.md)
+- [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
+- [Automatic senders](automatic-senders.md)
