@@ -14,12 +14,14 @@ pub mod logging;
 pub mod nodes;
 pub mod pinning;
 pub mod ports;
+pub mod progress;
 pub mod reached;
 pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod sharing;
 pub mod units;
+pub mod views;
 
 /// The exit code for bad input, which restarting would not cure.
 pub const REFUSED: u8 = 2;
