@@ -41,6 +41,8 @@ FIRST_SEEDS = {
     "stalls": 12_000_000_000,
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
+    "regroupings": 15_000_000_000,
+    "refills": 20_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -48,7 +50,7 @@ FIRST_SEEDS = {
     "changes behind cuts": 413_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -62,6 +64,7 @@ QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
+EVICTION = "master/src/director/eviction.rs"
 LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
@@ -241,7 +244,34 @@ BUGS = {
         ("master/src/motions.rs", "&& !self.director.all_still_ask()", "&& false"),
     ],
     "count silence while no majority is heard": [
-        ("master/src/director/eviction.rs", "has_quorum) && has_quorum {", "has_quorum) || true {"),
+        (EVICTION, "has_quorum) && has_quorum {", "has_quorum) || true {"),
+    ],
+    "evict a member that is left out though it is heard": [
+        (
+            EVICTION,
+            "slot.silence >= LEFT_OUT_AFTER && slot.is_gone(now) &&",
+            "(slot.is_gone(now) || true) &&",
+        ),
+    ],
+    "evict a member that is left out by only some trainers": [
+        (
+            EVICTION,
+            "Membership::new(named.map(|(name, _)| name)).ok()",
+            "Membership::new(self.members().filter(|it| !it.1.is_gone(now)).map(|it| it.0)).ok()",
+        ),
+    ],
+    "evict a member that is left out before it has started": [
+        (EVICTION, "slot.incarnation.is_some()", "slot.incarnation.is_some() || true"),
+    ],
+    "take a late quorum for a member that is left out": [
+        ("master/src/motions.rs", "=> &self.director.roster().members,", "=> &decisions.roster.members,"),
+    ],
+    "wait for a member that is left out by trainers that validate first": [
+        (
+            "worker/src/event_loop/report.rs",
+            "self.validation.named_members(now)",
+            "self.validation.named_members(now).take(0)",
+        ),
     ],
     "hand a release over before it is saved": [
         ("worker/src/trainers/answers.rs", "if state.withholds_the_slice ||", "if false ||"),
@@ -353,6 +383,13 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
+    "refill from no last owner": [
+        ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
+        ("worker/src/tasks/holders.rs", "neighbours.chain(earlier.iter().cloned())", "neighbours"),
+    ],
+    "refill from senders": [
+        ("worker/src/tasks/plan.rs", "filter(|_| spec.rounds() == 1).map(", "filter(|_| false).map(")
+    ],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
         ("sender/src/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
@@ -387,6 +424,8 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "refill from no last owner",
+    "refill from senders",
     "take a slice away from trainers that have gone back to it",
     "end an early start's period before every slice is whole",
     "start early though some trainers did not ask to",
@@ -418,7 +457,7 @@ FOR_THE_SIMULATION_ONLY = {
     "found a named job with no init",
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
-    *(name for name in BUGS if "ballot" in name),
+    *(name for name in BUGS if re.search("ballot|left out", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -426,6 +465,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
     "repeated sample": "mixtures between peers",
@@ -438,6 +478,7 @@ ONLY_IN = {
     "no cap": "capped peers",
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
+    "left out": "regroupings",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",
 }

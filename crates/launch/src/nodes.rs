@@ -3,12 +3,12 @@
 use std::{
     net::{IpAddr, SocketAddr},
     path,
-    time::Duration,
 };
 
 use anyhow::Result;
 use reshuffle_corpus::Manifest;
 use reshuffle_program::{
+    flags::EvictAfter,
     nodes::{
         FollowerFlags, MasterSettings, NodeCorpus, NodeSettings, RelaySettings, Restarts, SenderSettings,
         Supervisor, WorkerSettings,
@@ -23,8 +23,6 @@ use super::{
     rendezvous::protocol::{NodeKind, Start},
 };
 
-const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-
 impl Launch {
     pub(super) fn start_nodes(&self, start: &Start) -> Result<Supervisor> {
         let beside_the_worker = start.roles.0.iter().map(|&(kind, number)| match kind {
@@ -38,6 +36,7 @@ impl Launch {
             let restarts = match settings.role() {
                 // The launch has been doing without it.
                 Role::Sender | Role::Relay if start.is_late() => Restarts::Always,
+                Role::Sender if self.settings().has_an_automatic_sender(&start.roles) => Restarts::Always,
                 _ => Restarts::UnlessItRefuses(self.args.launch_timeout),
             };
             let log = self.folder.log(settings.name());
@@ -50,7 +49,7 @@ impl Launch {
         let args = &self.args;
         let mut job = args.job.resuming(Some(start.job.scheme));
         if !self.evicts() {
-            job.evict_after = NEVER;
+            job.evict_after = EvictAfter(None);
         }
         Ok(MasterSettings {
             name: format!("m{number}"),
@@ -81,6 +80,7 @@ impl Launch {
             name: format!("s{number}"),
             corpus,
             answer_at,
+            beside_worker: Some(serde_json::to_string(&self.local_worker()?)?),
             interface,
             node,
             ..Default::default()
@@ -110,7 +110,9 @@ impl Launch {
         if !start.roles.has(NodeKind::Sender) && self.args.job.grid.key().is_some() {
             let own =
                 [self.folder.manifest(), self.args.corpus().default_manifest_path()].map(ManifestPlace::Path);
-            let places = own.iter().chain(&self.args.manifest);
+            let view = self.args.manifest.as_ref().zip(self.args.selection.view());
+            let view = view.map(|(place, name)| place.viewed_as(Some(name)));
+            let places = own.iter().chain(&view).chain(&self.args.manifest);
             worker.erase_by = places.map(ManifestPlace::absolute).collect::<Result<_, _>>()?;
             worker.erase_under = self.args.corpus().staging_root.map(path::absolute).transpose()?;
         }

@@ -56,6 +56,8 @@ pub struct Session<'a> {
     attendee: &'a mut Attendee,
     signals: &'a mut Signals,
     nodes: Supervisor,
+    /// Some node runs besides the worker and an automatic sender.
+    has_a_needed_node: bool,
     /// The address that the nodes give to other machines.
     address: IpAddr,
     lookout: Lookout,
@@ -111,6 +113,7 @@ impl<'a> Session<'a> {
             attendee,
             signals,
             nodes: launch.start_nodes(start)?,
+            has_a_needed_node: !launch.settings().needed_of(&start.roles).is_empty(),
             address: start.address,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
@@ -329,7 +332,7 @@ impl<'a> Session<'a> {
             self.situation.is_rejoining &= best.has_missed_the_epoch;
             self.is_early = self.situation.is_rejoining && best.are_others_in_it;
         }
-        let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
+        let patience = self.launch.longest_silence().max(ALL_ENDED_AFTER);
         self.have_all_ended =
             reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
         if !self.have_all_ended {
@@ -474,7 +477,12 @@ impl<'a> Session<'a> {
 
     /// The head says. If that is lost and the job goes on, the masters do.
     fn may_be_needed(&self, code: u8) -> bool {
-        let (silence, has_nodes) = (self.attendee.silence(), !self.start.roles.is_empty());
+        // Without the head, an automatic sender is of use only in a launch that outlives that.
+        let has_nodes = match self.start.needs_the_head {
+            true => self.has_a_needed_node,
+            false => !self.start.roles.is_empty(),
+        };
+        let silence = self.attendee.silence();
         if self.attendee.is_dismissed() {
             return false;
         }
@@ -482,7 +490,7 @@ impl<'a> Session<'a> {
             return silence < LEAVE_WITHIN;
         }
         let patience = match has_nodes && !self.have_all_ended {
-            true => self.launch.args.job.evict_after.max(ALL_ENDED_AFTER),
+            true => self.launch.longest_silence().max(ALL_ENDED_AFTER),
             false => ALL_ENDED_AFTER,
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience

@@ -45,6 +45,9 @@ impl World {
     }
 
     fn inject(&mut self) -> Verdict {
+        if self.scenario.has_one_loss && (self.releases() < 2 || self.injection.loss.is_some()) {
+            return Ok(());
+        }
         let (fault, lasts) = (self.random.pick(&self.scenario.faults), self.random.millis(20..10_000));
         let (node, worker) =
             (self.random.pick(&self.scenario.nodes()), self.random.below(self.folders.len()));
@@ -55,6 +58,7 @@ impl World {
             if !self.scenario.shares_a_ledger && self.random.one_in(4) { any_master } else { master };
         self.note(format_args!("FAULT {fault:?} for {lasts:?}, at {node} or else w{worker}"));
         *self.injection.counts.entry(fault).or_default() += 1;
+        self.injection.loss = self.launcher.borrow().release.as_ref().map(|release| (worker, release.epoch));
         self.injection.repaired_at = self.injection.repaired_at.max(until);
         self.judge.waits.calm_at = self.injection.repaired_at;
         match fault {
@@ -124,6 +128,7 @@ impl World {
             Fault::Force => self.force(any_master),
             Fault::ForcedSplit => self.split_by_force(lasts),
             Fault::Amnesia => self.make_many_forget()?,
+            Fault::Regroup => self.regroup(lasts)?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -164,6 +169,7 @@ impl World {
             Repair::ChangeSides(worker) => self.change_sides(worker)?,
             Repair::StaleLaunches => self.end_stale_launches(),
             Repair::Force(master) => self.force(master),
+            Repair::Regrouping => self.end_regrouping()?,
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)
@@ -223,7 +229,7 @@ impl World {
         self.after(STALL + runs_for, Event::Stall(worker));
     }
 
-    fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {
+    pub fn cut_power(&mut self, node: Host, lasts: Duration) -> Verdict {
         let mut verdict = Ok(());
         if let Host::Worker(worker) = node {
             self.folders[worker].disk.crash(self.random.any());

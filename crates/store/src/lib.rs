@@ -51,7 +51,8 @@ mod writeback;
 
 pub use blocking::BlockingStore;
 pub use disk::{
-    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, Stretch, free_bytes,
+    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, file_system_of,
+    free_bytes,
 };
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
