@@ -314,6 +314,6 @@ def test_what_was_written_directly_is_durable_once_it_is_released(disks, up, tmp
             cluster.signal(name, signal.SIGSTOP)
         cluster.restart("w1")
         part = cluster.epoch(epoch, ["w1"])["w1"]
-        assert len(part) > 0 and all(part[at] == corpus[part.key(at)] for at in range(len(part)))
+        assert len(part) == 24 and list(part) == [corpus[key] for key in part.keys]
         for name in others:
             cluster.signal(name, signal.SIGCONT)

@@ -51,7 +51,7 @@ mod writeback;
 
 pub use blocking::BlockingStore;
 pub use disk::{
-    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, file_system_of,
+    Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, Stretch, file_system_of,
     free_bytes,
 };
 pub use error::{DiskError, OpenError, Rejected};
