@@ -1,5 +1,7 @@
 //! A manifest joined to its storage.
 
+mod shards;
+
 use std::{
     cell::OnceCell,
     fs,
@@ -12,7 +14,7 @@ use std::{
 };
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader, ShardedCorpus};
 
 use crate::{
     Change, CorpusError, Manifest, Synthetic,
@@ -402,6 +404,10 @@ impl Corpus for FileCorpus {
         {
             self.aside.note_dropped(&found.file.path, found.range);
         }
+    }
+
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        self.shards(None)
     }
 
     fn useful_concurrency(&self) -> usize {

@@ -76,6 +76,7 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
         pace: Default::default(),
         yields_room: false,
         first_step: None,
+        by_files: None,
         early_start: None,
     });
     let spec = job.spec.clone();

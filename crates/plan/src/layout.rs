@@ -49,6 +49,9 @@ pub trait Layout: Send {
         segment: u32,
         emit: &mut dyn FnMut(Broadcast),
     );
+
+    /// What [`Stream::Owners`] carries of these samples, in their order, for those workers that want it.
+    fn to_owners(&mut self, map: &StorageMap, route: Route, samples: &[SampleId]) -> Vec<Broadcast>;
 }
 
 /// `spec` must be [valid](JobSpec::is_valid).
@@ -104,5 +107,10 @@ impl Layout for SchemeLayout {
         }
         let new = || (epoch, ReadingOrder::new(&self.spec, &self.members, epoch));
         map.broadcasts_in(&self.reading_order.get_or_insert_with(new).1, stream, segment, emit);
+    }
+
+    fn to_owners(&mut self, map: &StorageMap, route: Route, samples: &[SampleId]) -> Vec<Broadcast> {
+        let owned = samples.iter().zip(self.scheme.owners(route.epoch, samples));
+        owned.filter_map(|(&sample, owner)| map.plain(sample, [owner].into_iter())).collect()
     }
 }

@@ -1,8 +1,12 @@
 //! The interface between a sender and its corpus. It keeps the sender free of file formats and object stores.
 
-use std::ops::Range;
+mod shards;
+
+use std::{ops::Range, sync::Arc};
 
 use reshuffle_plan::{Label, SampleId};
+
+pub use self::shards::{RangeReads, Shard, ShardedCorpus};
 
 /// What a sender needs of a corpus.
 pub trait Corpus: Send + Sync {
@@ -38,6 +42,11 @@ pub trait Corpus: Send + Sync {
 
     /// `Some` if a read is mostly waiting, so that it pays to have hundreds under way.
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
+        None
+    }
+
+    /// `Some` if it saves requests, or a hop between senders, to read the corpus in file order. It does no I/O.
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
         None
     }
 }

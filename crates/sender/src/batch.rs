@@ -1,9 +1,10 @@
 //! The unit of a sender's work: some groups, which any thread can turn into framed blocks.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use reshuffle_plan::{Mask, SampleId, SizeProfile};
-use reshuffle_samples::ReadError;
+use reshuffle_samples::{ReadError, ShardedCorpus};
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES, multicast::Announcement, relay::Receivers, repair::SentBlock,
 };
@@ -18,6 +19,7 @@ use super::{
 pub(super) const AHEAD_BYTES: u64 = MAX_PAYLOAD_BYTES;
 /// What a read under way counts for at least, however small its sample.
 const LEAST_READ_BYTES: u64 = 32 << 10;
+const BATCH_ITEMS: usize = 512;
 
 /// What a batch is encoded for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,9 +72,17 @@ pub struct Batch {
     /// The first item, if only some of its stripes are done.
     pub(super) partial: Option<PartialItem>,
     /// The samples of the first few items, one after another, if they have been read ahead.
-    pub(super) ahead: VecDeque<Result<Vec<u8>, ReadError>>,
+    pub(super) ahead: VecDeque<Result<Bytes, ReadError>>,
+    /// Present if its samples lie side by side in an object store, and are read ahead all at once.
+    pub(super) range: Option<ShardRange>,
     /// Present during a turn in which the encoder also sends the frames.
     pub(super) one_pass: Option<OnePass>,
+}
+
+pub(super) struct ShardRange {
+    pub corpus: Arc<dyn ShardedCorpus>,
+    /// From the start of the first sample to the end of the last.
+    pub bytes: u64,
 }
 
 pub(super) struct EncodedBlock {
@@ -114,6 +124,7 @@ impl Batch {
             has_failed_midway: false,
             partial: None,
             ahead: VecDeque::new(),
+            range: None,
             weight_bytes: 0,
             one_pass: None,
         }
@@ -131,6 +142,10 @@ impl Batch {
 
     /// Estimates the memory that the batch will hold in its next turn with an encoder.
     pub(super) fn weigh(&mut self, sizes: &SizeProfile) {
+        if let Some(range) = &self.range {
+            self.weight_bytes = range.bytes.max(LEAST_READ_BYTES);
+            return;
+        }
         let mut samples = self.items.iter().flat_map(|item| &item.samples);
         self.weight_bytes = 0;
         while self.weight_bytes < AHEAD_BYTES
@@ -144,5 +159,51 @@ impl Batch {
     /// Whether to [`Encoder::advance`] it next, and not read ahead again.
     pub fn has_read_ahead(&self) -> bool {
         !self.ahead.is_empty()
+    }
+
+    /// Whether it should be read ahead even if the corpus as a whole is not remote.
+    pub fn is_a_range(&self) -> bool {
+        self.range.is_some()
+    }
+}
+
+/// Gathers a stream's items into batches.
+pub(super) struct BatchMaker<'a> {
+    kind: BatchKind,
+    sizes: &'a SizeProfile,
+    batch_bytes: u64,
+    batches: Vec<Batch>,
+    items: VecDeque<Item>,
+    items_bytes: u64,
+}
+
+impl<'a> BatchMaker<'a> {
+    pub fn new(kind: BatchKind, sizes: &'a SizeProfile, batch_bytes: u64) -> Self {
+        Self { kind, sizes, batch_bytes, batches: Vec::new(), items: VecDeque::new(), items_bytes: 0 }
+    }
+
+    pub fn add(&mut self, item: Item) {
+        self.items_bytes += item.samples.iter().map(|&sample| self.sizes.bounds(sample).1).sum::<u64>();
+        self.items.push_back(item);
+        if self.items_bytes >= self.batch_bytes || self.items.len() >= BATCH_ITEMS {
+            self.end_batch();
+        }
+    }
+
+    /// Adds a batch of its own for items that lie in one range.
+    pub fn add_range(&mut self, items: VecDeque<Item>, range: ShardRange) {
+        self.batches.push(Batch { range: Some(range), ..Batch::new(self.kind, items) });
+    }
+
+    pub fn finish(mut self) -> Vec<Batch> {
+        if !self.items.is_empty() {
+            self.end_batch();
+        }
+        self.batches
+    }
+
+    fn end_batch(&mut self) {
+        self.batches.push(Batch::new(self.kind, mem::take(&mut self.items)));
+        self.items_bytes = 0;
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{
 
 use reshuffle_multicast::framing::{header_digest, shard_limit};
 use reshuffle_plan::{Label, bits, hash::hash_each};
-use reshuffle_samples::{Corpus, ReadError, Reads, SampleReader};
+use reshuffle_samples::{Corpus, RangeReads, ReadError, Reads, SampleReader};
 use reshuffle_wire::{
     block::{Header, MAX_PAYLOAD_BYTES},
     frame::{BlockId, Incarnation, Sharding},
@@ -142,8 +142,15 @@ impl Encoder {
     /// Starts all the reads of the batch's next advance at once, and hands it to `then` when they are over.
     /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
     pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
-        let Some(corpus) = self.corpus.remote() else { return Some(batch) };
         let _in_a_call = Arc::downgrade(&self.in_a_call);
+        if let Some(corpus) = batch.range.as_ref().map(|range| range.corpus.clone()) {
+            let samples = Vec::from_iter(batch.items.iter().map(|item| item.samples[0]));
+            let done = move |reads: RangeReads| then(Batch { ahead: reads.into(), ..batch });
+            corpus.read_in_ranges(&samples, Box::new(done));
+            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            return None;
+        }
+        let Some(corpus) = self.corpus.remote() else { return Some(batch) };
         let (mut samples, mut bytes) = (Vec::new(), 0);
         for item in &batch.items {
             // An error here is met again, and reported, in its item's turn.
@@ -161,7 +168,7 @@ impl Encoder {
             return Some(batch);
         }
         let done = move |reads: Reads| {
-            batch.ahead = reads.into();
+            batch.ahead = reads.into_iter().map(|read| read.map(Into::into)).collect();
             then(batch);
         };
         corpus.read_ahead(&samples, Box::new(done));

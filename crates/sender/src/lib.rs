@@ -15,6 +15,7 @@ mod batch;
 mod encode;
 mod fair_queue;
 mod fetches;
+mod file_order;
 mod kept_frames;
 mod label_checks;
 mod multicast;
@@ -35,7 +36,7 @@ mod vouching;
 mod watchdog;
 mod worker_links;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_node::{
@@ -43,7 +44,7 @@ use reshuffle_node::{
     needs_pages::PartialNeeds,
 };
 use reshuffle_plan::{JobSpec, SizeProfile, Stream};
-use reshuffle_samples::Recovery;
+use reshuffle_samples::{Corpus, ReadError, Recovery};
 use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     erasure::{self, Eraser, ErasureReport},
@@ -63,6 +64,7 @@ pub use self::{
 use self::{
     batch::BatchKind,
     fetches::{Fetch, FetchServer},
+    file_order::Surveyor,
     label_checks::LabelChecker,
     multicast::MulticastTransport,
     read_errors::ReadErrors,
@@ -123,6 +125,7 @@ pub struct Sender {
     is_lossless: bool,
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
+    surveyor: Surveyor,
     partial_needs: PartialNeeds,
     fetches: FetchServer,
     labels: LabelChecker,
@@ -161,6 +164,7 @@ impl Sender {
             has_a_share: false,
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
+            surveyor: Surveyor::default(),
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             labels: LabelChecker::new(),
@@ -179,6 +183,11 @@ impl Sender {
 
     pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
         Self { store_traffic, ..self }
+    }
+
+    /// Lets it offer a stream in file order, if the corpus is [in shards](Corpus::in_shards).
+    pub fn surveying(self, corpus: Arc<dyn Corpus>) -> Self {
+        Self { surveyor: Surveyor::new(corpus), ..self }
     }
 
     /// For a sender that may have staged copies.
@@ -249,6 +258,7 @@ impl Sender {
                 self.sizes.clone_from(&spec.sizes);
                 (self.on_welcome)(job.as_ref(), &spec);
                 (self.on_goal)(&spec, None);
+                self.surveyor.welcomed(link.peers.is_some().then(|| spec.sizes.samples()));
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
@@ -271,7 +281,7 @@ impl Sender {
                 // A master that has heard our report asks for no early start. In one that began before, the stream
                 // lays the same layout in another order, and trainers' reads are fetched meanwhile.
                 let with_order = needed_bytes.saturating_add(spec.reading_order_bytes(members.count()));
-                if let Err(line) = self.memory.admit(with_order) {
+                if let (Err(line), None) = (self.memory.admit(with_order), goal.by_files) {
                     if goal.stream != Stream::Step {
                         tracing::info!("no epoch will start early, since for that this sender {line}");
                     }
@@ -280,6 +290,9 @@ impl Sender {
                 // They are for what trainers are leaving, and the first reads would wait behind them.
                 if goal.early_start == Some(EarlyStart::Asked) {
                     self.fetches.end_all(&mut *self.transport, out);
+                }
+                if goal.stream == Stream::Owners {
+                    self.surveyor.look_again();
                 }
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
@@ -326,12 +339,28 @@ impl Sender {
     fn collect_tasks(&mut self, now: Time, out: &mut Outbox) {
         while let Some(task) = self.pool.finished() {
             match task {
-                Task::Plan(task) => self.stream.planned(*task, self.transport.mtu(), self.is_lossless),
+                Task::Plan(mut task) => {
+                    if let Some(error) = task.error.take() {
+                        self.give_up_file_order(error, out);
+                    }
+                    self.stream.planned(*task, self.transport.mtu(), self.is_lossless)
+                }
+                Task::Survey(task) => self.surveyor.finish(*task),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
                 Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),
             }
         }
+    }
+
+    /// The manifest could not be scanned. A stream in the order of ids needs no scan, and waits out what it cannot read.
+    fn give_up_file_order(&mut self, error: ReadError, out: &mut Outbox) {
+        if error.recovery == Recovery::NewManifest {
+            self.wanted_manifest = Some(self.corpus);
+            return out.fail(error);
+        }
+        tracing::warn!("the corpus will be read one sample at a time, since {error}");
+        self.surveyor.withdraw();
     }
 
     fn collect_batch(&mut self, now: Time, mut batch: Box<Batch>, out: &mut Outbox) {
@@ -402,6 +431,7 @@ impl Sender {
     fn submit_tasks(&mut self, now: Time) {
         let pool = &mut *self.pool;
         self.read_errors.submit(now, pool);
+        self.surveyor.submit(now, pool);
         self.repairs.submit(pool);
         self.labels.submit(pool);
         if self.read_errors.is_paused(now) {
@@ -412,7 +442,8 @@ impl Sender {
                 || self.read_errors.withholds(sample)
         });
         if !self.read_errors.holds_stream() {
-            self.stream.submit(now, pool, &self.sizes, &mut *self.transport, !self.fetches.is_idle());
+            let (line_up, has_fetches) = (self.surveyor.line_up(), !self.fetches.is_idle());
+            self.stream.submit(now, pool, &self.sizes, &mut *self.transport, line_up, has_fetches);
         }
     }
 
@@ -421,7 +452,7 @@ impl Sender {
             self.master.send(&sent, out);
         }
         let report = SenderReport {
-            reaches_a_relay: self.transport.is_connected(),
+            reaches_a_relay: self.transport.is_connected() && !self.surveyor.is_undecided(),
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
@@ -436,6 +467,7 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
+            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone()),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),

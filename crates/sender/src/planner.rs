@@ -8,18 +8,20 @@ use std::{
     collections::{BTreeMap, VecDeque},
     mem,
     ops::Range,
+    sync::Arc,
 };
 
 use reshuffle_plan::{Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx};
+use reshuffle_samples::ReadError;
 use reshuffle_wire::{control::Goal, relay::AddressBook};
 
 use super::{
     assignment::Assignment,
-    batch::{Batch, BatchKind, Item},
+    batch::{Batch, BatchKind, BatchMaker, Item},
+    file_order::{LineUp, SampleLists, cut_into_batches},
     transport::ChunkId,
 };
 
-const BATCH_ITEMS: usize = 512;
 /// A task begins no further segment once it has made this many batches, or as many as the encoders have.
 /// Planning late keeps memory small, and codes against the newest map.
 const TASK_BATCHES: usize = 32;
@@ -63,6 +65,8 @@ struct Tables {
     addresses: AddressBook,
     spec: JobSpec,
     map: StorageMap,
+    /// Present while the stream goes in file order.
+    sample_lists: Option<SampleLists>,
 }
 
 pub struct PlanTask {
@@ -71,7 +75,11 @@ pub struct PlanTask {
     changes: Changes,
     tables: Option<Box<Tables>>,
     appetite: Appetite,
+    /// Present if the stream goes in file order, with the memory that its lists of samples may take.
+    line_up: Option<(Arc<LineUp>, u64)>,
     planned: Vec<PlannedSegment>,
+    /// Why the manifest could not be scanned.
+    pub(super) error: Option<ReadError>,
 }
 
 pub struct PlannedSegment {
@@ -92,13 +100,14 @@ impl Planner {
     }
 
     /// Forgets all needs, which belong to the last goal.
-    pub fn begin_goal(&mut self, spec: &JobSpec, members: Membership) {
+    pub fn begin_goal(&mut self, goal: Goal, spec: &JobSpec, members: Membership) {
         self.needs_bytes = vec![0; members.count() as usize];
         self.all_needs_bytes = 0;
         self.changes = Changes { goal: Some((spec.clone(), members)), needs: BTreeMap::new() };
         // Free the old map now, so that it does not take memory beside the new needs.
         if let Phase::Idle(Some(tables)) = &mut self.phase {
             tables.map = StorageMap::new(0, spec.sizes.clone());
+            tables.sample_lists.take_if(|_| goal.by_files.is_none());
         }
     }
 
@@ -116,7 +125,19 @@ impl Planner {
     }
 
     /// A task for the next unplanned segments, if there are any and no task is running.
-    pub fn start(&mut self, assignment: &Assignment, appetite: Appetite) -> Option<PlanTask> {
+    pub fn start(
+        &mut self,
+        assignment: &Assignment,
+        line_up: Option<&Arc<LineUp>>,
+        appetite: Appetite,
+    ) -> Option<PlanTask> {
+        // If this sender no longer has the goal's line-up, the master is about to hear of that, and to set another goal.
+        let line_up = match assignment.goal.by_files {
+            Some(id) => {
+                Some((line_up.filter(|it| it.offer.line_up == id)?.clone(), self.max_needs_bytes / 2))
+            }
+            None => None,
+        };
         let Phase::Idle(tables) = &mut self.phase else { return None };
         let chunks: Vec<_> = assignment.unplanned().collect();
         if chunks.is_empty() {
@@ -124,7 +145,8 @@ impl Planner {
         }
         let (tables, changes) = (tables.take(), mem::take(&mut self.changes));
         self.phase = Phase::Running;
-        Some(PlanTask { goal: assignment.goal, chunks, changes, tables, planned: Vec::new(), appetite })
+        let (goal, planned) = (assignment.goal, Vec::new());
+        Some(PlanTask { goal, chunks, changes, tables, line_up, planned, appetite, error: None })
     }
 
     pub fn is_running(&self) -> bool {
@@ -149,11 +171,20 @@ impl PlanTask {
         for (worker, needs) in needs {
             tables.map.set(worker, needs);
         }
+        tables.follow(self.line_up.take());
 
-        let mut batches_made = 0;
+        let (mut batches_made, batch_bytes) = (0, self.appetite.batch_bytes);
         for (chunk, segments) in mem::take(&mut self.chunks) {
-            for segment in segments {
-                let batches = tables.plan(self.goal, chunk, segment, self.appetite.batch_bytes);
+            for segment in segments.clone() {
+                // In file order a range may span all of a chunk, which is therefore planned with its last segment.
+                let batches = match self.goal.by_files {
+                    None => Ok(tables.plan(self.goal, chunk, segment, batch_bytes)),
+                    Some(_) if segment + 1 < segments.end => Ok(Vec::new()),
+                    Some(_) => tables.plan_by_files(self.goal, chunk, segments.clone(), batch_bytes),
+                };
+                let Ok(batches) = batches.map_err(|error| self.error = Some(error)) else {
+                    return self.planned.retain(|it| it.chunk != chunk);
+                };
                 batches_made += batches.len();
                 self.planned.push(PlannedSegment { chunk, segment, batches });
                 if batches_made >= TASK_BATCHES.max(self.appetite.batches) {
@@ -166,33 +197,60 @@ impl PlanTask {
 
 impl Tables {
     /// Tables with an empty map. The last scheme is kept if job and members are the same, since its caches save a replay.
-    fn new(spec: &JobSpec, members: Membership, last: Option<Self>) -> Self {
+    fn new(spec: &JobSpec, members: Membership, mut last: Option<Self>) -> Self {
+        let sample_lists = last.as_mut().and_then(|last| last.sample_lists.take());
         let (layout, addresses) = match last.filter(|last| last.members == members && last.spec == *spec) {
             Some(last) => (last.layout, last.addresses),
             None => (reshuffle_plan::layout(spec, &members), AddressBook::new(&members)),
         };
         let map = StorageMap::new(members.count(), spec.sizes.clone());
-        Self { members, layout, addresses, spec: spec.clone(), map }
+        Self { members, layout, addresses, spec: spec.clone(), map, sample_lists }
+    }
+
+    /// Keeps the lists of samples if they are of this line-up, which saves a scan of the manifest.
+    fn follow(&mut self, line_up: Option<(Arc<LineUp>, u64)>) {
+        let last = self.sample_lists.take();
+        self.sample_lists = line_up.map(|(line_up, memory_bytes)| {
+            last.filter(|last| last.line_up.offer.line_up == line_up.offer.line_up)
+                .unwrap_or_else(|| SampleLists::new(line_up, memory_bytes))
+        });
+    }
+
+    fn plan_by_files(
+        &mut self,
+        goal: Goal,
+        chunk: ChunkId,
+        segments: Range<u32>,
+        batch_bytes: u64,
+    ) -> Result<Vec<Batch>, ReadError> {
+        let (lists, mut items) =
+            (self.sample_lists.as_mut().expect("the task has a line-up"), VecDeque::new());
+        for segment in segments {
+            // A source that has been added may not yet belong to this goal's epoch.
+            let mut placed =
+                lists.of(segment)?.iter().filter(|(_, sample)| sample.0 < self.spec.sizes.samples());
+            let samples = Vec::from_iter(placed.clone().map(|&(_, sample)| sample));
+            for broadcast in self.layout.to_owners(&self.map, goal.route(), &samples) {
+                let found = placed.find(|(_, sample)| *sample == broadcast.samples[0]);
+                items.push_back((found.expect("they are in order").0, item_of(broadcast, &self.addresses)));
+            }
+        }
+        let mut batches = BatchMaker::new(BatchKind::Stream(chunk), &self.spec.sizes, batch_bytes);
+        cut_into_batches(&lists.line_up, items, &self.spec.sizes, &mut batches);
+        Ok(batches.finish())
     }
 
     fn plan(&mut self, goal: Goal, chunk: ChunkId, segment: u32, batch_bytes: u64) -> Vec<Batch> {
-        let (mut batches, mut items, mut bytes) = (Vec::new(), VecDeque::new(), 0);
-        let add = &mut |broadcast| {
-            let Broadcast { samples, packets, receivers } = broadcast;
-            bytes += samples.iter().map(|&sample| self.spec.sizes.bounds(sample).1).sum::<u64>();
-            items.push_back(Item { span: None, samples, packets, to: self.addresses.receivers(&receivers) });
-            if bytes >= batch_bytes || items.len() >= BATCH_ITEMS {
-                batches.push(Batch::new(BatchKind::Stream(chunk), mem::take(&mut items)));
-                bytes = 0;
-            }
-        };
+        let mut batches = BatchMaker::new(BatchKind::Stream(chunk), &self.spec.sizes, batch_bytes);
+        let add = &mut |broadcast| batches.add(item_of(broadcast, &self.addresses));
         let order = goal
             .early_start
             .map_or(SendingOrder::Any, |_| SendingOrder::Reading(goal.first_step.unwrap_or(0)));
         self.layout.broadcasts(&self.map, goal.route(), order, segment, add);
-        if !items.is_empty() {
-            batches.push(Batch::new(BatchKind::Stream(chunk), items));
-        }
-        batches
+        batches.finish()
     }
+}
+
+fn item_of(Broadcast { samples, packets, receivers }: Broadcast, addresses: &AddressBook) -> Item {
+    Item { span: None, samples, packets, to: addresses.receivers(&receivers) }
 }

@@ -6,13 +6,14 @@ use reshuffle_wire::{
     voucher::{Claim, Verdict, VoucherKey},
 };
 
-use super::{batch::Batch, encode::Encoder, planner::PlanTask, transport::FetchId};
+use super::{batch::Batch, encode::Encoder, file_order::SurveyTask, planner::PlanTask, transport::FetchId};
 
 pub enum Task {
     Plan(Box<PlanTask>),
     Encode(Box<Batch>),
     CheckLabels(Box<LabelCheckTask>),
     Parity(Box<ParityTask>),
+    Survey(Box<SurveyTask>),
 }
 
 impl Task {
@@ -23,6 +24,7 @@ impl Task {
             Self::Encode(batch) => encoder.advance(batch),
             Self::CheckLabels(task) => task.run(encoder.corpus()),
             Self::Parity(task) => task.run(),
+            Self::Survey(task) => task.run(),
         }
     }
 }

@@ -8,6 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SizeProfile;
+use reshuffle_wire::file_order::RANGE_BYTES;
 
 use super::{
     batch::Batch,
@@ -23,6 +24,10 @@ const READY_BYTES: u64 = 16 << 20;
 const LEAD: Duration = ms(15);
 /// Where reads are slow to come.
 const REMOTE_LEAD: Duration = ms(200);
+/// A range of a shard may take a quarter of a second to come. With a shorter lead the rate could not grow.
+const RANGES_LEAD: Duration = ms(500);
+/// All that has been read ahead is read again if the sender loses its work, so the lead is no longer than it must be.
+const LEAST_RANGES_LEAD_BYTES: u64 = 3 * RANGE_BYTES;
 const MAX_LEAD_BYTES: u64 = 768 << 20;
 
 pub struct SendQueue<T> {
@@ -73,6 +78,12 @@ impl<T> SendQueue<T> {
 
     /// Whether the pool should be given another batch.
     pub fn has_room(&self, pool: &dyn TaskPool) -> bool {
+        if self.waiting.front().is_some_and(Batch::is_a_range) {
+            let lead_bytes = self.sent.bytes_in(RANGES_LEAD).clamp(LEAST_RANGES_LEAD_BYTES, MAX_LEAD_BYTES);
+            // A batch that has been read already would otherwise hold its bytes and wait.
+            let has_been_read = self.waiting.front().is_some_and(Batch::has_read_ahead);
+            return has_been_read || self.ready_bytes + self.encoding_bytes < lead_bytes;
+        }
         let lead = if pool.lead_bytes() == 0 { LEAD } else { REMOTE_LEAD };
         let lead_bytes = self.sent.bytes_in(lead).min(MAX_LEAD_BYTES).max(pool.lead_bytes());
         (self.ready_bytes < READY_BYTES && self.encoding < pool.width())

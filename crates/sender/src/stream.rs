@@ -1,7 +1,7 @@
 //! This sender's part of the broadcast: plans the assigned segments, has them encoded, and follows their bursts
 //! until they have crossed the link.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{JobSpec, Membership, Needs, SizeProfile, WorkerIx};
@@ -11,6 +11,7 @@ use super::{
     assignment::Assignment,
     batch::Batch,
     fair_queue::FairQueue,
+    file_order::LineUp,
     one_pass::OnePass,
     planner::{PlanTask, PlannedSegment, Planner},
     pool::{Task, TaskPool},
@@ -60,7 +61,7 @@ impl StreamSender {
             transport.withdraw_stream(out);
         }
         self.assignment = Some(Assignment::new(goal, serial));
-        self.planner.begin_goal(spec, members);
+        self.planner.begin_goal(goal, spec, members);
         self.queue.clear();
     }
 
@@ -91,6 +92,7 @@ impl StreamSender {
         pool: &mut dyn TaskPool,
         sizes: &SizeProfile,
         transport: &mut dyn Transport,
+        line_up: Option<&Arc<LineUp>>,
         has_fetches: bool,
     ) {
         let may_send = pool.can_send() && !has_fetches && !self.is_in_reading_order();
@@ -114,7 +116,7 @@ impl StreamSender {
         });
         if self.queue.is_running_low(pool)
             && let Some(assignment) = &self.assignment
-            && let Some(task) = self.planner.start(assignment, self.queue.appetite())
+            && let Some(task) = self.planner.start(assignment, line_up, self.queue.appetite())
         {
             pool.submit(Task::Plan(Box::new(task)));
         }
@@ -181,7 +183,7 @@ impl StreamSender {
     }
 
     pub fn is_in_reading_order(&self) -> bool {
-        self.assignment.as_ref().is_some_and(|assignment| assignment.goal.early_start.is_some())
+        self.assignment.as_ref().is_some_and(|it| it.goal.early_start.is_some() && it.goal.by_files.is_none())
     }
 
     pub fn is_encoding(&self) -> bool {

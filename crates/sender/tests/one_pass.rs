@@ -216,6 +216,7 @@ impl Rig {
             pace,
             yields_room: false,
             first_step: None,
+            by_files: None,
             early_start: None,
         };
         self.order(Order::StartGoal { goal, members: members.clone(), serial: 1 });

@@ -288,6 +288,7 @@ fn pursue(id: GoalId, epoch: u64) -> Order {
             pace: Default::default(),
             yields_room: false,
             first_step: None,
+            by_files: None,
             early_start: None,
         },
         members,

@@ -129,7 +129,7 @@ impl Load {
 
 /// Gives a batch its turn. One that is read ahead holds no thread while it waits, and comes round `again`.
 fn encode(encoder: &mut Encoder, mut batch: Box<Batch>, again: &Sender<Box<Batch>>) -> Option<Task> {
-    if encoder.reads_ahead() && !batch.has_read_ahead() {
+    if (encoder.reads_ahead() || batch.is_a_range()) && !batch.has_read_ahead() {
         let again = again.clone();
         *batch = encoder.read_ahead(*batch, move |batch| _ = again.send(Box::new(batch)))?;
     }
@@ -160,7 +160,9 @@ impl TaskPool for SenderThreads {
             Task::Plan(task) => self.to_plan.send(task).expect("the planner outlives the pool"),
             Task::Encode(batch) => self.to_encode.send(batch).expect("the encoders outlive the pool"),
             Task::Parity(_) => self.to_repair.send(task).expect("the threads outlive the pool"),
-            Task::CheckLabels(_) => self.to_check.send(task).expect("the threads outlive the pool"),
+            Task::CheckLabels(_) | Task::Survey(_) => {
+                self.to_check.send(task).expect("the threads outlive the pool")
+            }
         }
     }
 

@@ -60,6 +60,7 @@ fn first_goal(stream: Stream) -> Goal {
         pace: Default::default(),
         yields_room: false,
         first_step: None,
+        by_files: None,
         early_start: None,
     }
 }

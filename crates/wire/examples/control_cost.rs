@@ -37,6 +37,7 @@ fn main() {
         pace: Default::default(),
         yields_room: false,
         first_step: None,
+        by_files: None,
         early_start: None,
     });
     // Sizes from 10 kB to 10 MB.

@@ -20,6 +20,7 @@ use crate::{
     ballot::{FromHolder, LedgerReport, Standing, ToHolder},
     bounds,
     erasure::ErasureReport,
+    file_order::{FileOrderOffer, LineUpId},
     frame::Incarnation,
     message::{DecodeError, Message, read_control, write_control},
     patch::Patch,
@@ -55,12 +56,15 @@ pub struct Goal {
     /// too. Such a goal is never released.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub yields_room: bool,
-    /// If present, and the job has no rounds, the stream is plain and goes in reading order.
+    /// If present, and the job has no rounds, the stream is plain. It goes in reading order, unless it goes `by_files`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub early_start: Option<EarlyStart>,
     /// With readers, where the rest of an epoch begins, and so that order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_step: Option<u32>,
+    /// If present, the stream goes in file order, and its segments are those of this line-up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_files: Option<LineUpId>,
 }
 
 /// How far an early start has got.
@@ -387,6 +391,9 @@ pub struct SenderReport {
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
+    /// Present if it can send a stream in file order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_order: Option<FileOrderOffer>,
     /// Of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,

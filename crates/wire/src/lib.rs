@@ -19,6 +19,7 @@ pub mod bounds;
 pub mod cadence;
 pub mod control;
 pub mod erasure;
+pub mod file_order;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;

@@ -64,6 +64,7 @@ fn directive() -> FromMaster {
         pace: Default::default(),
         yields_room: false,
         first_step: None,
+        by_files: None,
         early_start: None,
     });
     FromMaster {

@@ -39,6 +39,7 @@ fn to_epoch_8() -> Option<Goal> {
         pace: Default::default(),
         yields_room: false,
         first_step: None,
+        by_files: None,
         early_start: None,
     })
 }

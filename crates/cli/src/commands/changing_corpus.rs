@@ -16,7 +16,9 @@ use anyhow::Result;
 use reshuffle_corpus::{Joined, Member};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
 use reshuffle_program::{eraser, job_corpus::JobManifests};
-use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, open_by_label};
+use reshuffle_samples::{
+    Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus, open_by_label,
+};
 use reshuffle_sender::{OnGoal, OnWelcome};
 use reshuffle_wire::erasure::Eraser;
 
@@ -181,6 +183,11 @@ impl Corpus for ChangingCorpus {
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
         self.with_the_corpus(SampleId(0), |corpus| corpus.remote().is_some()).then_some(self)
+    }
+
+    /// A sample that must not be read fails as it is opened, whatever was read ahead for it.
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        self.state().corpus.clone().in_shards()
     }
 }
 

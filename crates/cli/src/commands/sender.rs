@@ -77,6 +77,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let encoder = Encoder::new(reader.clone(), config.identity.incarnation).sending_through(network.outlet());
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
+        .surveying(reader.clone())
         .erasing(eraser)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);

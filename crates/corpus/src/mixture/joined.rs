@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use reshuffle_plan::{Label, SampleId, SizeProfile};
-use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader};
+use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader, ShardedCorpus};
 
+use super::joined_shards::JoinedShards;
 use crate::{
     CorpusError,
     manifest::{key_under, locate},
@@ -97,6 +98,10 @@ impl Corpus for Joined {
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
         self.members.iter().all(|member| member.corpus.remote().is_some()).then_some(self)
+    }
+
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        JoinedShards::of(&self.members)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Several sources as one corpus. Each is indexed, checked, staged and read as a corpus of its own.
 
 mod joined;
+mod joined_shards;
 
 use std::path::{Path, PathBuf};
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
+use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus};
 
 use super::{
     Deal, Sharing,
@@ -32,20 +32,23 @@ impl Sharing {
         let Some((own, holder)) = &self.own else { return corpus };
         let digest = corpus.digest();
         let shelf = holder.offer(digest, |staging| Shelf::start(corpus.clone(), staging));
+        let place = (*own as u32, self.senders.len() as u32);
         if corpus.needs_no_other_copies() {
-            return Arc::new(SharedCorpus { shelf, others: None });
+            return Arc::new(SharedCorpus { shelf, place, others: None });
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
         let deal = Deal::of_indexed(corpus.files());
         let has_others_copies = corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
         let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
-        Arc::new(SharedCorpus { shelf, others: Some(others) })
+        Arc::new(SharedCorpus { shelf, place, others: Some(others) })
     }
 }
 
 struct SharedCorpus {
     shelf: Arc<Shelf>,
+    /// This sender's number, and how many there are.
+    place: (u32, u32),
     /// Absent if this sender has all that it needs, and only serves.
     others: Option<Others>,
 }
@@ -194,7 +197,7 @@ struct SharedSample<'a> {
 
 impl SampleReader for SharedSample<'_> {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
-        let (SharedCorpus { shelf, others }, piece) =
+        let (SharedCorpus { shelf, others, .. }, piece) =
             (self.corpus, Piece { sample: self.sample, offset, bytes: into.len() as u64 });
         let sample = shelf.corpus.find(self.sample)?.1;
         sample.check_range(offset, into.len())?;
@@ -255,6 +258,10 @@ impl Corpus for SharedCorpus {
 
     fn note_dropped(&self, sample: SampleId) {
         self.shelf.corpus.note_dropped(sample);
+    }
+
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        self.shelf.corpus.clone().shards(Some(self.place))
     }
 
     fn useful_concurrency(&self) -> usize {

@@ -157,7 +157,9 @@ impl Director {
             self.is_log_to_be_saved = true;
         }
         let is_outdated = self.goal().is_some_and(|goal| {
-            goal.yields_room != self.has_starved_member() || goal.early_start != self.early_start()
+            goal.yields_room != self.has_starved_member()
+                || goal.early_start != self.early_start()
+                || goal.by_files != self.file_order(goal.stream, goal.early_start.is_some())
         });
         if has_turned || is_outdated || wanted != self.goal().map(|goal| (goal.epoch, goal.stream)) {
             self.start_delivery(wanted, 0, out);
@@ -198,6 +200,7 @@ impl Director {
                 yields_room,
                 early_start,
                 first_step,
+                by_files: self.file_order(stream, early_start.is_some()),
             }
         });
         // A sender that was held up at the end of the last stream would take 4 s to win its share back.
@@ -206,6 +209,7 @@ impl Director {
         }
         self.delivery = goal.map(|goal| {
             let segments = match goal {
+                Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
                 Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
                 Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4),
                 _ => SegmentScheduler::new(self.spec().sizes.bytes()),

@@ -145,13 +145,20 @@ impl Director {
         // Only where another can do better is a struggling sender's work taken away.
         self.take_work_back(|link| !able.is_empty() && !able.contains(link));
         // A sender that has yet to hear a worker's needs would leave that worker out.
-        able.retain(|link| self.nodes[link].told.unsent_needs.is_empty());
+        let ready =
+            Vec::from_iter(able.iter().copied().filter(|it| self.nodes[it].told.unsent_needs.is_empty()));
+        if goal.by_files.is_some() {
+            for (link, segments) in self.hand_out_by_files(now, &able, &ready, segment_limit) {
+                self.order(link, Order::SendSegments { segments, is_urgent: false, skips_unreadable }, out);
+            }
+            return;
+        }
         let Some(delivery) = &mut self.delivery else { return };
-        let mut urgent = delivery.segments.hand_out_overdue(&able, &awaited);
-        urgent.extend(delivery.segments.hand_out_awaited(&able, &awaited, segment_limit));
+        let mut urgent = delivery.segments.hand_out_overdue(&ready, &awaited);
+        urgent.extend(delivery.segments.hand_out_awaited(&ready, &awaited, segment_limit));
         // Any other urgent chunk would overtake those for which other reads wait already.
         let waited_for = delivery.segments.holders_of(&awaited);
-        let fresh = delivery.segments.hand_out(&able, segment_limit);
+        let fresh = delivery.segments.hand_out(&ready, segment_limit);
         for (link, segments) in urgent {
             self.order(link, Order::SendSegments { segments, is_urgent: true, skips_unreadable }, out);
         }

@@ -7,6 +7,7 @@
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
+//! | `file_order` | when a first epoch goes in the order of the corpus's files |
 //! | `legs` | an epoch that takes several streams, as with rounds |
 //! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
@@ -21,6 +22,7 @@ mod early_start;
 mod erasure;
 mod eviction;
 mod exchange;
+mod file_order;
 mod legs;
 mod namesakes;
 mod nodes;

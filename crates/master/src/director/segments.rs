@@ -1,6 +1,8 @@
 //! Handing a stream's segments to senders, a few at a time, so that a fast sender takes more and a dead
 //! one's are soon taken by the others.
 
+mod by_files;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -8,6 +10,8 @@ use std::{
 
 use reshuffle_node::LinkId;
 use reshuffle_plan::SEGMENTS;
+
+use self::by_files::ByFiles;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_CHUNK_SEGMENTS: u64 = 64;
@@ -33,6 +37,8 @@ pub struct SegmentScheduler {
     retried: BTreeSet<u32>,
     /// The senders that have long waited for a plan, and read nothing meanwhile.
     planning: BTreeSet<LinkId>,
+    /// What is kept besides for a stream in file order.
+    by_files: ByFiles,
 }
 
 #[derive(Default)]
@@ -88,6 +94,7 @@ impl SegmentScheduler {
             slow,
             retried,
             planning,
+            by_files: ByFiles::default(),
         }
     }
 
@@ -205,6 +212,7 @@ impl SegmentScheduler {
 
     /// A sender has sent so many more bytes.
     pub fn count_bytes(&mut self, sender: LinkId, bytes: u64) {
+        self.by_files.count_bytes(sender, bytes);
         for (&holder, chunks) in &mut self.out {
             for chunk in chunks {
                 let count = if holder == sender { &mut chunk.own_bytes } else { &mut chunk.others_bytes };

@@ -165,4 +165,11 @@ impl Layout for GridLayout {
             (Stream::Fill | Stream::Everything | Stream::Owners, _) => planner.plain(stream, emit),
         }
     }
+
+    fn to_owners(&mut self, map: &StorageMap, route: Route, samples: &[SampleId]) -> Vec<Broadcast> {
+        let (reads_one_pass, grid, dealing) = (self.spec.has_plain_epochs(), &self.grid, &self.dealing);
+        let (plan, sizes) = (LegPlan::cached(&mut self.plan, grid, route), &self.spec.sizes);
+        let planner = SegmentPlanner { grid, dealing, sizes, plan, map, segment: 0, reads_one_pass };
+        samples.iter().filter_map(|&sample| planner.to_holders(Stream::Owners, sample)).collect()
+    }
 }

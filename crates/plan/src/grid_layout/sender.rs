@@ -102,7 +102,7 @@ impl SegmentPlanner<'_> {
             .for_each(emit);
     }
 
-    fn to_holders(&self, stream: Stream, sample: SampleId) -> Option<Broadcast> {
+    pub fn to_holders(&self, stream: Stream, sample: SampleId) -> Option<Broadcast> {
         if self.grid.is_dropped(sample) {
             return None;
         }

@@ -1,0 +1,124 @@
+//! A corpus of files as its shards, for a sender that reads it in file order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use reshuffle_plan::SampleId;
+use reshuffle_samples::{RangeReads, ReadError, Shard, ShardedCorpus};
+use rustc_hash::FxHashSet;
+
+use super::FileCorpus;
+use crate::{
+    CorpusError,
+    manifest::{Entry, batches_of_ids},
+    sharing::Deal,
+    source::{File, Part},
+};
+
+/// Two samples are read in one request unless more than this lies between them. So a sparse choice of samples reads
+/// little that is unwanted, and a request saves at least this much.
+const LONGEST_GAP_BYTES: u64 = 256 << 10;
+
+struct FileShards {
+    corpus: Arc<FileCorpus>,
+    place_among_holders: Option<(u32, u32)>,
+}
+
+impl FileCorpus {
+    /// Absent if each file has only a few samples, or if every sender reads all of them from a folder anyway.
+    pub fn shards(
+        self: Arc<Self>,
+        place_among_holders: Option<(u32, u32)>,
+    ) -> Option<Arc<dyn ShardedCorpus>> {
+        let shares_copies = place_among_holders.is_some() && !self.files.staged.is_empty();
+        let gains = !self.files.tallies.is_empty() && (self.is_in_a_store() || shares_copies);
+        gains.then(|| Arc::new(FileShards { corpus: self, place_among_holders }) as _)
+    }
+}
+
+impl ShardedCorpus for FileShards {
+    fn samples(&self) -> u64 {
+        self.corpus.manifest.sizes().samples()
+    }
+
+    fn place_among_holders(&self) -> Option<(u32, u32)> {
+        self.place_among_holders
+    }
+
+    fn shard_count(&self) -> usize {
+        self.corpus.files.tallies.len()
+    }
+
+    fn shards(&self) -> Vec<Shard> {
+        let (corpus, files) = (&self.corpus, &self.corpus.files);
+        let copied = FxHashSet::from_iter(corpus.files_with_copies());
+        let deal = self.place_among_holders.map(|(_, holders)| (Deal::of_indexed(files), holders as usize));
+        let shard = |file: &File, samples: u64| {
+            let staged = files.staged_file(&file.path);
+            let holder =
+                deal.as_ref().and_then(|(deal, holders)| deal.holder(&file.path, *holders, |_| true));
+            Shard {
+                bytes: if samples == 0 { 0 } else { staged.map_or(file.stamp.bytes, |it| it.copy.bytes) },
+                holder: holder.map(|holder| holder as u32),
+                has_copy: copied.contains(&file.path[..]) || (staged.is_none() && !corpus.is_in_a_store()),
+            }
+        };
+        files.tallies.iter().map(|(file, tally)| shard(file, tally.count)).collect()
+    }
+
+    fn scan(&self, found: &mut dyn FnMut(SampleId, usize, u64)) -> Result<(), ReadError> {
+        let FileCorpus { manifest, files, .. } = &*self.corpus;
+        let place_of = |Entry { key, place, .. }| {
+            let (path, offset) = place.map(|place| (&key[..place.path_bytes], place.offset))?;
+            Some((files.tallies.binary_search_by(|(file, _)| file.path[..].cmp(path)).ok()?, offset))
+        };
+        for ids in batches_of_ids(self.samples()) {
+            let places: Vec<_> = manifest.entries(ids.clone())?.into_par_iter().map(place_of).collect();
+            for (sample, place) in ids.map(SampleId).zip(places) {
+                let (shard, offset) = place.ok_or_else(|| manifest.damaged_at(sample))?;
+                found(sample, shard, offset);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_only_in_a_store(&self, sample: SampleId) -> bool {
+        self.corpus.is_in_a_store()
+            && self.corpus.find(sample).is_ok_and(|(_, it)| !it.is_staged() && !it.has_copy())
+    }
+
+    fn read_in_ranges(&self, samples: &[SampleId], done: Box<dyn FnOnce(RangeReads) + Send>) {
+        // Each request comes with the place of each of its samples in the answer.
+        let (mut requests, mut places) = (Vec::<Result<Part, CorpusError>>::new(), Vec::<Vec<_>>::new());
+        for &sample in samples {
+            let found = self.corpus.find(sample).map(|(_, it)| (it.file, it.range));
+            match (found, requests.last_mut().zip(places.last_mut())) {
+                (Ok((file, wanted)), Some((Ok((last_file, range)), within)))
+                    if file == *last_file
+                        && (range.start..=range.end + LONGEST_GAP_BYTES).contains(&wanted.start) =>
+                {
+                    range.end = range.end.max(wanted.end);
+                    within.push((wanted.start - range.start) as usize..(wanted.end - range.start) as usize);
+                }
+                (found, _) => {
+                    places
+                        .push(found.iter().map(|(_, range)| 0..(range.end - range.start) as usize).collect());
+                    requests.push(found);
+                }
+            }
+        }
+        let split = move |answers: Vec<Result<Vec<u8>, CorpusError>>| {
+            let mut reads = RangeReads::new();
+            for (answer, within) in answers.into_iter().zip(places) {
+                match answer.map(Bytes::from) {
+                    Ok(bytes) => reads.extend(within.into_iter().map(|place| Ok(bytes.slice(place)))),
+                    Err(error) => reads.push(Err(error.into())),
+                }
+            }
+            done(reads);
+        };
+        let store = self.corpus.source.remote().expect("only a store's shards are read in ranges");
+        store.read_ahead(requests, Box::new(split));
+    }
+}

@@ -1,0 +1,48 @@
+//! When a stream goes in the order of the corpus's files. See journal/a-first-pass-in-file-order.md.
+//!
+//! Only the first epoch of workers that pass samples on can: a coded stream needs its samples in groups, and a round has
+//! samples of every file, so each round would read them all.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use reshuffle_node::{LinkId, Time};
+use reshuffle_plan::Stream;
+use reshuffle_wire::file_order::{FileOrderOffer, LineUpId};
+
+use super::Director;
+
+impl Director {
+    /// The line-up by which this stream should go, if every sender offers the same. While there is no sender, the stream
+    /// stays as it is.
+    pub(super) fn file_order(&self, stream: Stream, starts_early: bool) -> Option<LineUpId> {
+        if stream != Stream::Owners || self.log.link.peers.is_none() || self.has_rounds() || starts_early {
+            return None;
+        }
+        let mut line_ups = self.offers().map(|offer| offer.map(|it| it.line_up));
+        let Some(first) = line_ups.next() else { return self.goal()?.by_files };
+        first.filter(|_| line_ups.all(|other| other == first))
+    }
+
+    /// What each sender that is ready to send has offered.
+    fn offers(&self) -> impl Iterator<Item = Option<&FileOrderOffer>> {
+        self.senders().filter(|(_, it)| it.reaches_a_relay).map(|(_, report)| report.file_order.as_ref())
+    }
+
+    /// Returns the chunks to send. Of the senders that are `able` to, the `ready` ones know every worker's needs.
+    pub(super) fn hand_out_by_files(
+        &mut self,
+        now: Time,
+        able: &[LinkId],
+        ready: &[LinkId],
+        segment_limit: u32,
+    ) -> Vec<(LinkId, Range<u32>)> {
+        let Some(delivery) = &mut self.delivery else { return Vec::new() };
+        let offer_of = |link: &LinkId| Some((*link, self.nodes[link].kind.report()?.file_order.as_ref()?));
+        let mut offers = BTreeMap::from_iter(able.iter().filter_map(offer_of));
+        offers.retain(|_, offer| Some(offer.line_up) == delivery.goal.by_files);
+        let handed = delivery.segments.hand_out_by_files(now, &offers, ready, segment_limit);
+        let slow = delivery.segments.find_slow_senders(ready);
+        self.take_work_back(|link| slow.contains(link));
+        handed.into_iter().filter(|(link, _)| !slow.contains(link)).collect()
+    }
+}

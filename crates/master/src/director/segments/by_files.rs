@@ -1,0 +1,159 @@
+//! Handing out the segments of a stream in file order.
+//!
+//! A sender gets those that it has on its disk first, and then those of the shards that are dealt to it. With none of them
+//! left it takes others', from the end. But what another sender has on its disk would have to be read from the store again,
+//! so it is left to that sender unless that is gone or slow.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use reshuffle_marks::mark;
+use reshuffle_node::{LinkId, Time, machine::ms};
+use reshuffle_plan::SEGMENTS;
+use reshuffle_wire::file_order::{FileOrderOffer, RANGE_BYTES, SegmentSet};
+
+use super::{CHUNKS_A_SENDER, Chunk, SegmentScheduler};
+use crate::director::stopwatch::Stopwatch;
+
+/// A holder that is starting, or starting again, is given so long to say what it has on its disk.
+const WAIT_FOR_A_HOLDER: Duration = ms(3000);
+/// A sender's speed is taken over so much time in which it had work.
+const MEASURE_FOR: Duration = ms(2000);
+/// A sender loses its work to an idle one that was so many times as fast.
+const TIMES_AS_FAST: f64 = 4.0;
+
+#[derive(Default)]
+pub struct ByFiles {
+    speeds: BTreeMap<LinkId, Speed>,
+    measured_at: Option<Time>,
+    /// These get no more work while another sender can do it.
+    slow: BTreeSet<LinkId>,
+    /// Runs while fewer senders can send than share the corpus.
+    short_of_holders: Stopwatch,
+}
+
+#[derive(Default)]
+struct Speed {
+    busy_for: Duration,
+    bytes: u64,
+    /// Over the last whole measurement.
+    bytes_per_s: Option<f64>,
+}
+
+impl Speed {
+    fn so_far(&self) -> f64 {
+        self.bytes as f64 / self.busy_for.as_secs_f64().max(f64::MIN_POSITIVE)
+    }
+}
+
+impl ByFiles {
+    pub fn count_bytes(&mut self, sender: LinkId, bytes: u64) {
+        self.speeds.entry(sender).and_modify(|speed| speed.bytes = speed.bytes.saturating_add(bytes));
+    }
+}
+
+impl SegmentScheduler {
+    pub fn by_files(stream_bytes: u64) -> Self {
+        let chunk_segments = (RANGE_BYTES * u64::from(SEGMENTS)).div_ceil(stream_bytes.max(1));
+        Self::with(chunk_segments.min(SEGMENTS.into()) as u32, CHUNKS_A_SENDER)
+    }
+
+    /// `offers` are those of all senders that can send, of which only the `ready` ones can be given work now.
+    pub fn hand_out_by_files(
+        &mut self,
+        now: Time,
+        offers: &BTreeMap<LinkId, &FileOrderOffer>,
+        ready: &[LinkId],
+        segment_limit: u32,
+    ) -> Vec<(LinkId, Range<u32>)> {
+        self.measure_speeds(now);
+        self.fresh.extend(self.returned.drain(..).flatten());
+        let all_are_slow = offers.keys().all(|sender| self.by_files.slow.contains(sender));
+        let mut offers = offers.clone();
+        // Where the senders that are here have no copies, one that is missing has none either.
+        let is_short = offers.values().any(|it| !it.copies.is_empty() && it.holders as usize > offers.len());
+        self.by_files.short_of_holders.run_while(now, is_short);
+        let awaits_a_holder = is_short && !self.by_files.short_of_holders.has_run_for(now, WAIT_FOR_A_HOLDER);
+        offers.retain(|sender, _| all_are_slow || !self.by_files.slow.contains(sender));
+        let (mut copied, mut copied_twice) = (SegmentSet::default(), SegmentSet::default());
+        for offer in offers.values() {
+            (copied, copied_twice) = (copied | offer.copies, copied_twice | (copied & offer.copies));
+        }
+
+        let ready = Vec::from_iter(ready.iter().copied().filter(|sender| offers.contains_key(sender)));
+        let mut fresh = SegmentSet::from_iter(self.fresh.range(..segment_limit).copied());
+        let (mut with_room, mut handed) = (ready.clone(), Vec::new());
+        while !fresh.is_empty()
+            && let Some(&sender) = with_room.iter().min_by_key(|&&sender| self.load(sender))
+        {
+            let (FileOrderOffer { own, copies, .. }, load) = (offers[&sender], self.load(sender));
+            let own = SegmentSet::from_iter(own.start..own.end.min(SEGMENTS));
+            let open = fresh & (*copies | (!copied & if awaits_a_holder { own } else { fresh }));
+            let chunk = match self.first_run(fresh & *copies & !copied_twice) {
+                // No other sender will be given these, so there is no share of the rest to keep to.
+                Some(chunk) => Some(chunk).filter(|_| load < self.chunks_a_sender),
+                None if load >= self.quota(sender, &ready) => None,
+                None => self.first_run(open & own).or_else(|| self.last_run(open)),
+            };
+            let Some(segments) = chunk else {
+                with_room.retain(|&other| other != sender);
+                continue;
+            };
+            mark!("a sender takes segments of another's shards", !own.contains(segments.start));
+            fresh = fresh & !SegmentSet::from_iter(segments.clone());
+            segments.clone().for_each(|segment| _ = self.fresh.remove(&segment));
+            self.out
+                .entry(sender)
+                .or_default()
+                .push(Chunk { segments: segments.clone(), ..Chunk::default() });
+            handed.push((sender, segments));
+        }
+        handed
+    }
+
+    /// The senders whose work an idle one of those that are `ready` would do much sooner. They are given no more.
+    pub fn find_slow_senders(&mut self, ready: &[LinkId]) -> Vec<LinkId> {
+        let ByFiles { speeds, slow, .. } = &self.by_files;
+        let idle = ready.iter().filter(|&sender| !self.has_work_for(*sender) && !slow.contains(sender));
+        let idle_speeds =
+            idle.filter_map(|it| speeds.get(it)).map(|it| it.bytes_per_s.unwrap_or(it.so_far()));
+        let best = idle_speeds.fold(0.0, f64::max);
+        let is_slow = |(sender, speed): &(&LinkId, &Speed)| {
+            self.has_work_for(**sender) && speed.bytes_per_s.is_some_and(|it| it * TIMES_AS_FAST < best)
+        };
+        let found = Vec::from_iter(speeds.iter().filter(is_slow).map(|(&sender, _)| sender));
+        mark!("a slow sender loses its part of a stream in file order", !found.is_empty());
+        self.by_files.slow.extend(&found);
+        found
+    }
+
+    fn measure_speeds(&mut self, now: Time) {
+        let elapsed = now.saturating_sub(self.by_files.measured_at.replace(now).unwrap_or(now));
+        for (&sender, _) in self.out.iter().filter(|(_, chunks)| !chunks.is_empty()) {
+            let speed = self.by_files.speeds.entry(sender).or_default();
+            speed.busy_for += elapsed;
+            if speed.busy_for >= MEASURE_FOR {
+                *speed = Speed { bytes_per_s: Some(speed.so_far()), ..Speed::default() };
+            }
+        }
+    }
+
+    fn load(&self, sender: LinkId) -> usize {
+        self.out.get(&sender).map_or(0, Vec::len)
+    }
+
+    fn first_run(&self, among: SegmentSet) -> Option<Range<u32>> {
+        let first = among.iter().next()?;
+        let length = (first..first + self.chunk_segments).take_while(|&it| among.contains(it)).count();
+        Some(first..first + length as u32)
+    }
+
+    fn last_run(&self, among: SegmentSet) -> Option<Range<u32>> {
+        let end = among.iter().next_back()? + 1;
+        let run = (0..end).rev().take(self.chunk_segments as usize).take_while(|&it| among.contains(it));
+        Some(end - run.count() as u32..end)
+    }
+}

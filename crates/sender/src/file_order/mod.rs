@@ -1,0 +1,96 @@
+//! Sending a first epoch in the order in which the corpus lies in its files, so that an object store is read once, in
+//! large ranges, and a sender that has copies sends from its own. See journal/a-first-pass-in-file-order.md.
+//!
+//! | module | knows |
+//! |---|---|
+//! | this one | when to look at the shards, and what to offer the master |
+//! | `line_up` | which shards make up each segment |
+//! | `sample_lists` | which samples those hold |
+//! | `batches` | which of them are read in one request |
+
+mod batches;
+mod line_up;
+mod sample_lists;
+
+use std::{sync::Arc, time::Duration};
+
+use reshuffle_node::{Time, machine::ms};
+use reshuffle_samples::{Corpus, ShardedCorpus};
+
+pub use self::{batches::cut_into_batches, line_up::LineUp, sample_lists::SampleLists};
+use super::pool::{Task, TaskPool};
+
+/// How often to look whether the sources that were added to the job have been opened.
+const LOOK_AGAIN_AFTER: Duration = ms(200);
+
+/// Lines the shards up, beside the event loop, since that looks at the disk for each.
+pub struct SurveyTask {
+    corpus: Arc<dyn ShardedCorpus>,
+    line_up: Option<LineUp>,
+}
+
+impl SurveyTask {
+    pub fn run(&mut self) {
+        self.line_up = LineUp::of(self.corpus.clone());
+    }
+}
+
+/// Keeps this sender's line-up up to date.
+#[derive(Default)]
+pub struct Surveyor {
+    corpus: Option<Arc<dyn Corpus>>,
+    line_up: Option<Arc<LineUp>>,
+    /// How many training samples the job has. Absent unless workers pass samples on, as no other stream goes in file order.
+    job_samples: Option<u64>,
+    due_at: Option<Time>,
+    is_running: bool,
+}
+
+impl Surveyor {
+    pub fn new(corpus: Arc<dyn Corpus>) -> Self {
+        Self { corpus: Some(corpus), ..Self::default() }
+    }
+
+    pub fn welcomed(&mut self, job_samples: Option<u64>) {
+        self.job_samples = job_samples;
+        self.look_again();
+    }
+
+    /// Copies may have been made or lost since the last survey.
+    pub fn look_again(&mut self) {
+        self.due_at = Some(Time::ZERO);
+    }
+
+    /// Offers no file order until the next welcome.
+    pub fn withdraw(&mut self) {
+        self.job_samples = None;
+    }
+
+    /// Absent unless it has all of the job's samples.
+    pub fn line_up(&self) -> Option<&Arc<LineUp>> {
+        self.line_up.as_ref().filter(|it| self.job_samples.is_some_and(|all| it.corpus.samples() >= all))
+    }
+
+    /// Whether an offer may be about to come. The master would begin another stream without it.
+    pub fn is_undecided(&self) -> bool {
+        self.is_running && self.line_up.is_none()
+    }
+
+    pub fn submit(&mut self, now: Time, pool: &mut dyn TaskPool) {
+        let Some((corpus, job_samples)) = self.corpus.as_ref().zip(self.job_samples) else { return };
+        if self.is_running || self.due_at.take_if(|at| now >= *at).is_none() {
+            return;
+        }
+        let Some(corpus) = corpus.clone().in_shards() else { return };
+        if corpus.samples() < job_samples {
+            self.due_at = Some(now + LOOK_AGAIN_AFTER);
+        } else {
+            self.is_running = true;
+            pool.submit(Task::Survey(Box::new(SurveyTask { corpus, line_up: None })));
+        }
+    }
+
+    pub fn finish(&mut self, task: SurveyTask) {
+        (self.line_up, self.is_running) = (task.line_up.map(Arc::new), false);
+    }
+}
