@@ -41,6 +41,7 @@ FIRST_SEEDS = {
     "stalls": 12_000_000_000,
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
+    "file order": 30_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -353,6 +354,16 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
+    "in file order, leave out a chunk's first segment": [
+        (
+            "sender/src/planner.rs",
+            "chunk, segments.clone(), batch_bytes)",
+            "chunk, segments.start + 1..segments.end, batch_bytes)",
+        ),
+    ],
+    "in file order, read from the store what another sender has on its disk": [
+        ("master/src/director/segments/by_files.rs", "(copied | offer.copies, ", "(copied, "),
+    ],
     "serve peers with no cap": [("worker/src/serve.rs", "self.pacer.charge(now, bytes);", "")],
     "multicast at twice the rate": [
         ("sender/src/multicast/queue.rs", "bytes as f64 * 8.0 / rate", "bytes as f64 * 4.0 / rate"),
@@ -419,6 +430,7 @@ FOR_THE_SIMULATION_ONLY = {
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
     *(name for name in BUGS if "ballot" in name),
+    *(name for name in BUGS if "file order" in name),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -436,6 +448,7 @@ ONLY_IN = {
     "multicast": "multicast",
     "slow": "slow owners",
     "no cap": "capped peers",
+    "file order": "file order",
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "a forged": "forgeries",

@@ -6,6 +6,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
     },
     time::Duration,
 };
@@ -191,6 +192,14 @@ impl TaskPool for InlinePool {
     }
 
     fn submit(&mut self, mut task: Task) {
+        task = match task {
+            Task::Encode(batch) if batch.is_a_range() && !batch.has_read_ahead() => {
+                let (read, batches) = mpsc::channel();
+                let unread = self.encoder.read_ahead(*batch, move |batch| _ = read.send(batch));
+                Task::Encode(Box::new(unread.or(batches.try_recv().ok()).expect("ranges come at once")))
+            }
+            other => other,
+        };
         task.run(&mut self.encoder);
         let is_slow = matches!(task, Task::Plan(_)) && self.random.one_in(30);
         let mut finished = self.finished.borrow_mut();
@@ -212,11 +221,11 @@ pub struct InlineSender {
 }
 
 impl InlineSender {
-    pub fn new(config: SenderConfig, corpus: Arc<MemoryCorpus>, mut random: Random) -> Self {
-        let (encoder, finished) = (Encoder::new(corpus, config.identity.incarnation), Rc::default());
+    pub fn new(config: SenderConfig, corpus: Arc<dyn Corpus>, mut random: Random) -> Self {
+        let (encoder, finished) = (Encoder::new(corpus.clone(), config.identity.incarnation), Rc::default());
         let pool =
             InlinePool { encoder, width: random.pick(&[1, 4, 16]), finished: Rc::clone(&finished), random };
-        Self { sender: Sender::new(config, Box::new(pool)), finished }
+        Self { sender: Sender::new(config, Box::new(pool)).surveying(corpus), finished }
     }
 }
 

@@ -43,6 +43,7 @@ mod relaunch;
 mod replaced;
 mod run;
 mod scenario;
+mod shards;
 mod split;
 mod trace;
 mod upgrade;
@@ -62,4 +63,5 @@ pub use self::{
         FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
         FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,
     },
+    shards::FIRST_FILE_ORDER_SEED,
 };

@@ -140,9 +140,11 @@ impl World {
                 self.processes.insert(host, Process::new(None));
                 return Ok(());
             }
-            Host::Sender(_) => {
-                Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), random))
-            }
+            Host::Sender(sender) => Box::new(InlineSender::new(
+                scenario.sender_config(identity),
+                scenario.corpus_of(sender),
+                random,
+            )),
             Host::Relay(_) => Box::new(scenario.relay(identity)),
             Host::Worker(worker) => {
                 let pool = SimulatedPool::default();

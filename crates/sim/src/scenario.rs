@@ -20,6 +20,7 @@ use crate::{
     network::Host,
     random::Random,
     readers::FIRST_READERS_SEED,
+    shards::{FIRST_FILE_ORDER_SEED, Store},
 };
 
 /// Jobs from this seed on use multicast, and from the next on peers.
@@ -88,6 +89,8 @@ pub enum FaultMix {
 pub struct Scenario {
     pub fault_mix: FaultMix,
     pub corpus: Arc<MemoryCorpus>,
+    /// Present if the corpus lies in the shards of an object store.
+    pub store: Option<Arc<Store>>,
     pub spec: JobSpec,
     pub link: LinkSettings,
     pub fabric: FabricFaults,
@@ -146,6 +149,9 @@ impl Scenario {
         if seed >= FIRST_READERS_SEED {
             scenario.add_readers(seed);
         }
+        if seed % FIRST_READERS_SEED >= FIRST_FILE_ORDER_SEED {
+            scenario.put_in_a_store(&mut Random::new(seed, "store"));
+        }
         // A node that lists several masters must be given a name.
         scenario.job =
             (scenario.masters > 1 || random.one_in(2)).then(|| "job".parse().expect("that is a name"));
@@ -159,6 +165,9 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_FILE_ORDER_SEED.. => {
+                return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
+            }
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
             FIRST_FORK_SEED.. => return Self::forks(random),
@@ -248,6 +257,7 @@ impl Scenario {
             fault_mix: FaultMix::None,
             workers: (0..members).map(worker).collect(),
             corpus: Arc::new(corpus),
+            store: None,
             spec: JobSpec {
                 seed: random.any(),
                 scheme: SchemeKind::Ring,

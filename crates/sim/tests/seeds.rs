@@ -27,6 +27,21 @@ fn the_promises_hold_between_peers() {
 }
 
 #[test]
+fn the_promises_hold_when_a_first_epoch_goes_in_file_order() {
+    use reshuffle_sim::FIRST_FILE_ORDER_SEED as FIRST;
+    let others = [
+        FIRST_VALIDATION_SEED,
+        FIRST_LAUNCH_SEED,
+        FIRST_READERS_SEED,
+        FIRST_MIXTURE_SEED,
+        FIRST_CHANGES_SEED,
+    ];
+    let faults = faults_of_passing(FIRST..FIRST + 200);
+    assert!([Fault::Kill, Fault::KillMaster, Fault::Pause].iter().all(|it| faults.contains(it)));
+    others.into_iter().for_each(|first| _ = faults_of_passing(FIRST + first..FIRST + first + 25));
+}
+
+#[test]
 fn senders_help_with_one_slow_owner_and_not_where_all_are_slow() {
     faults_of_passing(FIRST_SLOW_OWNER_SEED..FIRST_SLOW_OWNER_SEED + 8);
 }

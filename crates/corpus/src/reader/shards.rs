@@ -1,6 +1,6 @@
 //! A corpus of files as its shards, for a sender that reads it in file order.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -13,7 +13,7 @@ use crate::{
     CorpusError,
     manifest::{Entry, batches_of_ids},
     sharing::Deal,
-    source::{File, Part},
+    source::File,
 };
 
 /// Two samples are read in one request unless more than this lies between them. So a sparse choice of samples reads
@@ -31,7 +31,7 @@ impl FileCorpus {
         self: Arc<Self>,
         place_among_holders: Option<(u32, u32)>,
     ) -> Option<Arc<dyn ShardedCorpus>> {
-        let shares_copies = place_among_holders.is_some() && !self.files.staged.is_empty();
+        let shares_copies = place_among_holders.is_some_and(|it| it.1 > 1) && !self.files.staged.is_empty();
         let gains = !self.files.tallies.is_empty() && (self.is_in_a_store() || shares_copies);
         gains.then(|| Arc::new(FileShards { corpus: self, place_among_holders }) as _)
     }
@@ -90,7 +90,7 @@ impl ShardedCorpus for FileShards {
 
     fn read_in_ranges(&self, samples: &[SampleId], done: Box<dyn FnOnce(RangeReads) + Send>) {
         // Each request comes with the place of each of its samples in the answer.
-        let (mut requests, mut places) = (Vec::<Result<Part, CorpusError>>::new(), Vec::<Vec<_>>::new());
+        let (mut requests, mut places) = (Vec::<Result<(File, Range<u64>), _>>::new(), Vec::<Vec<_>>::new());
         for &sample in samples {
             let found = self.corpus.find(sample).map(|(_, it)| (it.file, it.range));
             match (found, requests.last_mut().zip(places.last_mut())) {

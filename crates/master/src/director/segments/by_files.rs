@@ -132,7 +132,9 @@ impl SegmentScheduler {
 
     fn measure_speeds(&mut self, now: Time) {
         let elapsed = now.saturating_sub(self.by_files.measured_at.replace(now).unwrap_or(now));
-        for (&sender, _) in self.out.iter().filter(|(_, chunks)| !chunks.is_empty()) {
+        // A sender that scans the manifest is not slow, and any other would have to scan it too.
+        let is_sending = |sender: &LinkId| self.has_work_for(*sender) && !self.planning.contains(sender);
+        for sender in Vec::from_iter(self.senders().filter(is_sending)) {
             let speed = self.by_files.speeds.entry(sender).or_default();
             speed.busy_for += elapsed;
             if speed.busy_for >= MEASURE_FOR {
