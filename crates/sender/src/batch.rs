@@ -83,6 +83,8 @@ pub(super) struct ShardRange {
     pub corpus: Arc<dyn ShardedCorpus>,
     /// From the start of the first sample to the end of the last.
     pub bytes: u64,
+    /// After an error: what had been read for the items behind the one that failed.
+    pub later_reads: VecDeque<Result<Bytes, ReadError>>,
 }
 
 pub(super) struct EncodedBlock {
@@ -138,6 +140,23 @@ impl Batch {
     pub(super) fn skip_item(&mut self) {
         self.partial = None;
         self.items.pop_front();
+        if let Some(range) = &mut self.range {
+            self.ahead = mem::take(&mut range.later_reads);
+        }
+    }
+
+    /// Drops what was read ahead, as its first item has failed. If that item is skipped, the rest of a range is used after all.
+    pub(super) fn drop_reads(&mut self) {
+        let mut reads = mem::take(&mut self.ahead);
+        if let Some(range) = &mut self.range {
+            // A range's reads go on to its last item, unless one of them has failed.
+            let failed = reads.len().checked_sub(self.items.len().saturating_sub(1));
+            match failed.filter(|_| reads.iter().all(Result::is_ok)) {
+                Some(failed) => drop(reads.drain(..failed)),
+                None => reads.clear(),
+            }
+            range.later_reads = reads;
+        }
     }
 
     /// Estimates the memory that the batch will hold in its next turn with an encoder.

@@ -193,7 +193,7 @@ impl Encoder {
             if !error.is_transient() {
                 batch.partial = None;
             }
-            batch.ahead.clear();
+            batch.drop_reads();
             batch.error = Some(error);
         }
     }

@@ -53,11 +53,10 @@ impl ShardedCorpus for FileShards {
     fn shards(&self) -> Vec<Shard> {
         let (corpus, files) = (&self.corpus, &self.corpus.files);
         let copied = FxHashSet::from_iter(corpus.files_with_copies());
-        let deal = self.place_among_holders.map(|(_, holders)| (Deal::of_indexed(files), holders as usize));
+        let deal = self.place_among_holders.map(|(_, holders)| Deal::of_indexed(files, holders as usize));
         let shard = |file: &File, samples: u64| {
             let staged = files.staged_file(&file.path);
-            let holder =
-                deal.as_ref().and_then(|(deal, holders)| deal.holder(&file.path, *holders, |_| true));
+            let holder = deal.as_ref().and_then(|deal| deal.holder(&file.path, |_| true));
             Shard {
                 bytes: if samples == 0 { 0 } else { staged.map_or(file.stamp.bytes, |it| it.copy.bytes) },
                 holder: holder.map(|holder| holder as u32),

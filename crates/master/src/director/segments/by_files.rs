@@ -73,8 +73,7 @@ impl SegmentScheduler {
         self.fresh.extend(self.returned.drain(..).flatten());
         let all_are_slow = offers.keys().all(|sender| self.by_files.slow.contains(sender));
         let mut offers = offers.clone();
-        // Where the senders that are here have no copies, one that is missing has none either.
-        let is_short = offers.values().any(|it| !it.copies.is_empty() && it.holders as usize > offers.len());
+        let is_short = offers.values().any(|it| it.holders as usize > offers.len());
         self.by_files.short_of_holders.run_while(now, is_short);
         let awaits_a_holder = is_short && !self.by_files.short_of_holders.has_run_for(now, WAIT_FOR_A_HOLDER);
         offers.retain(|sender, _| all_are_slow || !self.by_files.slow.contains(sender));
