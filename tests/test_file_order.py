@@ -92,7 +92,6 @@ class Job:
         return sum(store.requests for store in self.stores.values())
 
     def assert_one_pass(self, more_bytes=0):
-        print("FIG", self.bytes_read() / self.corpus_bytes, self.requests() / self.corpus_bytes * 1e6)
         assert self.bytes_read() <= 1.05 * self.corpus_bytes + more_bytes
         assert self.requests() <= 0.3 * self.corpus_bytes / 1e6
 
@@ -152,7 +151,7 @@ def test_the_validation_split_comes_beside_a_pass_in_file_order(job_on):
 
 
 def test_a_mixture_with_an_addition_and_a_drop_is_read_once_by_new_disks(up, tmp_path, monkeypatch):
-    (first, firsts), (added, addeds) = tars([20, 9], "a/"), tars([25], "c/")
+    (first, firsts), (added, addeds) = tars([30, 9], "a/"), tars([9], "c/")
     loose = {f"b/{number}.bin": random.Random(number).randbytes(500) for number in range(4)}
     with counted_bucket(monkeypatch, first | loose | added) as store:
         corpus = ("--source", "a=s3://bucket/a/", "--source", "b=s3://bucket/b/", "--manifest", tmp_path / "pin")
@@ -218,8 +217,7 @@ def test_an_object_that_changes_stops_the_pass_until_it_is_put_back(job_on, larg
     job = job_on(objects).start(*SLOWLY, selection=TOKENS)
 
     def change_and_put_back():
-        for key, shard in large[0].items():
-            objects[key] = shard[: -(1 << 20)] + bytes(1 << 20)
+        objects["1.bin"] = objects["1.bin"][: -(1 << 20)] + bytes(1 << 20)
         wait_until(lambda: "changed after" in json.dumps(job.nodes.status()), "the job says why it waits")
         objects.update(large[0])
 

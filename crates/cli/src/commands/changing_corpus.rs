@@ -185,9 +185,10 @@ impl Corpus for ChangingCorpus {
         self.with_the_corpus(SampleId(0), |corpus| corpus.remote().is_some()).then_some(self)
     }
 
-    /// A sample that must not be read fails as it is opened, whatever was read ahead for it.
+    /// A sample that must not be read fails as it is opened, whatever was read ahead for it. While a source cannot be
+    /// opened there are no shards, so that the sender does not wait for that, and its reads say what is wrong.
     fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
-        self.state().corpus.clone().in_shards()
+        Some(self.state()).filter(|state| state.problem.is_none())?.corpus.clone().in_shards()
     }
 }
 

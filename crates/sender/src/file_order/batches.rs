@@ -36,7 +36,8 @@ pub fn cut_into_batches(
             for piece in run.chunk_by(|a, b| (a.0 - start) / piece_bytes == (b.0 - start) / piece_bytes) {
                 let (last_position, last) = &piece[piece.len() - 1];
                 let bytes = last_position + size(last) - piece[0].0;
-                let range = ShardRange { corpus: line_up.corpus.clone(), bytes, later_reads: VecDeque::new() };
+                let range =
+                    ShardRange { corpus: line_up.corpus.clone(), bytes, later_reads: VecDeque::new() };
                 batches.add_range(piece.iter().map(|(_, item)| item.clone()).collect(), range);
             }
         }

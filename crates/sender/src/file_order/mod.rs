@@ -21,7 +21,7 @@ pub use self::{batches::cut_into_batches, line_up::LineUp, sample_lists::SampleL
 use super::pool::{Task, TaskPool};
 
 /// How often to look whether the sources that were added to the job have been opened.
-const LOOK_AGAIN_AFTER: Duration = ms(200);
+const LOOK_AGAIN_AFTER: Duration = ms(50);
 
 /// Lines the shards up, beside the event loop, since that looks at the disk for each.
 pub struct SurveyTask {
@@ -44,6 +44,8 @@ pub struct Surveyor {
     job_samples: Option<u64>,
     due_at: Option<Time>,
     is_running: bool,
+    /// The corpus has yet to open sources that were added to the job.
+    awaits_additions: bool,
 }
 
 impl Surveyor {
@@ -52,7 +54,7 @@ impl Surveyor {
     }
 
     pub fn welcomed(&mut self, job_samples: Option<u64>) {
-        self.job_samples = job_samples;
+        (self.job_samples, self.awaits_additions) = (job_samples, false);
         self.look_again();
     }
 
@@ -73,7 +75,7 @@ impl Surveyor {
 
     /// Whether an offer may be about to come. The master would begin another stream without it.
     pub fn is_undecided(&self) -> bool {
-        self.is_running && self.line_up.is_none()
+        (self.is_running || self.awaits_additions) && self.line_up().is_none()
     }
 
     pub fn submit(&mut self, now: Time, pool: &mut dyn TaskPool) {
@@ -81,10 +83,11 @@ impl Surveyor {
         if self.is_running || self.due_at.take_if(|at| now >= *at).is_none() {
             return;
         }
-        let Some(corpus) = corpus.clone().in_shards() else { return };
-        if corpus.samples() < job_samples {
+        let corpus = corpus.clone().in_shards();
+        self.awaits_additions = corpus.as_ref().is_some_and(|it| it.samples() < job_samples);
+        if self.awaits_additions {
             self.due_at = Some(now + LOOK_AGAIN_AFTER);
-        } else {
+        } else if let Some(corpus) = corpus {
             self.is_running = true;
             pool.submit(Task::Survey(Box::new(SurveyTask { corpus, line_up: None })));
         }
