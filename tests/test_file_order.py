@@ -1,4 +1,4 @@
-"""A first epoch under `peers` reads a store once, in large ranges, also when senders, the master or the store fail."""
+"""A first epoch under `peers` reads a store once, in large ranges, also under faults."""
 
 import contextlib
 import json
@@ -42,7 +42,7 @@ def assert_delivered(parts, samples):
 
 
 class Job:
-    """Three senders that share a corpus in a store, and three workers. Each sender has its own way to the store."""
+    """Three senders that share a corpus in a store, and three workers. Each sender has its own server."""
 
     def __init__(self, folder, stack, monkeypatch, objects):
         self.nodes, self.objects, self.stores, self.urls = Nodes(folder), objects, {}, {}
@@ -79,7 +79,10 @@ class Job:
 
     def start_sender(self, name):
         flags = ("--master", self.nodes.address, "--answer-at", self.addresses[name])
-        variables = {"XDG_CACHE_HOME": self.nodes.folder / f"cache-{name}", "AWS_ENDPOINT_URL": self.urls[name]}
+        variables = {
+            "XDG_CACHE_HOME": self.nodes.folder / f"cache-{name}",
+            "AWS_ENDPOINT_URL": self.urls[name],
+        }
         self.nodes.start("sender", name, *self.corpus, *flags, **variables)
 
     def connect(self, name):
@@ -154,7 +157,14 @@ def test_a_mixture_with_an_addition_and_a_drop_is_read_once_by_new_disks(up, tmp
     (first, firsts), (added, addeds) = tars([30, 9], "a/"), tars([9], "c/")
     loose = {f"b/{number}.bin": random.Random(number).randbytes(500) for number in range(4)}
     with counted_bucket(monkeypatch, first | loose | added) as store:
-        corpus = ("--source", "a=s3://bucket/a/", "--source", "b=s3://bucket/b/", "--manifest", tmp_path / "pin")
+        corpus = (
+            "--source",
+            "a=s3://bucket/a/",
+            "--source",
+            "b=s3://bucket/b/",
+            "--manifest",
+            tmp_path / "pin",
+        )
         output_of("index", *corpus, "--no-staging")
         flags = (*corpus, "--job", "a", "--readers", 2, "--transport", "peers")
         job = up(2, *flags)
@@ -231,7 +241,9 @@ def test_a_pass_needs_no_room_on_the_senders_disks(job_on, large, tmp_path):
     with contextlib.ExitStack() as mounts:
         for cache in caches:
             cache.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={200 * ROW_BYTES}", "none", cache], check=True)
+            subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", f"size={200 * ROW_BYTES}", "none", cache], check=True
+            )
             mounts.callback(subprocess.run, ["umount", "--lazy", cache], check=True)
         job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
 
