@@ -144,6 +144,23 @@ def test_all_senders_read_a_part_of_one_large_file(job_on):
     assert min(store.bytes for store in job.stores.values()) >= job.corpus_bytes / 6
 
 
+@pytest.mark.parametrize(("chosen_one_in", "most_read"), [(2, 1.0), (64, 0.02)])
+def test_a_view_is_read_in_ranges_where_it_is_dense_and_singly_where_it_is_sparse(
+    up, tmp_path, monkeypatch, chosen_one_in, most_read
+):
+    (first, firsts), (second, seconds) = tars([20, 9], "z/"), tars([12], "a/")
+    chosen = dict(list((firsts | seconds).items())[::chosen_one_in])
+    (tmp_path / "keys").write_text("\n".join(chosen))
+    corpus = ("--source", "z=s3://bucket/z/", "--source", "a=s3://bucket/a/", "--manifest", tmp_path / "pin")
+    with counted_bucket(monkeypatch, first | second) as store:
+        output_of("index", *corpus, "--no-staging", "--view", "some", "--select", tmp_path / "keys")
+        job = up(1, *corpus, "--view", "some", "--readers", 1, "--transport", "peers", "--senders", 2)
+        store.clear()
+        assert_delivered(job.epoch(0), chosen)
+    assert store.bytes <= most_read * sum(map(len, (first | second).values()))
+    assert store.requests <= (20 if chosen_one_in == 2 else len(chosen) + 10)
+
+
 def test_the_validation_split_comes_beside_a_pass_in_file_order(job_on):
     (objects, samples), (held_objects, held_out) = tars([20, 30], "train/"), tars([0.1], "val/")
     job = job_on(objects | held_objects).start(selection=("--validation", "val/*"))

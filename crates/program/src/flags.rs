@@ -25,10 +25,12 @@ use serde::Serialize;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
+    pinning::ManifestPlace,
     readers::ReaderFlags,
     security::SecurityFlags,
     settings::{text, words},
     units,
+    views::ViewName,
 };
 
 /// The help of `--scheme` under `plan` and `bench`. Other commands take `structured` only for the jobs that have it.
@@ -96,14 +98,24 @@ pub struct JobFlags {
     #[arg(long, default_value = "parity", value_parser = repair)]
     #[serde(serialize_with = "text")]
     pub repair: RepairMode,
-    /// Remove a worker from the membership once it has been silent this long
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration, allow_hyphen_values = true)]
+    /// Remove a worker from the membership once it has been silent this long, or after 3 s if the trainers of all
+    /// the others go on without it. `never` turns both off
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = evict_after, allow_hyphen_values = true)]
     #[serde(serialize_with = "text")]
-    pub evict_after: Duration,
+    pub evict_after: EvictAfter,
     #[command(flatten)]
     pub grid: ReaderFlags,
     #[command(flatten)]
     pub multicast: MulticastFlags,
+}
+
+/// The value of `--evict-after`. It has no time if that is `never`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EvictAfter(pub Option<Duration>);
+
+fn evict_after(text: &str) -> Result<EvictAfter, String> {
+    let time = (text != "never").then(|| units::duration(text)).transpose();
+    time.map(EvictAfter).map_err(|advice| format!("{advice}, or never"))
 }
 
 #[derive(clap::ValueEnum, Serialize, Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,9 +194,9 @@ impl JobFlags {
         if self.grid.readers.is_some() { &SchemeKind::WITH_READERS } else { &SchemeKind::ALL }
     }
 
-    /// Fails if the flags contradict each other.
-    pub fn check(&self, corpus: Option<&Location>) -> Result<()> {
-        corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus))?;
+    /// Fails if the flags contradict each other. A view has sources of its own, which [`Self::check_view`] judges.
+    pub fn check(&self, corpus: Option<&Location>, view: Option<&ViewName>) -> Result<()> {
+        corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus, view.is_some()))?;
         match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
             Some(SchemeKind::Grid) => {
                 bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take")
@@ -194,6 +206,11 @@ impl JobFlags {
             }
             None => Ok(()),
         }
+    }
+
+    /// Fails if the manifest is a view whose sources do not suit these flags.
+    pub fn check_view(&self, manifest: &Manifest) -> Result<()> {
+        self.grid.check_view(manifest)
     }
 
     /// Fails on a flag that the job's transport would ignore. `plan` allows those, since it compares the transports.
@@ -304,6 +321,10 @@ pub struct CorpusFlags {
     pub corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
+    /// The corpus's manifest, which `reshuffle index --manifest` has made. `show` reads a job's additions and drops from
+    /// the files beside it [default: index the corpus]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    pub manifest: Option<ManifestPlace>,
     /// Generate this many samples of incompressible content
     #[arg(long, requires = "sample_size", conflicts_with_all = ["format", "exclude", "source"])]
     pub samples: Option<u64>,

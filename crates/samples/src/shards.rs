@@ -32,7 +32,7 @@ pub trait ShardedCorpus: Send + Sync {
     /// Lists the shards, in the same order on every sender. It looks at the disk for each.
     fn shards(&self) -> Vec<Shard>;
 
-    /// Reads the whole manifest, and reports each training sample with the index of its shard and its offset there.
+    /// Reads the whole manifest, and reports each training sample, in the order of ids, with its shard's index and its offset.
     fn scan(&self, found: &mut dyn FnMut(SampleId, usize, u64)) -> Result<(), ReadError>;
 
     /// Whether this sender would have to read the sample's shard from an object store.

@@ -65,6 +65,9 @@ const FIRST_VARIED_FORK_SEED: u64 = FIRST_FORK_SEED + FIRST_VALIDATION_SEED;
 /// From here on, the smallest jobs lose every copy of their record, and backups of earlier runs are put back.
 pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
+/// From here on, trainers keep making new process groups without some machines.
+pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -168,6 +171,7 @@ impl Scenario {
             FIRST_FILE_ORDER_SEED.. => {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
+            FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
             FIRST_FORK_SEED.. => return Self::forks(random),
@@ -664,7 +668,7 @@ impl Scenario {
     }
 
     /// In some jobs all trainers ask for an early start, and in a few all but one.
-    fn maybe_start_early(&mut self, random: &mut Random) {
+    pub fn maybe_start_early(&mut self, random: &mut Random) {
         if self.long_pass.is_some() || !random.one_in(3) {
             return;
         }
@@ -677,7 +681,7 @@ impl Scenario {
     }
 
     /// Its samples are like the others. Most fixed disks are given room for a part.
-    fn add_validation(&mut self, random: &mut Random) {
+    pub fn add_validation(&mut self, random: &mut Random) {
         let samples = self.spec.sizes.samples() as usize;
         let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
         let split = (0..=random.below(1 + most))
