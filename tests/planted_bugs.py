@@ -383,12 +383,8 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
-    "in file order, leave out a chunk's first segment": [
-        (
-            "sender/src/planner.rs",
-            "chunk, segments.clone(), batch_bytes)",
-            "chunk, segments.start + 1..segments.end, batch_bytes)",
-        ),
+    "in file order, miss the last sample": [
+        ("sender/src/planner.rs", "sample.0 < self.spec.sizes", "sample.0 + 1 < self.spec.sizes"),
     ],
     "in file order, read from the store what another sender has on its disk": [
         ("master/src/director/segments/by_files.rs", "(copied | offer.copies, ", "(copied, "),

@@ -4,12 +4,7 @@
 //! silent for so long would be taken for dead. So the scheme and the map travel to the pool inside a
 //! [`PlanTask`], and what the master says meanwhile is kept for the next.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use reshuffle_plan::{Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx};
 use reshuffle_samples::ReadError;
@@ -175,16 +170,12 @@ impl PlanTask {
 
         let (mut batches_made, batch_bytes) = (0, self.appetite.batch_bytes);
         for (chunk, segments) in mem::take(&mut self.chunks) {
-            for segment in segments.clone() {
-                // In file order a range may span all of a chunk, which is therefore planned with its last segment.
+            for segment in segments {
                 let batches = match self.goal.by_files {
                     None => Ok(tables.plan(self.goal, chunk, segment, batch_bytes)),
-                    Some(_) if segment + 1 < segments.end => Ok(Vec::new()),
-                    Some(_) => tables.plan_by_files(self.goal, chunk, segments.clone(), batch_bytes),
+                    Some(_) => tables.plan_by_files(self.goal, chunk, segment, batch_bytes),
                 };
-                let Ok(batches) = batches.map_err(|error| self.error = Some(error)) else {
-                    return self.planned.retain(|it| it.chunk != chunk);
-                };
+                let Ok(batches) = batches.map_err(|error| self.error = Some(error)) else { return };
                 batches_made += batches.len();
                 self.planned.push(PlannedSegment { chunk, segment, batches });
                 if batches_made >= TASK_BATCHES.max(self.appetite.batches) {
@@ -220,23 +211,21 @@ impl Tables {
         &mut self,
         goal: Goal,
         chunk: ChunkId,
-        segments: Range<u32>,
+        segment: u32,
         batch_bytes: u64,
     ) -> Result<Vec<Batch>, ReadError> {
-        let (lists, mut items) =
-            (self.sample_lists.as_mut().expect("the task has a line-up"), VecDeque::new());
-        for segment in segments {
-            // A source that has been added may not yet belong to this goal's epoch.
-            let mut placed =
-                lists.of(segment)?.iter().filter(|(_, sample)| sample.0 < self.spec.sizes.samples());
-            let samples = Vec::from_iter(placed.clone().map(|&(_, sample)| sample));
-            for broadcast in self.layout.to_owners(&self.map, goal.route(), &samples) {
-                let found = placed.find(|(_, sample)| *sample == broadcast.samples[0]);
-                items.push_back((found.expect("they are in order").0, item_of(broadcast, &self.addresses)));
-            }
-        }
+        let lists = self.sample_lists.as_mut().expect("the task has a line-up");
+        // A source that has been added may not yet belong to this goal's epoch.
+        let mut placed = lists.of(segment)?.iter().filter(|(_, sample)| sample.0 < self.spec.sizes.samples());
+        let samples = Vec::from_iter(placed.clone().map(|&(_, sample)| sample));
+        let with_position = |broadcast: Broadcast| {
+            let found = placed.find(|(_, sample)| *sample == broadcast.samples[0]);
+            (found.expect("they are in order").0, item_of(broadcast, &self.addresses))
+        };
+        let wanted = self.layout.to_owners(&self.map, goal.route(), &samples);
+        let items = Vec::from_iter(wanted.into_iter().map(with_position));
         let mut batches = BatchMaker::new(BatchKind::Stream(chunk), &self.spec.sizes, batch_bytes);
-        cut_into_batches(&lists.line_up, items, &self.spec.sizes, &mut batches);
+        cut_into_batches(&lists.line_up, &items, &self.spec.sizes, &mut batches);
         Ok(batches.finish())
     }
 

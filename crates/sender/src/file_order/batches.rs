@@ -1,45 +1,33 @@
-//! Cuts a run of samples in file order into batches. A batch that comes from an object store is one range of one shard.
+//! Cuts a segment's samples into batches. A batch that comes from an object store is one piece of a shard.
 
 use std::collections::VecDeque;
 
 use reshuffle_plan::{MAX_PAYLOAD_BYTES, SizeProfile};
-use reshuffle_wire::file_order::RANGE_BYTES;
 
 use super::LineUp;
 use crate::batch::{BatchMaker, Item, ShardRange};
 
-/// `items` have one sample each, and come with its position.
+/// `items` have one sample each, and come in order with its position.
 pub fn cut_into_batches(
     line_up: &LineUp,
-    mut items: VecDeque<(u64, Item)>,
+    items: &[(u64, Item)],
     sizes: &SizeProfile,
     batches: &mut BatchMaker,
 ) {
     let size = |item: &Item| sizes.bounds(item.samples[0]).1;
-    while let Some((first, item)) = items.front() {
-        let (shard_end, is_remote) =
-            (line_up.end_of_shard_at(*first), line_up.corpus.is_only_in_a_store(item.samples[0]));
-        let mut in_shard = items.partition_point(|(position, _)| *position < shard_end);
-        while in_shard > 0 {
-            // A sample of several stripes is read one stripe at a time, which are large requests too.
-            let fit = items.range(..in_shard).take_while(|it| is_remote && size(&it.1) <= MAX_PAYLOAD_BYTES);
-            let run_length = fit.count();
-            let run = Vec::from_iter(items.drain(..run_length));
-            in_shard -= run.len().max(1);
-            if run.is_empty() {
-                batches.add(items.pop_front().expect("the shard has one left").1);
-                continue;
-            }
-            let start = run[0].0;
-            let span = run[run.len() - 1].0 + 1 - start;
-            let piece_bytes = span.div_ceil((span / RANGE_BYTES).max(1));
-            for piece in run.chunk_by(|a, b| (a.0 - start) / piece_bytes == (b.0 - start) / piece_bytes) {
-                let (last_position, last) = &piece[piece.len() - 1];
-                let bytes = last_position + size(last) - piece[0].0;
-                let range =
-                    ShardRange { corpus: line_up.corpus.clone(), bytes, later_reads: VecDeque::new() };
-                batches.add_range(piece.iter().map(|(_, item)| item.clone()).collect(), range);
-            }
+    // A sample of several stripes is read one stripe at a time, and those are large requests too.
+    let is_one_block = |item: &Item| size(item) <= MAX_PAYLOAD_BYTES;
+    let go_together = |(at, one): &(u64, Item), (next_at, next): &(u64, Item)| {
+        line_up.piece_at(*at) == line_up.piece_at(*next_at) && is_one_block(one) && is_one_block(next)
+    };
+    for run in items.chunk_by(go_together) {
+        let ((start, first), (last_start, last)) = (&run[0], &run[run.len() - 1]);
+        let items = run.iter().map(|(_, item)| item.clone());
+        if is_one_block(first) && line_up.corpus.is_only_in_a_store(first.samples[0]) {
+            let (corpus, bytes) = (line_up.corpus.clone(), last_start + size(last) - start);
+            batches.add_range(items.collect(), ShardRange { corpus, bytes, later_reads: VecDeque::new() });
+        } else {
+            items.for_each(|item| batches.add(item));
         }
     }
 }

@@ -1,20 +1,22 @@
 //! Puts a corpus's shards in a row, and cuts that into segments.
 //!
 //! Shards go by holder, and each holder's begin with a segment of their own. So no segment needs two senders' disks. A
-//! sample's *position* is its offset in that row.
+//! sample's *position* is its offset in that row. Each shard is cut evenly into *pieces* of the size of one request, and a
+//! piece belongs to the segment in which it begins, so that no request is cut in two.
 
 use std::{ops::Range, sync::Arc};
 
 use reshuffle_plan::SEGMENTS;
 use reshuffle_samples::{Shard, ShardedCorpus};
-use reshuffle_wire::file_order::{FileOrderOffer, LineUpId};
+use reshuffle_wire::file_order::{FileOrderOffer, LineUpId, RANGE_BYTES};
 
 pub struct LineUp {
     pub corpus: Arc<dyn ShardedCorpus>,
     pub offer: FileOrderOffer,
     /// Each shard's first position, by its index in the corpus.
     starts: Vec<u64>,
-    sorted_starts: Vec<u64>,
+    /// The positions of each shard, in order.
+    row: Vec<Range<u64>>,
     segment_bytes: u64,
 }
 
@@ -60,8 +62,8 @@ impl LineUp {
             copies: copied.flat_map(|(shard, &start)| segments(start..start + length(shard))).collect(),
             lacks_copies: shards.iter().filter(is_own).any(|shard| !shard.has_copy && shard.bytes > 0),
         };
-        let sorted_starts = order.iter().map(|&index| starts[index]).collect();
-        Some(Self { corpus, offer, starts, sorted_starts, segment_bytes })
+        let row = order.iter().map(|&index| starts[index]..starts[index] + length(&shards[index])).collect();
+        Some(Self { corpus, offer, starts, row, segment_bytes })
     }
 
     pub fn position(&self, shard: usize, offset: u64) -> u64 {
@@ -69,12 +71,14 @@ impl LineUp {
     }
 
     pub fn segment_at(&self, position: u64) -> u32 {
-        (position / self.segment_bytes).min(u64::from(SEGMENTS) - 1) as u32
+        (self.piece_at(position) / self.segment_bytes) as u32
     }
 
-    /// The first position of the next shard.
-    pub fn end_of_shard_at(&self, position: u64) -> u64 {
-        let next = self.sorted_starts.partition_point(|&start| start <= position);
-        self.sorted_starts.get(next).copied().unwrap_or(u64::MAX)
+    /// The first position of the piece that has this one.
+    pub fn piece_at(&self, position: u64) -> u64 {
+        let Range { start, end } = self.row[self.row.partition_point(|shard| shard.start <= position) - 1];
+        let piece_bytes = (end - start).div_ceil(((end - start) / RANGE_BYTES).max(1));
+        // A manifest that is not sound may place a sample beyond its shard's end.
+        start + (position.min(end - 1) - start) / piece_bytes * piece_bytes
     }
 }
