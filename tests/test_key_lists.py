@@ -47,6 +47,10 @@ AS_SAVED = {
     "blank lines": text("\n \n" + "\n\n\t\n".join(LINES) + "\n\n"),
     "repeats, in another order": text("\n".join(LINES[::-1] + LINES)),
     "JSON strings": text("".join(f"{json.dumps(k)}\t{s}\n" for k, s in zip(KEYS, SOURCES, strict=True))),
+    "all in quotes": lambda path: frame()[["key", "source"]].to_csv(
+        path, sep="\t", header=False, index=False, quoting=1
+    ),
+    "padded sources": text("".join(f"{line} \t\n" for line in LINES)),
     "pandas": lambda path: frame().to_parquet(path),
     "pandas categories": lambda path: (
         frame().astype({"key": "category", "source": "category"}).to_parquet(path)

@@ -20,7 +20,7 @@ use crate::{
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
     key::printable,
-    manifest::{FileNote, Files, Origin, StagedFile, scan},
+    manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
     sharing::{Deal, Gathering},
@@ -325,7 +325,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         && samples >= LEAST_SAMPLES_TO_KEEP
         && checkpoint.bytes() <= MOST_CHECKPOINT_BYTES_A_SAMPLE * samples
         && matches!(old.origin(), Origin::Files(earlier) if earlier.differs_only_in_stamps(&files))
-        && (!options.refresh || scan(old).all(|batch| batch.is_ok()))
+        && (!options.refresh || old.verify_entries().is_ok())
     {
         return Ok(old.clone());
     }

@@ -1,6 +1,7 @@
 //! A list as text: one key a line, bare or as a JSON string, and optionally a tab and a source.
 
 use std::{
+    borrow::Cow,
     fmt,
     io::{BufRead, BufReader, Read},
 };
@@ -42,20 +43,24 @@ pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
         if line.trim_ascii().is_empty() {
             continue;
         }
+        // A key may begin or end with a space, but a source's name has none.
         let (key, source) = match memchr::memchr(b'\t', line) {
-            Some(tab) => (&line[..tab], Some(&line[tab + 1..]).filter(|source| !source.is_empty())),
-            None => (line, None),
+            Some(tab) => (&line[..tab], line[tab..].trim_ascii()),
+            None => (line, &b""[..]),
         };
-        let no_string = || {
-            Failure::Refused(
-                format!("has a quoted key that cannot be read: line {at} is no JSON string"),
-                "correct it",
-            )
-        };
-        let parsed = key.starts_with(b"\"").then(|| unquoted(key).ok_or_else(no_string)).transpose()?;
-        take(Listed { key: parsed.as_deref().unwrap_or(key), source, at, unit: UNIT })?;
+        let (key, source) = (field(key, at)?, field(source, at)?);
+        take(Listed { key: &key, source: Some(&*source).filter(|it| !it.is_empty()), at, unit: UNIT })?;
     }
     Ok(())
+}
+
+/// A key or a source in the line with this number, bare or as a JSON string.
+fn field(text: &[u8], line: u64) -> Result<Cow<'_, [u8]>, Failure> {
+    if !text.starts_with(b"\"") {
+        return Ok(text.into());
+    }
+    let problem = || format!("has a quote that cannot be read: line {line} is no JSON string");
+    unquoted(text).map(Cow::from).ok_or_else(|| Failure::Refused(problem(), "correct it"))
 }
 
 /// The inverse of [`quoted`](crate::quoted).

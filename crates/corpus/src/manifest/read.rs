@@ -322,6 +322,16 @@ impl Manifest {
         wanted.map(|at| entry(at).map(&convert)).collect()
     }
 
+    /// Reads every entry, and fails if any is damaged. It is not for a view.
+    pub(crate) fn verify_entries(&self) -> Result<(), CorpusError> {
+        match self.origin() {
+            Origin::Mixture(_) => self.parts().iter().try_for_each(|part| part.manifest.verify_entries()),
+            origin if origin.computed().is_some() => Ok(()),
+            _ => batches_of_ids(self.sizes().all_samples())
+                .try_for_each(|ids| self.map_entries(ids, |_| true, drop).map(drop)),
+        }
+    }
+
     /// The size by which indexing has put this entry in its place.
     pub(crate) fn ranked_size(&self, entry: &Entry) -> u64 {
         let by_stored_size = matches!(self.origin(), Origin::Files(it) if it.findings.by_stored_size);

@@ -98,12 +98,7 @@ impl Manifest {
         let verify = || {
             batches_of_ids(self.sizes().all_samples())
                 .try_for_each(|ids| self.ids_in_whole(ids).map(drop))?;
-            let sources = self.whole().spans().into_iter().filter(|span| span.own_ids.start == 0);
-            for source in sources.map(|span| span.manifest).filter(|it| it.origin().computed().is_none()) {
-                batches_of_ids(source.sizes().all_samples())
-                    .try_for_each(|ids| source.map_entries(ids, |_| true, drop).map(drop))?;
-            }
-            Ok(())
+            self.whole().verify_entries()
         };
         verify().map_err(|error| match error {
             CorpusError::BadManifest { path, .. } => {
