@@ -712,3 +712,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The trainers' word shortens the wait for a lost machine](the-trainers-word.md)
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
+- [Views](views.md)
