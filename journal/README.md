@@ -713,3 +713,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
+- [A first pass in file order](a-first-pass-in-file-order.md)
