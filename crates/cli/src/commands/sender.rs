@@ -89,6 +89,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let encoder = Encoder::new(reader.clone(), config.identity.incarnation).sending_through(network.outlet());
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
+        .surveying(reader.clone())
         .erasing(eraser)
         .telling_of_demand(reshuffle_corpus::expect_reads)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
