@@ -28,8 +28,8 @@ pub struct Identity {
     pub incarnation: Incarnation,
 }
 
-/// Does the work on a message that needs nothing of the machine's state, such as hashing it.
-pub type Prepare = fn(&Bytes) -> Prepared;
+/// Does the work on a message that needs nothing of the machine's state, such as hashing it. It may block.
+pub type Prepare = Box<dyn Fn(Bytes) -> Prepared + Send>;
 pub type Prepared = Box<dyn Any + Send>;
 
 pub trait Machine {
@@ -48,15 +48,14 @@ pub trait Machine {
     }
 
     /// The work that a thread which reads this link should do on each message, while that is in its core's cache.
+    /// Only a link that the machine has dialled may have any, since no role is checked for prepared messages.
     fn preparer(&self, _link: LinkId) -> Option<Prepare> {
         None
     }
 
-    /// As [`Self::receive`], with what the link's [`Self::preparer`] has made of the message. Any message may also come
+    /// As [`Self::receive`], for what the link's [`Self::preparer`] has made of a message. Any message may also come
     /// unprepared.
-    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, _: Prepared, out: &mut Outbox) {
-        self.receive(now, link, body, out);
-    }
+    fn receive_prepared(&mut self, _now: Time, _link: LinkId, _prepared: Prepared, _out: &mut Outbox) {}
 
     /// A message is on its way in, and so many `bytes` of it have come. On a narrow link a block takes longer than a
     /// peer may be silent, so this is a sign of life. It is given a few times a second, unless the message trickles.

@@ -107,7 +107,9 @@ mod tests {
             left.flush(Time::ZERO).unwrap();
             read(&mut right, Time::ZERO, 10_000, &mut buffers, &mut received).unwrap();
         }
-        assert!(sent.iter().zip(&received).all(|(sent, body)| sent[LENGTH_BYTES..] == body[..]));
+        let is_same =
+            |(sent, it): (&Bytes, _)| matches!(it, Message::AsRead(body) if sent[LENGTH_BYTES..] == body[..]);
+        assert!(sent.iter().zip(received).all(is_same));
     }
 
     /// For how many seconds, of a minute at most, a long message is a sign of life if so much of it comes in each.

@@ -9,14 +9,17 @@ use std::{
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use mio::Waker;
 use reshuffle_store::Disk;
-use reshuffle_worker::{DiskPool, Done, MOST_WIDTH, Task};
+use reshuffle_worker::{DiskPool, Done, LaneDisk, MOST_WIDTH, Task};
 
 use crate::lanes::Lanes;
+
+/// From this size on, a sample is worth a system call of its own.
+const LEAST_LANDED_BYTES: u64 = 32 << 10;
 
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
 /// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
 pub struct DiskThreads {
-    disk: Arc<dyn Disk>,
+    disk: LaneDisk,
     waker: Arc<Waker>,
     lanes: Lanes,
     width: usize,
@@ -30,6 +33,7 @@ impl DiskThreads {
     pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>, lanes: Lanes) -> Self {
         // Half of the cores are left to the trainers.
         let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
+        let disk = LaneDisk { disk, least_sample_bytes: LEAST_LANDED_BYTES };
         Self {
             disk,
             waker,
@@ -43,7 +47,7 @@ impl DiskThreads {
     }
 
     fn start_thread(&mut self) {
-        let (disk, waker, lanes) = (self.disk.clone(), self.waker.clone(), self.lanes.clone());
+        let (disk, waker, lanes) = (self.disk.disk.clone(), self.waker.clone(), self.lanes.clone());
         let (tasks, outcomes) = (self.tasks.1.clone(), self.outcomes.0.clone());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
@@ -78,6 +82,10 @@ impl DiskPool for DiskThreads {
 
     fn width(&self) -> usize {
         self.width
+    }
+
+    fn lane_disk(&self) -> Option<&LaneDisk> {
+        Some(&self.disk)
     }
 
     fn finished(&mut self) -> Option<Done> {

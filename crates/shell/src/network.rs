@@ -413,15 +413,19 @@ impl Network {
         if !self.links.is_open(link) {
             return Ok(());
         }
-        match (self.security.check(self.links.caller(link), &body), body) {
-            (Ok(()), Message::Prepared(body, it)) => {
-                machine.receive_prepared(now, link, body, it, &mut self.out)
+        let body = match body {
+            Message::AsRead(body) => body,
+            Message::Prepared(_, prepared) => {
+                machine.receive_prepared(now, link, prepared, &mut self.out);
+                return self.carry_out(now);
             }
-            (Ok(()), Message::AsRead(body)) if self.links.is_from_peer(link) => {
+        };
+        match self.security.check(self.links.caller(link), &body) {
+            Ok(()) if self.links.is_from_peer(link) => {
                 machine.receive_from_peer(now, link, body.share(), &mut self.out)
             }
-            (Ok(()), Message::AsRead(body)) => machine.receive_owned(now, link, body, &mut self.out),
-            (Err(forbidden), _) => {
+            Ok(()) => machine.receive_owned(now, link, body, &mut self.out),
+            Err(forbidden) => {
                 let error = SecurityError::Forbidden(forbidden).into();
                 self.links.refuse(now, link, refusal(forbidden.to_string()), error);
             }

@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    ops::Deref,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -10,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use reshuffle_node::{Prepare, Prepared, Time};
 use reshuffle_wire::pool::Buffer;
 
@@ -33,25 +31,22 @@ const READ_AHEAD_BYTES: usize = 3 << 20;
 /// A whole message, without its length.
 pub enum Message {
     AsRead(Buffer),
-    Prepared(Bytes, Prepared),
+    /// With the length that it had.
+    Prepared(usize, Prepared),
 }
 
 impl Message {
-    fn new(body: Buffer, prepare: Option<Prepare>) -> Self {
-        let Some(prepare) = prepare else { return Self::AsRead(body) };
-        let body = body.share();
-        let prepared = prepare(&body);
-        Self::Prepared(body, prepared)
+    fn new(body: Buffer, prepare: Option<&Prepare>) -> Self {
+        match prepare {
+            Some(prepare) => Self::Prepared(body.len(), prepare(body.share())),
+            None => Self::AsRead(body),
+        }
     }
-}
 
-impl Deref for Message {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
+    pub fn len(&self) -> usize {
         match self {
-            Self::AsRead(body) => body,
-            Self::Prepared(body, _) => body,
+            Self::AsRead(body) => body.len(),
+            Self::Prepared(len, _) => *len,
         }
     }
 }
@@ -215,7 +210,8 @@ impl Loan {
             let mut messages = Vec::new();
             self.is_readable.store(false, SeqCst);
             let outcome = self.incoming.read(&*self.stream, LOAN_STEP_BYTES, buffers, &mut messages);
-            let messages = Vec::from_iter(messages.into_iter().map(|body| Message::new(body, self.prepare)));
+            let messages =
+                Vec::from_iter(messages.into_iter().map(|body| Message::new(body, self.prepare.as_ref())));
             bytes += LOAN_STEP_BYTES.max(bytes_of(&messages));
             let ahead_bytes = self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst) + bytes_of(&messages);
             let goes_on = outcome.as_ref().is_ok_and(|&has_more| has_more || self.is_readable.load(SeqCst));

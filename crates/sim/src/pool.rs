@@ -6,18 +6,19 @@ use std::{
     collections::VecDeque,
     mem,
     rc::{Rc, Weak},
+    sync::Arc,
     time::Duration,
 };
 
-use reshuffle_worker::{DiskPool, Done, Task};
+use reshuffle_store::MemoryDisk;
+use reshuffle_worker::{DiskPool, Done, LaneDisk, Task};
 
 use crate::random::Random;
 
 const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 /// The worker's end.
-#[derive(Default)]
-pub struct SimulatedPool(Rc<RefCell<Queues>>);
+pub struct SimulatedPool(Rc<RefCell<Queues>>, LaneDisk);
 
 /// The world's end. It dies with the worker's process, and so do the tasks that carry it.
 #[derive(Clone, Default)]
@@ -36,6 +37,11 @@ pub enum Stage {
 }
 
 impl SimulatedPool {
+    /// Simulated samples are short, so here they land whatever their size.
+    pub fn new(disk: MemoryDisk) -> Self {
+        Self(Rc::default(), LaneDisk { disk: Arc::new(disk), least_sample_bytes: 0 })
+    }
+
     pub fn handle(&self) -> PoolHandle {
         PoolHandle(Rc::downgrade(&self.0))
     }
@@ -47,6 +53,10 @@ impl DiskPool for SimulatedPool {
         queues.under_way += 1;
         assert!(queues.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
         queues.submitted.push(task);
+    }
+
+    fn lane_disk(&self) -> Option<&LaneDisk> {
+        Some(&self.1)
     }
 
     fn finished(&mut self) -> Option<Done> {

@@ -147,7 +147,7 @@ impl World {
             )),
             Host::Relay(_) => Box::new(scenario.relay(identity)),
             Host::Worker(worker) => {
-                let pool = SimulatedPool::default();
+                let pool = SimulatedPool::new(self.folders[worker].disk.clone());
                 self.pools[worker] = pool.handle();
                 match scenario.worker(worker, identity, &self.folders[worker], Box::new(pool)) {
                     Ok(machine) => Box::new(machine),

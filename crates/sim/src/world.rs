@@ -255,9 +255,12 @@ impl World {
                 self.trace.record(now, host, step, &body);
                 self.trace.received(now, end, &body);
                 self.judge.received(end, &body)?;
-                self.call(host, |machine, out| match end.is_from_peer() {
-                    true => machine.receive_from_peer(now, link, body, out),
-                    false => machine.receive(now, link, body, out),
+                // A real loop reads some messages itself, and those come unprepared.
+                let is_prepared = !now.as_micros().is_multiple_of(4);
+                self.call(host, |machine, out| match machine.preparer(link).filter(|_| is_prepared) {
+                    Some(prepare) => machine.receive_prepared(now, link, prepare(body), out),
+                    None if end.is_from_peer() => machine.receive_from_peer(now, link, body, out),
+                    None => machine.receive(now, link, body, out),
                 })?;
             } else {
                 self.trace.record(now, host, Step::Close { link: place }, &[]);

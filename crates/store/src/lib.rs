@@ -18,6 +18,8 @@
 //! | sync, shrink | one of them | the kernel reports a failed write to only one sync |
 //! | check, describe | any number | an outcome counts only if the copy that was read is still the one held |
 //!
+//! Other threads may write samples too, but only into room that the store has lent them: see [`Landing`].
+//!
 //! There is no log, and no order among writes. Nothing that a held sample depends on is ever changed, and
 //! after a restart a sample counts as unverified until its bytes have been hashed. So whatever part of the
 //! unsynced writes a crash keeps, it can only add or lose unsynced samples.
@@ -33,6 +35,7 @@ mod holdings;
 mod index;
 mod index_file;
 mod key_packing;
+mod landing;
 mod loan;
 mod original_size;
 mod part_hash;
@@ -57,6 +60,7 @@ pub use disk::{
 pub use error::{DiskError, OpenError, Rejected};
 pub use header::Header;
 pub use holdings::Round;
+pub use landing::{Landed, Landing};
 pub use loan::with_lent_room;
 pub use part_hash::PartHash;
 pub use record::Description;

@@ -78,6 +78,8 @@ impl Store {
             index,
             space: claims.data_space,
             runs: Default::default(),
+            landing: Default::default(),
+            lent_bytes: 0,
             writeback: Default::default(),
             held: claims.undisputed,
             expected_samples: 0,

@@ -83,6 +83,7 @@ impl Store {
     /// Absent once the pass has ended. It is finished as a step of a shrink is.
     pub fn next_repack_step(&mut self, repack: &mut Repack) -> Option<ShrinkTask> {
         assert!(self.batch.chunks.is_empty(), "a write is still to be handed out");
+        assert_eq!(self.lent_bytes, 0, "lent room cannot be moved");
         assert!(!self.is_writing && !self.is_syncing, "a step both writes and syncs");
         self.runs.close(&mut self.space);
         self.index.close_runs();

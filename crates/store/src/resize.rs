@@ -64,6 +64,7 @@ impl Store {
     /// The next step towards a data file of at most `bytes`, and an index little longer than its records.
     /// Absent once there is none. `bytes` must cover [`used_bytes`](Self::used_bytes), and drafts do not move.
     pub fn begin_shrink(&mut self, bytes: u64, growth: IndexGrowth) -> Option<ShrinkTask> {
+        assert_eq!(self.lent_bytes, 0, "lent room cannot be moved");
         assert!(bytes >= self.used_bytes(), "the store holds more than that");
         assert!(self.batch.chunks.is_empty(), "a write is still to be handed out");
         assert!(!self.is_writing && !self.is_syncing, "a shrink both writes and syncs");

@@ -16,6 +16,7 @@ use crate::{
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
     key_packing::Saving,
+    landing::Landing,
     original_size::OriginalSize,
     part_hash::PartHash,
     record::{IndexRecord, job_tag},
@@ -41,6 +42,9 @@ pub struct Store {
     /// Of the data file.
     pub(crate) space: Space,
     pub(crate) runs: Runs,
+    pub(crate) landing: Landing,
+    /// In `space` this counts as taken.
+    pub(crate) lent_bytes: u64,
     pub(crate) writeback: Writeback,
     pub(crate) held: Holdings,
     /// How many will be held, as of the last [`Self::expect`].
@@ -190,7 +194,7 @@ impl Store {
 
     /// The bytes of held samples and drafts.
     pub fn used_bytes(&self) -> u64 {
-        self.space.used() - self.runs.unused_bytes()
+        self.space.used() - self.runs.unused_bytes() - self.lent_bytes
     }
 
     /// The length of the index, once all that is placed has been written.
@@ -333,11 +337,13 @@ impl Store {
 
     /// Absent if nothing has been placed since the last write.
     pub fn begin_write(&mut self) -> Option<WriteTask> {
-        (!self.batch.chunks.is_empty()).then(|| self.begin_write_or_erasure())
+        (!self.batch.chunks.is_empty() || !self.batch.records.is_empty())
+            .then(|| self.begin_write_or_erasure())
     }
 
     /// A write that overwrites all free room with zeros, so that nothing is left of what has been removed.
     pub fn begin_scrub(&mut self) -> WriteTask {
+        assert_eq!(self.lent_bytes, 0, "lent room would not be overwritten");
         self.runs.close(&mut self.space);
         WriteTask { to_zero: self.space.holes().collect(), ..self.begin_write_or_erasure() }
     }
@@ -456,6 +462,8 @@ impl Store {
     }
 
     pub(crate) fn drop_copies_from(&mut self, first: CopyId, source: io::Error) -> DiskError {
+        // The failure may be that of bytes which have landed.
+        self.landing.void();
         let copies = self.held.select(|held| held.copy >= first);
         let mut lost: Vec<_> = copies.iter().map(|held| held.sample).chain(self.drafts()).collect();
         lost.sort_unstable();
@@ -505,17 +513,27 @@ impl Store {
 
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
-        if self.held.peek(label.record).is_some() || self.drafts.contains_key(&label.record) {
-            self.remove_all(&[label.record]);
+        self.remove_any_copy_of(label.record);
+        if label.size > self.free_bytes() && self.lent_bytes > 0 {
+            self.recall_unused_room();
+            if label.size > self.free_bytes() {
+                self.recall_all_room();
+            }
         }
-        if label.size > self.capacity_bytes() - self.used_bytes() {
+        if label.size > self.free_bytes() {
             return Err(Rejected::NoRoom);
         }
         Ok(self.runs.take(&mut self.space, label.size, cohort))
     }
 
+    pub(crate) fn remove_any_copy_of(&mut self, record: RecordId) {
+        if self.held.peek(record).is_some() || self.drafts.contains_key(&record) {
+            self.remove_all(&[record]);
+        }
+    }
+
     /// Gives the sample a record, or else frees its extents.
-    fn hold(
+    pub(crate) fn hold(
         &mut self,
         label: RecordLabel,
         extents: Extents,

@@ -51,6 +51,10 @@ impl Verified {
         &self.label
     }
 
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub(crate) fn into_parts(self) -> (RecordLabel, Bytes) {
         (self.label, self.bytes)
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 /// A shorter stretch is left to the next sync: its pages may well be written again before.
-const LEAST_BYTES: u64 = 64 << 10;
+pub(crate) const LEAST_BYTES: u64 = 64 << 10;
 /// What waits here in a dozen stretches must all be written after the stream's end, with the link idle.
 const MOST_BYTES: u64 = 192 << 10;
 

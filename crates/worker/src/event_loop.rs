@@ -38,7 +38,7 @@ use super::{
     receive::{Opened, Probe, Receiver, Transport},
     serve::PeerServer,
     storage::Storage,
-    tasks::{DiskPool, Done, Watchdog},
+    tasks::{DiskPool, Done, LaneDisk, Watchdog},
     trainers::{TrainerSessions, ValidationSessions},
 };
 
@@ -309,7 +309,10 @@ impl Worker {
     fn finish_task(&mut self, now: Time, done: Done, out: &mut Outbox) {
         const BEGUN: &str = "a task is begun only once all that it is for exists";
         match done {
-            Done::Open(outcome) => {
+            Done::Open(mut outcome) => {
+                if let Ok(cache) = &mut *outcome {
+                    cache.lands_from_bytes = self.pool.lane_disk().map(|it| it.least_sample_bytes);
+                }
                 match self.storage.finish_opening(now, *outcome) {
                     Ok(()) => {}
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
@@ -400,13 +403,23 @@ impl Machine for Worker {
     }
 
     fn preparer(&self, link: LinkId) -> Option<Prepare> {
-        self.receiver.peers.has(link).then_some(|body| Box::new(Opened::new(body)))
+        let cache = self.storage.cache().filter(|_| self.receiver.peers.has(link))?;
+        let (landing, lane_disk) = (cache.store().landing().clone(), self.pool.lane_disk().cloned());
+        Some(Box::new(move |body| {
+            let mut opened = Opened::new(&body);
+            if let Some(LaneDisk { disk, .. }) = &lane_disk {
+                opened.land(&landing, &**disk);
+            }
+            Box::new(opened)
+        }))
     }
 
-    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, it: Prepared, out: &mut Outbox) {
-        match (it.downcast(), self.storage.cache_mut()) {
-            (Ok(opened), Some(cache)) => self.receiver.peers.receive_opened(now, link, *opened, cache, out),
-            _ => self.receive(now, link, body, out),
+    fn receive_prepared(&mut self, now: Time, link: LinkId, prepared: Prepared, out: &mut Outbox) {
+        if let Some(put_off) = &mut self.turning {
+            return put_off.push(Event::Prepared(link, prepared));
+        }
+        if let (Ok(opened), Some(cache)) = (prepared.downcast(), self.storage.cache_mut()) {
+            self.receiver.peers.receive_opened(now, link, *opened, cache, out);
         }
     }
 

@@ -55,6 +55,6 @@ pub use self::{
     config::{TrainerFiles, WorkerConfig},
     event_loop::Worker,
     job_record::WorkerRecord,
-    tasks::{DiskPool, Done, InlinePool, MOST_WIDTH, Task},
+    tasks::{DiskPool, Done, InlinePool, LaneDisk, MOST_WIDTH, Task},
 };
 pub use heritage::{bequeath, settings_to_bequeath};

@@ -51,8 +51,8 @@ impl<M: Machine> Machine for Watched<M> {
         self.worker.preparer(link)
     }
 
-    fn receive_prepared(&mut self, now: Time, link: LinkId, body: Bytes, it: Prepared, out: &mut Outbox) {
-        self.worker.receive_prepared(now, link, body, it, out);
+    fn receive_prepared(&mut self, now: Time, link: LinkId, prepared: Prepared, out: &mut Outbox) {
+        self.worker.receive_prepared(now, link, prepared, out);
     }
 
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {

@@ -75,6 +75,12 @@ impl Cohorts {
         Cohort { departure, bytes_to_come: *bytes_to_come }
     }
 
+    /// What [`Self::join`] would return.
+    pub fn peek(&self, departure: Departure, estimated_bytes: u64) -> Cohort {
+        let bytes = self.bytes_to_come.get(&departure).copied().unwrap_or(0);
+        Cohort { departure, bytes_to_come: bytes.saturating_sub(estimated_bytes) }
+    }
+
     /// Returns whether that passes the end of a cohort.
     pub fn pass_to(&mut self, segment: u32) -> bool {
         let before = self.ends_passed;

@@ -175,6 +175,13 @@ impl DiskPlan {
         cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
     }
 
+    /// What [`Self::join_cohort`] would return.
+    pub fn cohort_of(&self, record: RecordId) -> Cohort {
+        let departure = self.accounts.get(record).and_then(|entry| entry.departure);
+        let cohort = departure.map(|departure| self.cohorts.peek(departure, self.sizes.estimate(record)));
+        cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
+    }
+
     /// The stream has come to this segment. True once for each older cohort that it has used up by then,
     /// whose room is therefore worth a sync.
     pub fn cohort_has_left_by(&mut self, segment: u32) -> bool {

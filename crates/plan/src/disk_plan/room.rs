@@ -109,6 +109,12 @@ impl DiskPlan {
         self.accounts.is(record, is_urgent)
     }
 
+    /// The samples to remove so that there is room for so many `bytes`, if those that cost nothing are enough.
+    pub fn make_free_room(&mut self, bytes: u64) -> Option<Vec<RecordId>> {
+        let short = self.totals().used_bytes.saturating_add(bytes).saturating_sub(self.limit());
+        self.accounts.evict(short, Claim::Layout, |victim, _| victim.is_dispensable())
+    }
+
     /// The samples to remove so that the wanted `sample` fits, or `None` if it is not worth them.
     pub fn make_room(&mut self, record: impl Into<RecordId>, size: u64) -> Option<Vec<RecordId>> {
         let record = record.into();

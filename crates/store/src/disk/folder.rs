@@ -132,11 +132,8 @@ impl FolderDisk {
 
     /// Returns whether it has. After any failure all is written the usual way, which tells of the error if that lasts.
     fn write_whole_pages_directly(&self, stretches: &[Stretch]) -> bool {
-        let is_wanted = |_: &_| {
-            !self.is_on_tmpfs
-                && stretches.iter().any(|stretch| direct::whole_pages(stretch).is_some())
-                && self.len(File::Data).is_ok_and(|len| len >= self.direct_from_bytes)
-        };
+        let is_wanted =
+            |_: &_| stretches.iter().any(|it| direct::whole_pages(it).is_some()) && self.writes_directly();
         let Some(file) = self.direct_data.as_ref().filter(is_wanted) else { return false };
         let writer =
             self.direct_writer.get_or_init(|| Mutex::new(file.try_clone().ok().and_then(DirectWriter::new)));
@@ -246,6 +243,11 @@ impl Disk for FolderDisk {
                 .try_for_each(|edge| self.write_cached(&stretch.part(edge))),
             None => self.write_cached(stretch),
         })
+    }
+
+    fn writes_directly(&self) -> bool {
+        let is_long = || self.len(File::Data).is_ok_and(|len| len >= self.direct_from_bytes);
+        self.direct_data.is_some() && !self.is_on_tmpfs && is_long()
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {

@@ -27,6 +27,12 @@ pub struct Stretch<'a> {
 }
 
 impl<'a> Stretch<'a> {
+    /// Joins the (offset, bytes) pieces that lie end to end. They must ascend, and not overlap.
+    pub(crate) fn of_sorted(pieces: &[(u64, &'a [u8])]) -> Vec<Self> {
+        let runs = pieces.chunk_by(|&(offset, bytes), &(next, _)| offset + bytes.len() as u64 == next);
+        runs.map(|run| Self { offset: run[0].0, pieces: run.iter().map(|&(_, it)| it).collect() }).collect()
+    }
+
     pub fn end(&self) -> u64 {
         self.offset + self.pieces.iter().map(|piece| piece.len() as u64).sum::<u64>()
     }
@@ -62,6 +68,11 @@ pub trait Disk: Send + Sync {
     /// stretch's pieces cover together, as it would if each were written alone.
     fn write_stretches(&self, stretches: &[Stretch]) -> io::Result<()> {
         stretches.iter().try_for_each(|it| self.write_at(File::Data, it.offset, &it.pieces.concat()))
+    }
+
+    /// Whether the data file's writes go past the cache. Those must not run side by side.
+    fn writes_directly(&self) -> bool {
+        false
     }
 
     /// What a file gains is zeros, and takes up room at once.

@@ -62,7 +62,7 @@ impl WriteTask {
     }
 
     /// Pieces that lie end to end are written together.
-    fn write_data<'a>(&'a self, disk: &dyn Disk) -> io::Result<()> {
+    fn write_data(&self, disk: &dyn Disk) -> io::Result<()> {
         let as_placed = || self.chunks.iter().flat_map(Chunk::pieces);
         let end_of = |&(offset, bytes): &(u64, &[u8])| offset + bytes.len() as u64;
         let mut pieces = Vec::from_iter(as_placed());
@@ -70,13 +70,14 @@ impl WriteTask {
         if pieces.windows(2).any(|pair| end_of(&pair[0]) > pair[1].0) {
             return as_placed().try_for_each(|(offset, bytes)| disk.write_at(File::Data, offset, bytes));
         }
-        let stretch = |run: &[(u64, &'a [u8])]| {
-            let padded = self.padding.binary_search_by_key(&end_of(&run[run.len() - 1]), |it| it.start);
-            let zeros =
-                padded.ok().map(|at| &ZEROS[..(self.padding[at].end - self.padding[at].start) as usize]);
-            Stretch { offset: run[0].0, pieces: run.iter().map(|&(_, bytes)| bytes).chain(zeros).collect() }
-        };
-        disk.write_stretches(&Vec::from_iter(pieces.chunk_by(|a, b| end_of(a) == b.0).map(stretch)))
+        let mut stretches = Stretch::of_sorted(&pieces);
+        for stretch in &mut stretches {
+            let end = stretch.end();
+            if let Ok(at) = self.padding.binary_search_by_key(&end, |padding| padding.start) {
+                stretch.pieces.push(&ZEROS[..(self.padding[at].end - end) as usize]);
+            }
+        }
+        disk.write_stretches(&stretches)
     }
 
     fn write(&self, disk: &dyn Disk) -> io::Result<()> {

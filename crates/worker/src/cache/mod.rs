@@ -20,9 +20,14 @@ pub(super) mod tests;
 use std::time::Duration;
 
 use reshuffle_node::{Memory, Time, machine::ms};
-use reshuffle_plan::{Discard, DiskPlan, Label, PortionId, SampleId, SizeProfile};
+use reshuffle_plan::{Discard, DiskPlan, Label, PortionId, RecordId, SampleId, SizeProfile};
 use reshuffle_store::{Store, Verdict, tasks::Described};
-use reshuffle_wire::{block::Header, message::Malformed, pool::Buffer, relay::MAX_FETCH_SAMPLES};
+use reshuffle_wire::{
+    block::{Header, MAX_PAYLOAD_BYTES},
+    message::Malformed,
+    pool::Buffer,
+    relay::MAX_FETCH_SAMPLES,
+};
 
 use self::reservation::{Reservation, is_out_of_room};
 pub use self::{
@@ -41,6 +46,8 @@ pub struct SampleCache {
     pub reservation: Reservation,
     /// The labels that have come without their samples, each with its sample's length before compression.
     pub lone_labels: Vec<(Label, u64)>,
+    /// As [`LaneDisk::least_sample_bytes`](crate::LaneDisk), if the pool has such a disk.
+    pub lands_from_bytes: Option<u64>,
     /// The last failure of the disk, in words, and when it was.
     failure: Option<(String, Time)>,
     /// A while after the disk was last found full with samples missing that trainers want.
@@ -74,6 +81,7 @@ impl SampleCache {
             policy: Policy::new(store, sizes),
             reservation: Reservation::new(),
             lone_labels: Vec::new(),
+            lands_from_bytes: None,
             failure: None,
             starved_until: Time::ZERO,
         }
@@ -119,6 +127,23 @@ impl SampleCache {
         let block = ArrivedBlock { header, bytes: message, payload_start: start + header_bytes };
         self.pipeline.accept(Arrived::FromSender(block));
         Ok(())
+    }
+
+    /// Lets those of the samples that are long enough be written by the thread that receives them. `promised_bytes` is the
+    /// room of all that has been asked for and is not yet placed, these included.
+    pub fn expect_to_land(&self, samples: impl Iterator<Item = SampleId>, promised_bytes: u64) {
+        let Some(least_bytes) = self.lands_from_bytes else { return };
+        // Room that others must first give up cannot be lent, and a move or a scrub would take it back.
+        if !self.plan().has_room(promised_bytes)
+            || self.reservation.is_moving()
+            || self.policy.erasure.is_pending()
+        {
+            return;
+        }
+        let sizes = samples.map(|sample| (RecordId::from(sample), self.sizes().bounds(sample).1));
+        let long = sizes.filter(|(_, most_bytes)| (least_bytes..=MAX_PAYLOAD_BYTES).contains(most_bytes));
+        let expected = long.map(|(record, most_bytes)| (record, self.plan().cohort_of(record), most_bytes));
+        self.store().landing().expect(expected);
     }
 
     /// Trainers do not expect to read this sample again, so in time its room goes to the next epoch.
@@ -170,16 +195,20 @@ impl SampleCache {
             reservation.repack_if_due(policy, demands.asked_for.is_some());
         }
         if !demands.must_drain && reservation.is_moving() {
-            if !pipeline.is_quiet(policy) || demands.is_being_read {
+            if !pipeline.is_quiet(policy) || demands.is_being_read || !policy.store.recall_all_room() {
                 return None;
             }
             if let Some(task) = reservation.begin_shrink_step(now, policy) {
                 return Some(Task::Shrink(policy.erasure.guard(task)));
             }
         }
+        if policy.erasure.is_due() && !policy.store.recall_all_room() {
+            return None;
+        }
         if policy.erasure.take_due() {
             return Some(Task::Write(policy.store.begin_scrub()));
         }
+        policy.store.lend_room();
         let room_check_is_due = |it: &Reservation| it.room_check_at().is_some_and(|at| now >= at);
         if !room_check_is_due(reservation) {
             pipeline.place_blocks(now, policy, reservation);

@@ -105,6 +105,7 @@ impl Policy {
     /// Turns to a new plan, and frees what that has no use for.
     pub(super) fn switch_plan(&mut self, new: DiskPlanInput) {
         self.plans += 1;
+        self.store.recall_unused_room();
         self.lose(&self.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match &new.readable {
             _ if new.is_filling || new.share.has_rounds || new.share.stream != Stream::Exchange => 0,

@@ -4,7 +4,7 @@
 //! taken for dead, reads no link, and puts off all else. To the rest of the job that is a worker whose messages come late.
 
 use bytes::Bytes;
-use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
+use reshuffle_node::{Action, LinkId, Machine, Outbox, Prepared, Time};
 use reshuffle_wire::control::ToMaster;
 
 use super::{TICK, Worker};
@@ -18,6 +18,7 @@ use crate::{
 pub(super) enum Event {
     Message(LinkId, Bytes),
     PeerMessage(LinkId, Bytes),
+    Prepared(LinkId, Prepared),
     Closed(LinkId),
     Done(Done),
 }
@@ -66,6 +67,7 @@ impl Worker {
                     if has_closed(out, link) => {}
                 Event::Message(link, body) => self.receive(now, link, body, out),
                 Event::PeerMessage(link, body) => self.receive_from_peer(now, link, body, out),
+                Event::Prepared(link, prepared) => self.receive_prepared(now, link, prepared, out),
                 Event::Closed(link) => self.closed(now, link, out),
                 Event::Done(done) => self.finish_task(now, done, out),
             }

@@ -4,7 +4,7 @@ use std::{io, mem, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, Hashed, PartHash, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, Hashed, Landed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header, SCRATCH_BYTES},
     pool::{Buffer, Pool},
@@ -75,6 +75,8 @@ impl DecodedBlock {
 
 pub enum Piece {
     Whole(Verified),
+    /// A whole sample that is in the data file already.
+    Landed(Landed),
     /// It cannot be judged until all stripes of its sample have come.
     Stripe {
         label: RecordLabel,
@@ -143,6 +145,7 @@ impl Piece {
     pub fn label(&self) -> &RecordLabel {
         match self {
             Self::Whole(sample) => sample.label(),
+            Self::Landed(sample) => sample.label(),
             Self::Stripe { label, .. } | Self::Undecodable(label) | Self::WrongHash(label) => label,
         }
     }

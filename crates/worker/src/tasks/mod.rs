@@ -33,7 +33,8 @@ pub use self::{
     },
     serve::{ServeTask, Served},
     task::{
-        CacheDone, DiskPool, Done, InlinePool, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority, Task,
+        CacheDone, DiskPool, Done, InlinePool, LaneDisk, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority,
+        Task,
     },
     watchdog::Watchdog,
     whole_cache::{OpenTask, TurnTask},

@@ -1,6 +1,6 @@
 //! Every kind of task, how each ends, and the pool that runs them.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
 use reshuffle_node::LinkId;
@@ -35,6 +35,19 @@ pub trait DiskPool {
     fn width(&self) -> usize {
         MOST_WIDTH
     }
+
+    /// Absent if the threads that read from peers leave all writing to tasks.
+    fn lane_disk(&self) -> Option<&LaneDisk> {
+        None
+    }
+}
+
+/// The tasks' disk, for the threads that read from peers.
+#[derive(Clone)]
+pub struct LaneDisk {
+    pub disk: Arc<dyn Disk>,
+    /// Shorter samples are left to the write task, which joins many of them.
+    pub least_sample_bytes: u64,
 }
 
 pub enum Task {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reshuffle_node::{Time, machine::ms};
 
-use super::task::{CacheDone, DiskPool, Done, Task};
+use super::task::{CacheDone, DiskPool, Done, LaneDisk, Task};
 
 const HANGS_AFTER: Duration = ms(30_000);
 
@@ -92,6 +92,10 @@ impl DiskPool for Watchdog {
 
     fn width(&self) -> usize {
         self.pool.width()
+    }
+
+    fn lane_disk(&self) -> Option<&LaneDisk> {
+        self.pool.lane_disk()
     }
 
     fn finished(&mut self) -> Option<Done> {

@@ -40,6 +40,10 @@ impl Erasure {
         if self.cannot_drop { task } else { task.overwriting() }
     }
 
+    pub fn is_due(&self) -> bool {
+        self.is_due
+    }
+
     /// Whether the next write is to overwrite all free room. No other may be under way.
     pub fn take_due(&mut self) -> bool {
         self.is_under_way = mem::take(&mut self.is_due);

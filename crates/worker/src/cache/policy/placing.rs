@@ -1,5 +1,6 @@
 //! What the pipeline asks of the policy for each block: which of its samples to decode, and which to write.
 
+use reshuffle_marks::mark;
 use reshuffle_plan::{Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel};
 use reshuffle_store::Round;
 use smallvec::SmallVec;
@@ -103,11 +104,24 @@ impl Policy {
                 if self.is_draft(record) {
                     self.lose(&[record]);
                 }
+                self.make_up_for_lent_room(verified.label().size);
                 self.take_room_for(verified.label())
                     && self.store.put(verified, self.plan.join_cohort(record), round).is_ok()
             }
+            Piece::Landed(landed) => {
+                let record = landed.label().record;
+                if self.is_draft(record) {
+                    self.lose(&[record]);
+                }
+                let is_put = self.take_room_for(landed.label())
+                    && self.store.put_landed(landed, self.plan.join_cohort(record), round).is_ok();
+                mark!("a sample that has landed is put", is_put);
+                mark!("a sample that has landed is lost", !is_put);
+                is_put
+            }
             Piece::Stripe { label, offset, bytes, hash } => {
                 if !self.is_draft(label.record) {
+                    self.make_up_for_lent_room(label.size);
                     if !self.take_room_for(&label) || self.store.begin_draft(&label).is_err() {
                         return false;
                     }
@@ -118,6 +132,19 @@ impl Policy {
             }
             Piece::Undecodable(_) | Piece::WrongHash(_) => false,
         }
+    }
+
+    /// The plan does not count samples that have landed and have yet to be placed. If one of `size` bytes needs their
+    /// room, what would have made way for them goes now.
+    fn make_up_for_lent_room(&mut self, size: u64) {
+        if self.store.lent_bytes() == 0 || size <= self.store.free_bytes() {
+            return;
+        }
+        self.store.recall_unused_room();
+        let spent = self.plan.take_newly_spent();
+        self.free(spent);
+        let victims = self.plan.make_free_room(size + self.store.lent_bytes());
+        self.lose(&victims.unwrap_or_default());
     }
 
     /// Counts the sample as held, unless it is not worth what would have to go.

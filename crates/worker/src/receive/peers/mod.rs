@@ -497,10 +497,11 @@ impl Exchange {
     /// Counts the owners' lag, sends receipts, and ends the visits that are over or lag too far.
     fn end_visits(&mut self, now: Time, pacer: &Pacer, cache: &mut SampleCache, out: &mut Outbox) {
         let waited = now.saturating_sub(mem::replace(&mut self.polled_at, now)).min(LONGEST_TURN);
+        // While the cache is full, or a lane waits for the disk, it is we who do not read.
+        let is_reading = !cache.pipeline.is_full() && !cache.store().landing().is_writing();
         for visit in self.visits.values_mut() {
             let speed = self.speeds.of(&visit.owner.name);
-            // While the cache is full, it is we who do not read.
-            if visit.awaits_owner() && !cache.pipeline.is_full() {
+            if visit.awaits_owner() && is_reading {
                 visit.owner.lag += waited;
                 speed.wait(now, waited);
             }
@@ -512,7 +513,7 @@ impl Exchange {
                 if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
             visit.send_receipts(&self.quarantine, cache, out);
         }
-        if !cache.pipeline.is_full() {
+        if is_reading {
             let awaited = self.visits.values().filter(|visit| visit.awaits_owner());
             let are_the_last = self.waiting.iter().all(|owner| owner.parts.is_empty());
             self.speeds.wait_for_all(waited, awaited.map(|visit| &*visit.owner.name), are_the_last);

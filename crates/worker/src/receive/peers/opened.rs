@@ -1,5 +1,5 @@
 //! Parsing and hashing what a peer has sent. That needs nothing of the worker's state, so the thread that has read the
-//! message does it. The samples stay in the message, and need no decoding.
+//! message does it, and writes the long samples too. Other samples stay in the message, and need no decoding.
 //!
 //! Short ones go through the cache some dozens together, as one block. Each queue on their way would otherwise cost more
 //! than their bytes do.
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_store::{Hashed, PartHash, Verified};
+use reshuffle_store::{Disk, Hashed, Landing, PartHash, Verified};
 use reshuffle_wire::{
     block::Header,
     message::{self, Malformed},
@@ -66,6 +66,24 @@ impl Opened {
             _ => None,
         };
         Self { message_bytes: body.len() as u64, content: content.ok_or(Malformed("message from a peer")) }
+    }
+
+    /// Blocks. Writes the samples that can land. Once all have, nothing holds on to the message.
+    pub fn land(&mut self, landing: &Landing, disk: &dyn Disk) {
+        let Ok(Content::Samples(_, blocks)) = &mut self.content else { return };
+        if disk.writes_directly() {
+            return;
+        }
+        let pieces = blocks.iter().flat_map(|block| &block.pieces);
+        let whole =
+            pieces.filter_map(|piece| if let Piece::Whole(sample) = piece { Some(sample) } else { None });
+        let landed = landing.write(disk, &Vec::from_iter(whole));
+        let pieces = blocks.iter_mut().flat_map(|block| &mut block.pieces);
+        for (piece, landed) in pieces.filter(|piece| matches!(piece, Piece::Whole(_))).zip(landed) {
+            if let Some(landed) = landed {
+                *piece = Piece::Landed(landed);
+            }
+        }
     }
 }
 

@@ -183,6 +183,10 @@ impl Visit {
         }
         let stripe = request.parts.first()?.stripe;
         let samples = request.parts.iter().map(|part| part.sample).collect();
+        if stripe == 0 {
+            let promised_bytes = reserved_bytes.saturating_add(request.room_bytes);
+            cache.expect_to_land(request.parts.iter().map(|part| part.sample), promised_bytes);
+        }
         out.send(self.link, &ToPeer::Send { samples, stripe });
         self.requests.push_back(request);
         self.requests.back()
@@ -221,6 +225,7 @@ impl Visit {
         cache: &SampleCache,
     ) -> Answer {
         let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
+        cache.store().landing().forget(parts.iter().map(|part| part.sample.into()));
         parts.sort_unstable_by_key(|part| part.sample);
         let (mut has_come, mut block_bytes) = (vec![false; parts.len()], 0);
         let (mut keeps, mut claims) = (vec![false; offers.len()], Vec::with_capacity(offers.len()));

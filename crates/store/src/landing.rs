@@ -1,0 +1,266 @@
+//! Room that the store lends, so that the thread which has received a sample can write it at once.
+//!
+//! The sample then never waits in memory, where it would leave the processor's cache. See `journal/lanes.md`.
+//!
+//! ```text
+//! loop:  expect ─> Store::lend_room ─────────────────> Store::put_landed ─> write task ─> sync task
+//! lane:                              Landing::write ─> Landed               (the record)
+//! ```
+//!
+//! Landed bytes are no sample until they are put: they have no record, and nobody reads them. Whenever landing is not
+//! possible, the sample stays in memory and goes the usual way.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+};
+
+use reshuffle_plan::{Cohort, Departure, RecordId, RecordLabel};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    data,
+    disk::{Disk, File, Stretch},
+    error::Rejected,
+    holdings::Round,
+    original_size::OriginalSize,
+    space::{Extents, total_len},
+    store::Store,
+    verified::Verified,
+    writeback,
+};
+
+/// Clones share the room, across threads too.
+#[derive(Clone, Debug, Default)]
+pub struct Landing(Arc<Mutex<Ground>>);
+
+#[derive(Debug, Default)]
+struct Ground {
+    /// Each sample that may land, with its cohort and the most that it can weigh.
+    expected: FxHashMap<RecordId, (Departure, u64)>,
+    stocks: BTreeMap<Departure, Stock>,
+    /// The room that samples have taken, by their tickets.
+    taken: BTreeMap<u64, Taken>,
+    tickets: u64,
+    /// Samples with earlier tickets can no longer be put.
+    first_valid_ticket: u64,
+    /// Room that samples have given back.
+    returned: Vec<(u64, u64)>,
+}
+
+/// The unused room of one cohort. Its samples take that from the front, so they lie end to end whatever their sizes.
+#[derive(Debug, Default)]
+struct Stock {
+    room: VecDeque<(u64, u64)>,
+    room_bytes: u64,
+    expected_bytes: u64,
+    /// As [`Cohort::bytes_to_come`], for the last sample that was expected.
+    bytes_to_come: u64,
+}
+
+#[derive(Debug)]
+struct Taken {
+    extents: Extents,
+    is_written: bool,
+}
+
+/// A verified sample whose bytes are in the data file. Dropping it gives its room back.
+#[derive(Debug)]
+pub struct Landed {
+    label: RecordLabel,
+    original_size: OriginalSize,
+    ticket: u64,
+    landing: Landing,
+}
+
+impl Landing {
+    /// Lets these samples land, from the store's next [`Store::lend_room`] on. Each comes with the most that it can weigh.
+    pub fn expect(&self, samples: impl IntoIterator<Item = (RecordId, Cohort, u64)>) {
+        let mut ground = self.ground();
+        for (sample, cohort, most_bytes) in samples {
+            ground.forget(sample);
+            ground.expected.insert(sample, (cohort.departure, most_bytes));
+            let stock = ground.stocks.entry(cohort.departure).or_default();
+            stock.expected_bytes += most_bytes;
+            stock.bytes_to_come = cohort.bytes_to_come;
+        }
+    }
+
+    /// These samples will not land, unless they have.
+    pub fn forget(&self, samples: impl IntoIterator<Item = RecordId>) {
+        let mut ground = self.ground();
+        if !ground.expected.is_empty() {
+            samples.into_iter().for_each(|sample| _ = ground.forget(sample));
+        }
+    }
+
+    /// Whether any thread is in [`Self::write`].
+    pub fn is_writing(&self) -> bool {
+        self.ground().taken.values().any(|taken| !taken.is_written)
+    }
+
+    /// Blocks. Writes those of the samples that are expected and have room. After a failure none has landed. The
+    /// list has an entry for each sample, or is empty.
+    pub fn write(&self, disk: &dyn Disk, samples: &[&Verified]) -> Vec<Option<Landed>> {
+        let mut ground = self.ground();
+        if ground.expected.is_empty() {
+            return Vec::new();
+        }
+        let places = Vec::from_iter(samples.iter().map(|sample| ground.take(sample.label())));
+        drop(ground);
+        let mut pieces = Vec::new();
+        for (sample, (_, extents)) in
+            samples.iter().zip(&places).filter_map(|(it, at)| Some((it, at.as_ref()?)))
+        {
+            let bytes = sample.bytes();
+            pieces.extend(data::pieces(extents, 0, bytes.len()).map(|(at, range)| (at, &bytes[range])));
+        }
+        pieces.sort_unstable_by_key(|&(offset, _)| offset);
+        let stretches = Stretch::of_sorted(&pieces);
+        let is_written = disk.write_stretches(&stretches).is_ok();
+        for stretch in stretches.iter().filter(|it| it.end() - it.offset >= writeback::LEAST_BYTES) {
+            disk.start_writeback(File::Data, stretch.offset..stretch.end());
+        }
+        let landed = |(sample, place): (&&Verified, Option<(u64, Extents)>)| {
+            let (label, ticket) = (sample.label().clone(), place?.0);
+            self.ground().taken.entry(ticket).and_modify(|taken| taken.is_written = true);
+            let original_size = OriginalSize::of(&label, sample.bytes(), true);
+            Some(Landed { label, original_size, ticket, landing: self.clone() }).filter(|_| is_written)
+        };
+        samples.iter().zip(places).map(landed).collect()
+    }
+
+    /// No sample that has taken its room by now can be put.
+    pub(crate) fn void(&self) {
+        let mut ground = self.ground();
+        ground.first_valid_ticket = ground.tickets;
+    }
+
+    fn ground(&self) -> MutexGuard<'_, Ground> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Ground {
+    fn forget(&mut self, sample: RecordId) -> Option<(&mut Stock, u64)> {
+        let (departure, most_bytes) = self.expected.remove(&sample)?;
+        let stock = self.stocks.get_mut(&departure).expect("each expected sample has a stock");
+        stock.expected_bytes -= most_bytes;
+        Some((stock, most_bytes))
+    }
+
+    /// Returns the sample's ticket and its room.
+    fn take(&mut self, label: &RecordLabel) -> Option<(u64, Extents)> {
+        let (stock, most_bytes) = self.forget(label.record)?;
+        if label.size > most_bytes.min(stock.room_bytes) {
+            return None;
+        }
+        let (mut extents, mut left) = (Extents::new(), label.size);
+        while left > 0 {
+            let (offset, len) = stock.room.pop_front().expect("the stock has so many bytes");
+            extents.push((offset, len.min(left)));
+            if len > left {
+                stock.room.push_front((offset + left, len - left));
+            }
+            left -= len.min(left);
+        }
+        stock.room_bytes -= label.size;
+        self.taken.insert(self.tickets, Taken { extents: extents.clone(), is_written: false });
+        self.tickets += 1;
+        Some((self.tickets - 1, extents))
+    }
+}
+
+impl Landed {
+    pub fn label(&self) -> &RecordLabel {
+        &self.label
+    }
+}
+
+impl Drop for Landed {
+    fn drop(&mut self) {
+        let mut ground = self.landing.ground();
+        let extents = ground.taken.remove(&self.ticket).into_iter().flat_map(|taken| taken.extents);
+        ground.returned.extend(extents);
+    }
+}
+
+impl Store {
+    pub fn landing(&self) -> &Landing {
+        &self.landing
+    }
+
+    /// The room that is lent and that no held sample has yet. It is neither used nor free.
+    pub fn lent_bytes(&self) -> u64 {
+        self.lent_bytes
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.capacity_bytes() - self.used_bytes() - self.lent_bytes
+    }
+
+    /// Lends what the expected samples lack, if that much is free. A write may still be bound for room that is free, so
+    /// none may be under way or begun.
+    pub fn lend_room(&mut self) {
+        assert!(!self.is_writing && self.batch.chunks.is_empty(), "room is lent only between writes");
+        let landing = self.landing.clone();
+        let mut ground = landing.ground();
+        self.take_back(mem::take(&mut ground.returned));
+        for (&departure, stock) in &mut ground.stocks {
+            let lacking = stock.expected_bytes.saturating_sub(stock.room_bytes);
+            if lacking == 0 || lacking > self.free_bytes() {
+                continue;
+            }
+            let cohort = Cohort { departure, bytes_to_come: stock.bytes_to_come };
+            for (offset, len) in self.runs.take(&mut self.space, lacking, cohort) {
+                match stock.room.back_mut() {
+                    Some((last, last_len)) if *last + *last_len == offset => *last_len += len,
+                    _ => stock.room.push_back((offset, len)),
+                }
+            }
+            (stock.room_bytes, self.lent_bytes) = (stock.expected_bytes, self.lent_bytes + lacking);
+        }
+    }
+
+    /// Takes back the lent room that no sample has taken. Nothing lands until samples are expected anew.
+    pub fn recall_unused_room(&mut self) {
+        let mut ground = self.landing.ground();
+        ground.expected.clear();
+        let mut extents = mem::take(&mut ground.returned);
+        extents.extend(mem::take(&mut ground.stocks).into_values().flat_map(|stock| stock.room));
+        drop(ground);
+        self.take_back(extents);
+    }
+
+    /// Takes back all lent room that is not being written, which costs the samples that have landed there. Returns
+    /// whether none is left, as a shrink and a scrub need.
+    pub fn recall_all_room(&mut self) -> bool {
+        self.recall_unused_room();
+        let mut ground = self.landing.ground();
+        let written = ground.taken.extract_if(.., |_, taken| taken.is_written);
+        let mut extents = Vec::from_iter(written.flat_map(|(_, taken)| taken.extents));
+        extents.append(&mut ground.returned);
+        drop(ground);
+        self.take_back(extents);
+        self.lent_bytes == 0
+    }
+
+    /// As [`Self::put`]. The next write has only the sample's record to add.
+    pub fn put_landed(&mut self, sample: Landed, cohort: Cohort, round: Round) -> Result<(), Rejected> {
+        assert!(!self.is_writing, "samples are placed only between writes");
+        let mut ground = self.landing.ground();
+        let is_valid = sample.ticket >= ground.first_valid_ticket;
+        let taken = is_valid.then(|| ground.taken.remove(&sample.ticket)).flatten();
+        drop(ground);
+        let extents = taken.ok_or(Rejected::NoRoom)?.extents;
+        self.lent_bytes -= total_len(&extents);
+        self.remove_any_copy_of(sample.label.record);
+        self.hold(sample.label.clone(), extents, sample.original_size, cohort, Some(round))
+    }
+
+    fn take_back(&mut self, extents: Vec<(u64, u64)>) {
+        self.lent_bytes -= total_len(&extents);
+        self.space.free_each(extents);
+    }
+}
