@@ -8,7 +8,10 @@ use std::time::Instant;
 
 use anyhow::Result;
 
-use self::job::{Job, Transport};
+use self::{
+    bare::Duties,
+    job::{Job, Transport},
+};
 use crate::{
     bench::{Bench, Medium},
     figure::Figure,
@@ -19,18 +22,15 @@ const WARM_UP_EPOCHS: usize = 2;
 const READ_BACKS: usize = 3;
 
 pub fn coded(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
-    let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Relay, Medium::Memory)?;
-    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, true)?, remarks })
+    steady(bench, sample_bytes, Transport::Relay, Medium::Memory)
 }
 
 pub fn between_peers(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
-    let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Peers, Medium::Memory)?;
-    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, false)?, remarks })
+    steady(bench, sample_bytes, Transport::Peers, Medium::Memory)
 }
 
 pub fn on_a_disk(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
-    let (real_bytes_per_s, remarks) = steady(bench, sample_bytes, Transport::Peers, Medium::Disk)?;
-    Ok(Figure { real_bytes_per_s, bare: bare::direct_writes(bench)?, remarks })
+    steady(bench, sample_bytes, Transport::Peers, Medium::Disk)
 }
 
 pub fn in_a_first_epoch(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
@@ -40,7 +40,11 @@ pub fn in_a_first_epoch(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
         let bytes = job.stored_bytes(0..1)?;
         Ok((bytes / job.first_period_s()?, job.remarks(job.cpu_s()?, bytes)?))
     })?;
-    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, false)?, remarks })
+    Ok(Figure {
+        real_bytes_per_s,
+        bare: bare::worker(bench, sample_bytes, Duties::None, Medium::Memory)?,
+        remarks,
+    })
 }
 
 /// With no trust in hashes, a trainer that asks for a slice which has come waits for just one read of it.
@@ -60,15 +64,23 @@ pub fn read_back(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     })
 }
 
-fn steady(bench: &Bench, sample_bytes: usize, transport: Transport, medium: Medium) -> Result<(f64, String)> {
-    Job::start(bench, sample_bytes, transport, medium, "")?.run(|job| {
-        (0..WARM_UP_EPOCHS).try_for_each(|_| job.next_epoch().map(drop))?;
-        let (start, cpu_before, first) = (Instant::now(), job.cpu_s()?, job.epochs());
-        while start.elapsed() < bench.duration {
-            job.next_epoch()?;
-        }
-        let (seconds, cpu_s) = (start.elapsed().as_secs_f64(), job.cpu_s()? - cpu_before);
-        let bytes = job.stored_bytes(first..job.epochs())?;
-        Ok((bytes / seconds, job.remarks(cpu_s, bytes)?))
-    })
+fn steady(bench: &Bench, sample_bytes: usize, transport: Transport, medium: Medium) -> Result<Figure> {
+    let (real_bytes_per_s, read_back, remarks) = Job::start(bench, sample_bytes, transport, medium, "")?
+        .run(|job| {
+            (0..WARM_UP_EPOCHS).try_for_each(|_| job.next_epoch().map(drop))?;
+            let (start, cpu_before, first) = (Instant::now(), job.cpu_s()?, job.epochs());
+            let mut slice_bytes = 0;
+            while start.elapsed() < bench.duration {
+                slice_bytes += job.next_epoch()? * sample_bytes;
+            }
+            let (seconds, cpu_s) = (start.elapsed().as_secs_f64(), job.cpu_s()? - cpu_before);
+            let bytes = job.stored_bytes(first..job.epochs())?;
+            // Between peers, what has not come in an epoch is read back.
+            Ok((bytes / seconds, slice_bytes as f64 / bytes - 1.0, job.remarks(cpu_s, bytes)?))
+        })?;
+    let duties = match transport {
+        Transport::Relay => Duties::Decoding,
+        Transport::Peers => Duties::Serving { read_back },
+    };
+    Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, duties, medium)?, remarks })
 }
