@@ -58,13 +58,3 @@ pub use self::{
     tasks::{DiskPool, Done, InlinePool, LaneDisk, MOST_WIDTH, Task},
 };
 pub use heritage::{bequeath, settings_to_bequeath};
-
-/// For an experiment: the environment chooses a limit.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

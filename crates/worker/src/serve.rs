@@ -228,7 +228,7 @@ impl PeerServer {
         vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
-        while self.reads < crate::knob!("OWNERS", 4).min(MOST_SERVES) {
+        while self.reads < MOST_SERVES {
             let waiting = self
                 .callers
                 .iter_mut()

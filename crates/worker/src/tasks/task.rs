@@ -23,7 +23,7 @@ use crate::{cache::SampleCache, config::WriteLease};
 /// See [`DiskPool::width`].
 pub const MOST_WIDTH: usize = 8;
 pub const MOST_SWEEP_READS: usize = 4;
-pub const MOST_SERVES: usize = 16;
+pub const MOST_SERVES: usize = 4;
 
 /// Runs tasks without blocking the caller, in any order, and has the worker polled when one ends.
 pub trait DiskPool {

@@ -147,7 +147,7 @@ impl Stream for Tls<TcpStream> {
     }
 
     fn fill_the_socket(&self) -> io::Result<()> {
-        socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat((reshuffle_worker::knob!("LOWAT", 0) as u32) << 10)
+        socket2::SockRef::from(&self.socket).set_tcp_notsent_lowat(0)
     }
 
     /// Waits for one record less, since an unfinished record may have left the socket already.

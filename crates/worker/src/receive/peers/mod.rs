@@ -403,7 +403,7 @@ impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
         let mut waiting = VecDeque::from_iter(plan.sources.iter().map(|source| Owner::new(source, cache)));
         // One thread at each end bounds a connection, so where owners are few, each is visited on several.
-        while waiting.len() < crate::knob!("OWNERS", 4)
+        while waiting.len() < OWNERS_AT_ONCE
             && let Some(half) =
                 waiting.iter_mut().max_by_key(|it| it.parts.len()).and_then(|it| it.split_off_half(cache))
         {
@@ -510,7 +510,7 @@ impl Exchange {
             }
             let is_fast = self.speeds.recent_bytes_a_second(&visit.owner.name) > FAST_BYTES_PER_SECOND;
             visit.depth =
-                if is_fast && pacer.bits_per_second.is_none() { crate::knob!("DEPTH", 4) } else { USUAL_DEPTH };
+                if is_fast && pacer.bits_per_second.is_none() { MAX_OPEN_REQUESTS } else { USUAL_DEPTH };
             visit.send_receipts(&self.quarantine, cache, out);
         }
         if is_reading {
@@ -542,7 +542,7 @@ impl Exchange {
         let mut reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
         let keeping_up = self.visits.values().filter(|visit| visit.owner.lag < PASSED_OVER_AFTER);
         let mut open_bytes: u64 = keeping_up.flat_map(Visit::requests).map(|request| request.bytes).sum();
-        let most_bytes = pacer.bytes_in(REQUEST_TAKES, (crate::knob!("REQUEST", 1024) as u64) << 10);
+        let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
         // Owners take turns, or under a cap some would wait for so long that they hung up.
         let mut visits: Vec<_> = self.visits.values_mut().collect();
         visits.sort_by_key(|visit| (!visit.owner.is_holder, visit.asked_at));
@@ -579,7 +579,7 @@ impl Exchange {
                 owner.is_holder == are_holders && !owner.parts.is_empty() && owner.lag < PASSED_OVER_AFTER
             };
             while self.visits.len() < MOST_VISITS
-                && self.visits.values().filter(has_turn).count() < crate::knob!("OWNERS", 4)
+                && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
                 && let Some(next) = self.next_in_line(now, are_holders)
             {
                 if lacks_room(&self.waiting[next], cache, reserved_bytes) {
