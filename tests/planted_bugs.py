@@ -43,6 +43,7 @@ FIRST_SEEDS = {
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
     "refills": 20_000_000_000,
+    "slow senders": 21_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -50,7 +51,7 @@ FIRST_SEEDS = {
     "changes behind cuts": 413_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -387,6 +388,10 @@ BUGS = {
         ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
         ("worker/src/tasks/holders.rs", "neighbours.chain(earlier.iter().cloned())", "neighbours"),
     ],
+    "repeat no late fetch": [
+        ("node/src/backlog.rs", "LATE_AFTER: Duration = ms(500)", "LATE_AFTER: Duration = ms(500_000)"),
+        ("node/src/backlog.rs", "SILENT_AFTER: Duration = ms(3000)", "SILENT_AFTER: Duration = ms(500_000)"),
+    ],
     "refill from senders": [
         ("worker/src/tasks/plan.rs", "filter(|_| spec.rounds() == 1).map(", "filter(|_| false).map(")
     ],
@@ -424,6 +429,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -465,6 +471,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "late fetch": "slow senders",
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",

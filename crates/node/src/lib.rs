@@ -1,6 +1,7 @@
 //! What master, sender, relay and worker share. Each is a [`Machine`]: messages and the time go in, messages come
 //! out. The same code runs on real sockets in `reshuffle-shell` and on simulated ones in `reshuffle-sim`.
 
+pub mod backlog;
 pub mod fan_out;
 pub mod fruitless;
 pub mod listener;

@@ -21,7 +21,7 @@ use reshuffle_node::{
     machine::ms,
     master_link::MasterLink,
 };
-use reshuffle_plan::JobId;
+use reshuffle_plan::{JobId, SizeProfile};
 use reshuffle_wire::{
     control::{Order, RelayAssignment, RoleInfo, ToMaster},
     frame::BlockId,
@@ -57,6 +57,8 @@ pub struct Relay {
     address: String,
     /// Absent until a master has welcomed this relay. Until then all callers are turned away.
     job: Option<JobId>,
+    /// Of that job's samples, to tell how long a fetch takes.
+    sizes: Option<SizeProfile>,
     senders: Senders,
     link: SharedLink,
     workers: Workers,
@@ -81,6 +83,7 @@ impl Relay {
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             address: config.address,
             job: None,
+            sizes: None,
             senders: Senders::default(),
             link: SharedLink::default(),
             counters: Counters::default(),
@@ -97,7 +100,7 @@ impl Relay {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Welcome { spec, link, .. } => {
-                self.job = Some(spec.id());
+                (self.job, self.sizes) = (Some(spec.id()), Some(spec.sizes));
                 self.workers.set_loss(link.loss);
             }
             Order::RelayAssignment(RelayAssignment { bits_per_second, serial, epoch, workers, relays }) => {
@@ -168,6 +171,7 @@ impl Relay {
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
                     sender.count_received(frames.len() as u64)?;
+                    sender.backlog.sent_at = now;
                 }
                 self.enqueue(now, link, Content::burst(envelope, frames)?, out);
             }
@@ -211,13 +215,18 @@ impl Relay {
                 Some(sender) => _ = out.send(sender, &FromRelay::Repair { from, request }),
                 None => self.tell_worker(link, &FromRelay::Repaired { block: request.block }, out),
             },
-            ToRelay::Fetch { number, wanted } => match self.senders.open_fetch(link, number) {
-                Some((sender, ticket)) => _ = out.send(sender, &FromRelay::Fetch { from, ticket, wanted }),
-                None => {
-                    tracing::debug!(?link, senders = self.senders.len(), "turned a fetch away");
-                    self.tell_worker(link, &FromRelay::Fetched { number }, out);
+            ToRelay::Fetch { number, wanted } => {
+                let bytes = self.sizes.as_ref().map_or(0, |sizes| wanted.estimate_bytes(sizes));
+                match self.senders.open_fetch(now, link, number, bytes) {
+                    Some((sender, ticket)) => {
+                        _ = out.send(sender, &FromRelay::Fetch { from, ticket, wanted })
+                    }
+                    None => {
+                        tracing::debug!(?link, senders = self.senders.len(), "turned a fetch away");
+                        self.tell_worker(link, &FromRelay::Fetched { number }, out);
+                    }
                 }
-            },
+            }
             ToRelay::Hurry { number } => {
                 if let Some((sender, ticket)) = self.senders.find_fetch(link, number) {
                     out.send(sender, &FromRelay::Hurry { ticket });
@@ -289,13 +298,14 @@ impl Relay {
                 if envelope.purpose != Purpose::Repair {
                     let sender = self.senders.get(crossed.sender).expect("only repairs outlast their sender");
                     sender.count_forwarded(frames.len() as u64);
+                    sender.backlog.sent_at = now;
                 }
                 self.counters.count_burst(&envelope, link_bytes);
                 self.counters.tally().overflows += self.workers.deliver(now, &envelope.to, &frames, out);
             }
             Content::EndOfRepair { asker, block } => self.end_repair(asker, block, out),
             Content::EndOfFetch { ticket } => {
-                if let Some(fetch) = self.senders.close_fetch(ticket) {
+                if let Some(fetch) = self.senders.close_fetch(now, ticket) {
                     self.tell_worker(fetch.worker, &FromRelay::Fetched { number: fetch.number }, out);
                 }
             }
@@ -368,7 +378,7 @@ impl Machine for Relay {
     fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
         self.master.receive_part(now, link);
         if let Some(sender) = self.senders.get(link) {
-            (sender.heard_at, sender.ack_is_due) = (now, true);
+            (sender.heard_at, sender.backlog.sent_at, sender.ack_is_due) = (now, now, true);
         }
     }
 
@@ -382,6 +392,10 @@ impl Machine for Relay {
             self.hang_up(link, out);
         }
         let forward_at = self.forward(now, out);
+        for (worker, number) in self.senders.take_late_fetches(now) {
+            tracing::debug!(?worker, number, "ended a late fetch, so that it is repeated at another sender");
+            self.tell_worker(worker, &FromRelay::Fetched { number }, out);
+        }
         let window_bytes = self.link.window_bytes(self.senders.len() as u64, self.job_relays);
         self.senders.send_due_acks(window_bytes, out);
 

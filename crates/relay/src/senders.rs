@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use reshuffle_node::{LinkId, Outbox, Time, fruitless::Fruitless, machine::ms};
+use reshuffle_node::{
+    LinkId, Outbox, Time,
+    backlog::{self, Backlog},
+    fruitless::Fruitless,
+    machine::ms,
+};
 use reshuffle_wire::{
     frame::Incarnation,
     message::Malformed,
@@ -12,6 +17,10 @@ use reshuffle_wire::{
 /// Senders ping twice a second, so one this quiet is paused or cut off.
 const GONE_AFTER: Duration = ms(3000);
 const MAX_FETCHES_A_WORKER: usize = 8;
+/// With those that were ended as late, and that their senders have yet to answer.
+const MAX_TICKETS_A_WORKER: usize = 2 * MAX_FETCHES_A_WORKER;
+/// Looking for late fetches takes a pass over all that are open.
+const LOOK_FOR_LATE_EVERY: Duration = ms(50);
 
 #[derive(Default)]
 pub struct Senders {
@@ -19,6 +28,7 @@ pub struct Senders {
     /// By ticket, which is the relay's own number for a fetch.
     fetches: BTreeMap<u64, OpenFetch>,
     last_ticket: u64,
+    look_for_late_at: Time,
 }
 
 /// Repairs are outside the window, so they are in neither count.
@@ -30,6 +40,7 @@ pub struct SenderLink {
     pub forwarded_bytes: u64,
     pub ack_is_due: bool,
     fruitless: Fruitless,
+    pub backlog: Backlog,
 }
 
 pub struct OpenFetch {
@@ -39,6 +50,8 @@ pub struct OpenFetch {
     sender: LinkId,
     /// That sender's, when it was asked.
     received_bytes: u64,
+    /// The worker has been told that it has ended.
+    is_late: bool,
 }
 
 impl SenderLink {
@@ -75,6 +88,7 @@ impl Senders {
             forwarded_bytes: 0,
             ack_is_due: true,
             fruitless: Fruitless::default(),
+            backlog: Backlog::default(),
         };
         self.links.insert(link, sender);
     }
@@ -83,7 +97,10 @@ impl Senders {
     pub fn remove(&mut self, link: LinkId) -> Option<(Incarnation, Vec<OpenFetch>)> {
         let sender = self.links.remove(&link)?;
         let unanswered = self.fetches.extract_if(.., |_, fetch| fetch.sender == link);
-        Some((sender.incarnation, unanswered.map(|(_, fetch)| fetch).collect()))
+        Some((
+            sender.incarnation,
+            unanswered.map(|(_, fetch)| fetch).filter(|fetch| !fetch.is_late).collect(),
+        ))
     }
 
     pub fn get(&mut self, link: LinkId) -> Option<&mut SenderLink> {
@@ -113,19 +130,46 @@ impl Senders {
         }
     }
 
-    /// Gives a worker's fetch to the senders in turn, and returns that sender and the ticket. Returns `None` if
-    /// there is no sender, or the worker has too many fetches open.
-    pub fn open_fetch(&mut self, worker: LinkId, number: u64) -> Option<(LinkId, u64)> {
-        let open = self.fetches.values().filter(|fetch| fetch.worker == worker).count();
-        if open >= MAX_FETCHES_A_WORKER || self.links.is_empty() {
+    /// Gives a worker's fetch of about so many `bytes` to the sender with the least backlog, and returns that sender and
+    /// the ticket. Returns `None` if there is no sender, or the worker has too many fetches open.
+    pub fn open_fetch(
+        &mut self,
+        now: Time,
+        worker: LinkId,
+        number: u64,
+        bytes: u64,
+    ) -> Option<(LinkId, u64)> {
+        let its_own = self.fetches.values().filter(|fetch| fetch.worker == worker);
+        let (tickets, open) =
+            its_own.fold((0, 0), |(all, open), it| (all + 1, open + usize::from(!it.is_late)));
+        if open >= MAX_FETCHES_A_WORKER || tickets >= MAX_TICKETS_A_WORKER || self.links.is_empty() {
             return None;
         }
         self.last_ticket += 1;
-        let in_turn = self.links.iter().cycle().skip(self.last_ticket as usize % self.links.len());
-        let (&sender, &SenderLink { received_bytes, .. }) =
-            in_turn.take(self.links.len()).min_by_key(|(_, it)| it.fruitless.rank(self.last_ticket))?;
-        self.fetches.insert(self.last_ticket, OpenFetch { worker, number, sender, received_bytes });
-        Some((sender, self.last_ticket))
+        let (ticket, mut in_turn) = (self.last_ticket, Vec::from_iter(&mut self.links));
+        let first = ticket as usize % in_turn.len();
+        in_turn.rotate_left(first);
+        let ranked = Vec::from_iter(in_turn.iter().map(|(_, it)| (it.fruitless.rank(ticket), &it.backlog)));
+        let (&sender, link) = in_turn.swap_remove(backlog::choose(now, bytes, &ranked)?);
+        link.backlog.add(now, ticket, bytes);
+        let received_bytes = link.received_bytes;
+        self.fetches.insert(ticket, OpenFetch { worker, number, sender, received_bytes, is_late: false });
+        Some((sender, ticket))
+    }
+
+    /// The fetches that another sender would answer far sooner, each as its worker and that worker's number for it.
+    pub fn take_late_fetches(&mut self, now: Time) -> Vec<(LinkId, u64)> {
+        if now < self.look_for_late_at || self.fetches.is_empty() {
+            return Vec::new();
+        }
+        self.look_for_late_at = now + LOOK_FOR_LATE_EVERY;
+        let late = backlog::take_late(now, self.links.values_mut().map(|sender| &mut sender.backlog));
+        let end = |ticket| {
+            let fetch = self.fetches.get_mut(&ticket).expect("a backlog has only open fetches");
+            fetch.is_late = true;
+            (fetch.worker, fetch.number)
+        };
+        late.into_iter().map(end).collect()
     }
 
     /// The sender that has this fetch of a worker's, and the ticket.
@@ -134,17 +178,24 @@ impl Senders {
         found.map(|(&ticket, fetch)| (fetch.sender, ticket))
     }
 
-    pub fn close_fetch(&mut self, ticket: u64) -> Option<OpenFetch> {
+    /// Returns the fetch if its worker has yet to be told that it has ended.
+    pub fn close_fetch(&mut self, now: Time, ticket: u64) -> Option<OpenFetch> {
         let fetch = self.fetches.remove(&ticket)?;
-        if let Some(sender) = self.links.get_mut(&fetch.sender)
-            && sender.received_bytes == fetch.received_bytes
-        {
-            sender.fruitless = Fruitless::at(self.last_ticket);
+        if let Some(sender) = self.links.get_mut(&fetch.sender) {
+            let has_delivered = sender.received_bytes > fetch.received_bytes;
+            sender.backlog.remove(now, ticket, has_delivered);
+            if !has_delivered {
+                sender.fruitless = Fruitless::at(self.last_ticket);
+            }
         }
-        Some(fetch)
+        Some(fetch).filter(|fetch| !fetch.is_late)
     }
 
     pub fn forget_fetches_of(&mut self, worker: LinkId) {
-        self.fetches.retain(|_, fetch| fetch.worker != worker);
+        for (ticket, fetch) in self.fetches.extract_if(.., |_, fetch| fetch.worker == worker) {
+            if let Some(sender) = self.links.get_mut(&fetch.sender) {
+                sender.backlog.forget(ticket);
+            }
+        }
     }
 }

@@ -345,9 +345,9 @@ fn a_sender_that_ends_a_fetch_with_nothing_is_passed_over_for_a_while() {
         senders.add(Time::ZERO, link, Incarnation(link.0 as u32));
     }
     let goes_to_the_failing_one = |_: &u32| {
-        let (sender, ticket) = senders.open_fetch(worker, 0).unwrap();
+        let (sender, ticket) = senders.open_fetch(Time::ZERO, worker, 0, 1).unwrap();
         senders.get(sender).unwrap().count_received(u64::from(sender != failing)).unwrap();
-        senders.close_fetch(ticket);
+        senders.close_fetch(Time::ZERO, ticket);
         sender == failing
     };
     assert_eq!((0..100).filter(goes_to_the_failing_one).count(), 3);
@@ -360,8 +360,8 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
         senders.add(Time::ZERO, LinkId(link), Incarnation(link as u32));
     }
     let ask = |worker| {
-        let (sender, ticket) = senders.open_fetch(LinkId(worker), 0).unwrap();
-        senders.close_fetch(ticket);
+        let (sender, ticket) = senders.open_fetch(Time::ZERO, LinkId(worker), 0, 1).unwrap();
+        senders.close_fetch(Time::ZERO, ticket);
         (worker, sender)
     };
     let pairs = std::collections::BTreeSet::from_iter([8, 9].into_iter().cycle().take(20).map(ask));

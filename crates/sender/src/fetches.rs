@@ -64,6 +64,12 @@ impl Fetch {
     }
 }
 
+impl Batch {
+    pub fn is_fetch(&self) -> bool {
+        matches!(self.kind, BatchKind::Fetch(_))
+    }
+}
+
 impl FetchServer {
     pub fn new() -> Self {
         Self {

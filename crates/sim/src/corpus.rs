@@ -168,6 +168,8 @@ impl Corpus for MemoryCorpus {
     }
 }
 
+/// How long a slow sender takes to read the samples of a fetch.
+pub const SLOW_FETCH_TAKES: Duration = Duration::from_secs(60);
 const TASK_TAKES: Duration = Duration::from_micros(200);
 
 /// Tasks that have been run, each with when the sender may have it back.
@@ -183,6 +185,7 @@ struct InlinePool {
     width: usize,
     finished: Rc<RefCell<Finished>>,
     random: Random,
+    is_slow_to_fetch: bool,
 }
 
 impl TaskPool for InlinePool {
@@ -195,7 +198,8 @@ impl TaskPool for InlinePool {
         let is_slow = matches!(task, Task::Plan(_)) && self.random.one_in(30);
         let mut finished = self.finished.borrow_mut();
         let due = finished.now + if is_slow { self.random.millis(1..4000) } else { Duration::ZERO };
-        finished.tasks.push((due, task));
+        let is_held_up = self.is_slow_to_fetch && matches!(&task, Task::Encode(batch) if batch.is_fetch());
+        finished.tasks.push((if is_held_up { due + SLOW_FETCH_TAKES } else { due }, task));
     }
 
     fn finished(&mut self) -> Option<Task> {
@@ -212,10 +216,20 @@ pub struct InlineSender {
 }
 
 impl InlineSender {
-    pub fn new(config: SenderConfig, corpus: Arc<MemoryCorpus>, mut random: Random) -> Self {
+    pub fn new(
+        config: SenderConfig,
+        corpus: Arc<MemoryCorpus>,
+        is_slow_to_fetch: bool,
+        mut random: Random,
+    ) -> Self {
         let (encoder, finished) = (Encoder::new(corpus, config.identity.incarnation), Rc::default());
-        let pool =
-            InlinePool { encoder, width: random.pick(&[1, 4, 16]), finished: Rc::clone(&finished), random };
+        let pool = InlinePool {
+            encoder,
+            width: random.pick(&[1, 4, 16]),
+            finished: Rc::clone(&finished),
+            random,
+            is_slow_to_fetch,
+        };
         Self { sender: Sender::new(config, Box::new(pool)), finished }
     }
 }

@@ -140,8 +140,10 @@ impl World {
                 self.processes.insert(host, Process::new(None));
                 return Ok(());
             }
-            Host::Sender(_) => {
-                Box::new(InlineSender::new(scenario.sender_config(identity), scenario.corpus.clone(), random))
+            Host::Sender(sender) => {
+                let (config, is_slow) =
+                    (scenario.sender_config(identity), scenario.slow_sender == Some(sender));
+                Box::new(InlineSender::new(config, scenario.corpus.clone(), is_slow, random))
             }
             Host::Relay(_) => Box::new(scenario.relay(identity)),
             Host::Worker(worker) => {

@@ -12,6 +12,7 @@ use reshuffle_marks::{Marks, mark};
 use reshuffle_node::Time;
 
 use crate::{
+    corpus::SLOW_FETCH_TAKES,
     faults::Fault,
     judge::{Verdict, ensure},
     network::Host,
@@ -129,6 +130,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         FaultMix::None => check_the_accounts(&world)?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
+        FaultMix::Random if world.scenario.slow_sender.is_some() => check_what_a_slow_sender_cost(&world)?,
         FaultMix::Random if world.scenario.has_one_loss => check_what_one_loss_cost(&world)?,
         FaultMix::Random => {}
     }
@@ -188,6 +190,19 @@ fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
         ensure!(
             period_s <= PERIOD_WITH_A_SLOW_OWNER_S && sent <= slice_bytes,
             "a slow owner: epoch {epoch} took {period_s:.0} s, and {sent} bytes from senders for slices of {slice_bytes}"
+        );
+    }
+    Ok(())
+}
+
+/// No epoch waits for an answer of the slow sender.
+fn check_what_a_slow_sender_cost(world: &World) -> Verdict {
+    let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
+    for figures in &record.epochs {
+        let (epoch, period_s) = (figures.epoch, figures.period_s);
+        ensure!(
+            period_s < SLOW_FETCH_TAKES.as_secs_f64(),
+            "a slow sender: epoch {epoch} took {period_s:.0} s"
         );
     }
     Ok(())

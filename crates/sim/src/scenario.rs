@@ -70,6 +70,9 @@ pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
 /// From here on, a job between peers loses one worker or its disk, and meets no other fault.
 pub const FIRST_REFILL_SEED: u64 = 20_000_000_000;
 
+/// From here on, a worker loses its disk, and one of the senders is very slow to answer fetches.
+pub const FIRST_SLOW_SENDER_SEED: u64 = 21_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -104,6 +107,7 @@ pub struct Scenario {
     pub stalling_workers: usize,
     /// Only one fault is injected, in the second epoch or later, so what it takes from the senders can be judged.
     pub has_one_loss: bool,
+    pub slow_sender: Option<usize>,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -167,6 +171,7 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
             FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
@@ -273,6 +278,7 @@ impl Scenario {
             slow_owners: 0,
             stalling_workers: 0,
             has_one_loss: false,
+            slow_sender: None,
             masters: 1,
             shares_a_ledger: true,
             job: None,
@@ -640,6 +646,24 @@ impl Scenario {
             has_one_loss: true,
             ..scenario
         }
+    }
+
+    /// A slice takes several fetches.
+    fn slow_sender(random: &mut Random) -> Self {
+        let senders = 2 + random.below(2);
+        let scenario = Self {
+            fault_mix: FaultMix::Random,
+            faults: vec![Fault::Wipe],
+            fault_gap: Duration::from_millis(200),
+            faults_last: (Duration::from_secs(60), 3),
+            has_one_loss: true,
+            senders,
+            slow_sender: Some(random.below(senders)),
+            relays: 1,
+            ..Self::plain(MemoryCorpus::new(vec![100_000; 4 * 25], u32::MAX), 4, random)
+        };
+        let link = LinkSettings { peers: Some(PeerSettings::default()), ..scenario.link.clone() };
+        if random.one_in(2) { scenario } else { Self { relays: 0, link, ..scenario } }
     }
 
     /// Callers keep to the cap too, so an owner's own cap shows only when all turn to it at once, as after a pause.

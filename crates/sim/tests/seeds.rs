@@ -4,8 +4,8 @@ use reshuffle_sim::{
     FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED,
     FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED,
     FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED,
-    FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits,
-    run, sweep,
+    FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+    FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -30,6 +30,11 @@ fn the_promises_hold_between_peers() {
 #[test]
 fn senders_help_with_one_slow_owner_and_not_where_all_are_slow() {
     faults_of_passing(FIRST_SLOW_OWNER_SEED..FIRST_SLOW_OWNER_SEED + 8);
+}
+
+#[test]
+fn no_refill_waits_for_a_slow_sender() {
+    assert_eq!(faults_of_passing(FIRST_SLOW_SENDER_SEED..FIRST_SLOW_SENDER_SEED + 10), [Fault::Wipe]);
 }
 
 #[test]

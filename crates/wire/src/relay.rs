@@ -2,7 +2,7 @@
 //! Under multicast and peers there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, Membership, SampleId};
+use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
@@ -160,6 +160,9 @@ pub struct FetchList {
 }
 
 impl FetchList {
+    /// About what a label adds to an answer.
+    pub const LABEL_BYTES: u64 = 100;
+
     /// Asks for none of the samples' bytes.
     pub fn labels(samples: Vec<SampleId>) -> Self {
         Self { samples, span: Some(0..0), is_urgent: true, planned: 0 }
@@ -167,6 +170,16 @@ impl FetchList {
 
     pub fn planned_share(&self) -> f64 {
         (f64::from(self.planned) / self.samples.len().max(1) as f64).min(1.0)
+    }
+
+    /// About what its answer weighs, with the labels.
+    pub fn estimate_bytes(&self, sizes: &SizeProfile) -> u64 {
+        let most = self.span.as_ref().map_or(u64::MAX, |span| span.end.saturating_sub(span.start));
+        let bytes = self
+            .samples
+            .iter()
+            .map(|&sample| sizes.estimate(sample).min(most).saturating_add(Self::LABEL_BYTES));
+        bytes.fold(0, u64::saturating_add)
     }
 
     pub fn is_for_labels(&self) -> bool {

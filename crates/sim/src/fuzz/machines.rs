@@ -135,7 +135,7 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
             Box::new(master)
         }
         Host::Sender(_) => {
-            Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), random))
+            Box::new(InlineSender::new(job.sender_config(identity), job.corpus.clone(), false, random))
         }
         Host::Relay(_) => Box::new(job.relay(identity)),
         _ => {

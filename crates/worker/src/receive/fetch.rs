@@ -249,7 +249,8 @@ impl Fetcher {
                 ended_at: None,
             };
             let planned = wanted.samples.iter().filter(|&&it| peers.is_unkept(it)).count() as u32;
-            self.fetches.insert(transport.fetch(FetchList { planned, ..wanted }, out), fetch);
+            let bytes = wanted.estimate_bytes(cache.sizes());
+            self.fetches.insert(transport.fetch(now, FetchList { planned, ..wanted }, bytes, out), fetch);
         }
         self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.policy.shortages);

@@ -28,7 +28,9 @@ impl LabelFetcher {
         let Some(&first) = samples.first() else { return };
         let was_fruitless = self.last.is_some_and(|(last, at)| last == first && now < at + ASK_AGAIN_AFTER);
         if self.under_way.is_none() && !was_fruitless && transport.can_fetch() {
-            self.under_way = Some(transport.fetch(FetchList::labels(samples.to_vec()), out));
+            let wanted = FetchList::labels(samples.to_vec());
+            self.under_way =
+                Some(transport.fetch(now, wanted, samples.len() as u64 * FetchList::LABEL_BYTES, out));
             self.last = Some((first, now));
         }
     }

@@ -432,7 +432,12 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
             relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
         }
-        relays.fetch(FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 }, out);
+        relays.fetch(
+            Time::ZERO,
+            FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 },
+            1,
+            out,
+        );
         matches!(out.actions.pop(), Some(Action::Send { link: RELAY, .. }))
     };
     assert!((20..=44).contains(&(0..64).filter(is_asked_first).count()));
@@ -464,7 +469,9 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
         };
         let fetch = |senders: &mut Upstream, out: &mut Outbox| {
             senders.fetch(
+                Time::ZERO,
                 FetchList { samples: vec![SampleId(0)], span: None, is_urgent: false, planned: 0 },
+                1,
                 out,
             );
             let Some(Action::Send { link, .. }) = out.actions.pop() else { panic!("nothing was sent") };

@@ -4,7 +4,8 @@
 //! all that it will ever bring has been given to the cache.
 //!
 //! Nothing here guesses by a timer that data is lost. A relay answers probes, fetches and requests for repair
-//! behind whatever it has queued for us, so once the answer is in, what is missing will not come.
+//! behind whatever it has queued for us, so once the answer is in, what is missing will not come. The exception is a
+//! [late](reshuffle_node::backlog) fetch, which is ended so that it is repeated elsewhere. Its samples may come twice.
 //!
 //! Under multicast the links go to the senders, which answer as relays do. They only announce the stream's blocks,
 //! whose frames come by way of `multicast`. Under peers they go to the senders too, which also check labels.
@@ -14,6 +15,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use reshuffle_node::{
     LinkId, Outbox, Time,
+    backlog::{self, Backlog},
     fruitless::Fruitless,
     machine::ms,
     relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
@@ -56,6 +58,8 @@ pub struct Upstream {
     early_start: Option<EarlyStart>,
     /// A read waits for the stream, so quiet links are pinged: one may have been reset without our hearing of it.
     is_read_waiting: bool,
+    /// A release has given this worker a slice.
+    has_a_slice: bool,
     ended_on_purpose_up_to: RequestId,
     /// Where this worker's turn of the relays begins. Workers' requests go in step, and would all choose the same.
     first_turn: usize,
@@ -79,7 +83,9 @@ struct Connection {
     acked_bytes: u64,
     /// One of each kind.
     probes: [Option<Request>; 2],
+    /// Without the late ones, which stay only in the backlog.
     fetches: Vec<Request>,
+    backlog: Backlog,
     /// The value of `consumed_bytes` when no fetch was last pending.
     consumed_before_fetches: u64,
     fruitless: Fruitless,
@@ -110,6 +116,7 @@ impl Upstream {
             last_request: 0,
             early_start: None,
             is_read_waiting: false,
+            has_a_slice: false,
             ended_on_purpose_up_to: 0,
             first_turn: 0,
             member: None,
@@ -152,8 +159,8 @@ impl Upstream {
     }
 
     /// With rounds, reads wait in the normal course. Otherwise trainers have asked for an early start.
-    pub fn follow(&mut self, Reading { early_start, awaited, .. }: Reading, has_rounds: bool) {
-        self.is_read_waiting = !awaited.is_empty();
+    pub fn follow(&mut self, Reading { slice, early_start, awaited, .. }: Reading, has_rounds: bool) {
+        (self.is_read_waiting, self.has_a_slice) = (!awaited.is_empty(), !slice.is_empty());
         self.links.set_is_in_a_hurry(self.is_read_waiting && !has_rounds);
         if let Some(member) = &mut self.member {
             member.forgery.starts_early = early_start.is_some();
@@ -220,18 +227,18 @@ impl Upstream {
         self.links.confirmed().next().is_some()
     }
 
-    /// Asks the relays in turn, passing over those that owe us more answers, so that fetches do not pile up at a
-    /// slow one. There must be one: see [`Self::can_fetch`].
-    pub fn fetch(&mut self, wanted: FetchList, out: &mut Outbox) -> RequestId {
+    /// Asks the relay or sender with the least backlog for about so many `bytes`. There must be one: see [`Self::can_fetch`].
+    pub fn fetch(&mut self, now: Time, wanted: FetchList, bytes: u64, out: &mut Outbox) -> RequestId {
         self.last_request += 1;
         let (id, relays) = (self.last_request, self.links.confirmed().count());
         let mut links: Vec<_> = self.links.confirmed().collect();
         links.rotate_left((self.first_turn + id as usize) % relays);
-        let rank = |link: &Connection| (link.fruitless.rank(id), link.fetches.len());
-        let link = links.into_iter().min_by_key(|link| rank(&link.state)).expect("there is a relay");
-        if link.state.fetches.is_empty() {
+        let ranked = Vec::from_iter(links.iter().map(|it| (it.state.fruitless.rank(id), &it.state.backlog)));
+        let link = links.swap_remove(backlog::choose(now, bytes, &ranked).expect("there is a relay"));
+        if link.state.backlog.is_empty() {
             link.state.consumed_before_fetches = link.state.consumed_bytes;
         }
+        link.state.backlog.add(now, id, bytes);
         link.state.fetches.push(Request { id, answered_at: None });
         out.send(link.id, &ToRelay::Fetch { number: id, wanted });
         id
@@ -273,7 +280,7 @@ impl Upstream {
         }
         self.say_busy_at = now + SAY_BUSY_EVERY;
         for link in self.links.confirmed().map(|link| link.id).collect::<Vec<_>>() {
-            self.links.heard(now, link);
+            self.links.heard(now, link).into_iter().for_each(|it| it.backlog.sent_at = now);
             out.send(link, &ToRelay::DiskIsBusy);
         }
     }
@@ -314,7 +321,20 @@ impl Upstream {
                 link.state.fruitless = Fruitless::at(self.last_request);
             }
         }
-        ended.into_iter().map(|fetch| fetch.id).collect()
+        ended.into_iter().map(|fetch| fetch.id).chain(self.end_late_fetches(now)).collect()
+    }
+
+    /// A relay does this for its senders. Before the first release no read waits, and senders may still lack their rates.
+    fn end_late_fetches(&mut self, now: Time) -> Vec<RequestId> {
+        if self.kind == TransportKind::Relays || !self.has_a_slice {
+            return Vec::new();
+        }
+        let late = backlog::take_late(now, self.links.confirmed().map(|link| &mut link.state.backlog));
+        let mut ended = Vec::new();
+        for link in self.links.confirmed() {
+            ended.extend(link.state.fetches.extract_if(.., |it| late.contains(&it.id)).map(|it| it.id));
+        }
+        ended
     }
 }
 
@@ -379,6 +399,7 @@ impl Transport for Upstream {
     /// A block is on its way in. The relay is told, or it would take this worker for one that has stopped reading.
     fn receive_part(&mut self, now: Time, link: LinkId, bytes: usize, out: &mut Outbox) {
         let Some(connection) = self.links.heard_part(now, link, bytes) else { return };
+        connection.backlog.sent_at = now;
         let bytes = connection.consumed_bytes + bytes as u64;
         if bytes > connection.acked_bytes {
             connection.acked_bytes = bytes;
@@ -406,6 +427,7 @@ impl Connection {
         match message::decode_head(&body)? {
             (FromRelay::Frames, tail) => {
                 self.consumed_bytes += body.len() as u64;
+                self.backlog.sent_at = now;
                 let first = frames(tail).next();
                 // A block of one frame stays in its message.
                 if let Some(Ok(frame)) = first
@@ -454,7 +476,10 @@ impl Connection {
                     stream.probed();
                 }
             }
-            (FromRelay::Fetched { number }, _) => mark_answered(now, number, &mut self.fetches),
+            (FromRelay::Fetched { number }, _) => {
+                self.backlog.remove(now, number, self.consumed_bytes > self.consumed_before_fetches);
+                mark_answered(now, number, &mut self.fetches);
+            }
             (FromRelay::LabelsChecked { number, verdict }, _) => {
                 if let Some((_, answer)) = self.label_check.as_mut().filter(|(asked, _)| *asked == number) {
                     if verdict.is_none() {

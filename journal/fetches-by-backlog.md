@@ -1,0 +1,1 @@
+# Fetches by backlog
