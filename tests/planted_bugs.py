@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "breakdowns": 16_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -63,6 +64,7 @@ QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
+BREAKDOWNS = "master/src/director/breakdowns.rs"
 EVICTION = "master/src/director/eviction.rs"
 LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
@@ -272,6 +274,14 @@ BUGS = {
             "self.validation.named_members(now).take(0)",
         ),
     ],
+    "tell a broken machine to leave that the job cannot spare": [
+        (BREAKDOWNS, "&& can_do_without() {", "&& (can_do_without() || true) {"),
+        ("master/src/motions.rs", "has_warm_quorum_without(&names)", "has_warm_quorum_without(&[])"),
+    ],
+    "tell a broken machine to leave at once": [(BREAKDOWNS, "from_secs(50)", "from_secs(5)")],
+    "wait for a broken machine for ever": [
+        ("worker/src/event_loop/report.rs", "self.breakdown(now),", "self.breakdown(now).filter(|_| false),"),
+    ],
     "hand a release over before it is saved": [
         ("worker/src/trainers/answers.rs", "if state.withholds_the_slice ||", "if false ||"),
     ],
@@ -447,7 +457,7 @@ FOR_THE_SIMULATION_ONLY = {
     "found a named job with no init",
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
-    *(name for name in BUGS if re.search("ballot|left out", name)),
+    *(name for name in BUGS if re.search("ballot|left out|broken machine", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -468,6 +478,7 @@ ONLY_IN = {
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",
+    "broken machine": "breakdowns",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",
 }

@@ -33,6 +33,7 @@ RULES = {
     "fair_eviction": "D27 D33",
     "goes_on_alone": "D28",
     "left_out_goes": "D230",
+    "broken_leaves": "D231",
     "progress": "D30",
     "no_crash": "D35",
     "disk_budget": "D39 D40",
@@ -55,6 +56,7 @@ RULES = {
     "second_job": "G15",
 }
 LEFT_OUT_AFTER_S = 3
+LEAVE_AFTER_S, LEAVES_WITHIN_S = 50, 85
 OVERRUN_S = 1.5 + 3  # What is documented, and what a busy machine may add.
 # Other rules judge `Removed` and `SliceExpired`.
 ERRORS = {
@@ -376,6 +378,19 @@ class Checker(Record):
         for it in self.of["stood_still"]:
             if len(new := [name for name, t in self.seen.items() if it["began"] < t <= it["t"]]) > 1:
                 yield "stands_still", it["t"], f"no master could rightly lead, but trainers got {new[:2]}"
+
+    def check_leavers(self):
+        told = [(name, it["t"]) for it in self.of["status"] for name in it.get("should_leave", ())]
+        for broken in self.of["broken"]:
+            deadline = broken["t"] + LEAVES_WITHIN_S
+            is_told = any(name == broken["worker"] and broken["t"] < t <= deadline for name, t in told)
+            if deadline <= self.end and not is_told:
+                yield "broken_leaves", deadline, f"{broken['worker']} is broken, and was not told to leave"
+        for name, t in told:
+            since = [t - it["t"] for it in self.of["broken"] if it["worker"] == name]
+            if not any(LEAVE_AFTER_S <= it <= 2 * LEAVES_WITHIN_S for it in since):
+                yield "broken_leaves", t, f"{name} was told to leave, and had not been broken for long"
+                break
 
     def check_timeouts(self):
         for it in self.of["overran"]:

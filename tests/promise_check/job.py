@@ -578,6 +578,7 @@ class Job:
                 self.note(
                     "status",
                     master=master,
+                    should_leave=[it["name"] for it in full["workers"] if it.get("should_leave")],
                     releases=[[e["serial"], e["epoch"], e["workers"]] for e in full["epochs"][-12:]],
                     **status,
                 )

@@ -386,6 +386,25 @@ def left_out(job):
     restart_masters(f"{EVICT_AFTER}s")
 
 
+def breaks_down(job):
+    """A worker answers the masters, but its writes fail or it reaches nobody else. It is told to leave."""
+    name = job.rng.choice(job.members)
+    if job.rng.random() < 0.5:
+        fault(job, "writes fail for good", [name])
+        job.fail_disk(name, "pwrite64,pwritev,fsync,fdatasync", "error=EIO")
+    else:
+        split(job, [name], [host for host in job.hosts if host not in (name, *job.masters)])
+    job.note("broken", worker=name)
+
+    def is_told():
+        workers = (job.leader()[1] or {}).get("full", {}).get("workers", [])
+        return any(it["should_leave"] for it in workers)
+
+    if until(is_told, 90):
+        bounce(job, name, stays_down=True)
+        expect(job, "goes_on_alone", EVICT_AFTER + 20)
+
+
 def lose_half(job):
     """Half of the workers or more are really lost, perhaps with a master. The operator does as told."""
     lost = job.rng.sample(job.members, job.rng.randint(-(-len(job.members) // 2), len(job.members) - 2))
@@ -955,6 +974,7 @@ ROUNDS = {
     alone: 1,
     stays_down: 0.5,
     left_out: 1.5,
+    breaks_down: 0.5,
     rollback: 1,
     remove_half: 0.5,
     remove_minority: 1,

@@ -324,6 +324,8 @@ def main():
         ("fair_eviction", sound() + trained(40, 2, {"w0": KEYS})),
         ("fair_eviction", [*sound(), error(41, "ask", "Removed")]),
         ("left_out_goes", [*sound(), event("expect", 40, rule="left_out_goes", bound=25)]),
+        ("broken_leaves", [*sound(), event("broken", 40, worker="w1")]),
+        ("broken_leaves", changed("status", should_leave=["w1"])),
         ("goes_on_alone", [*sound(), event("expect", 40, rule="goes_on_alone", bound=26)]),
         (
             "progress",

@@ -163,6 +163,7 @@ impl Master {
         let leads = self.council.is_leading() && self.config.launch == Some(roster.launch.id);
         let changed =
             self.spec().filter(|it| joining.is_some() && !is_heard && it.has_changed_corpus()).cloned();
+        let should_leave = director.reason_to_leave(&worker).filter(|_| leads);
         let (job, notes) = (self.spec().map(|spec| spec.id()), &mut self.launch);
         if self.config.launch == Some(theirs) {
             notes.note_question(now, worker, has_ended && (is_member || link.is_some()));
@@ -183,6 +184,7 @@ impl Master {
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),
             ended: notes.ended.iter().cloned().collect(),
             was_removed,
+            should_leave,
             changed,
             is_replaced: notes.is_replaced,
             is_check_wanted: (notes.checked_until..notes.check_wanted_until).contains(&now),

@@ -234,6 +234,12 @@ impl Master {
         self.council.has_quorum(true) && !self.is_upgrade_under_way()
     }
 
+    /// The broken members that hold the job up, if the others would be a quorum that can evict them.
+    pub(crate) fn dispensable_broken_members(&self, now: Time) -> Vec<String> {
+        let names = if self.council.is_leading() { self.director.members_in_the_way(now) } else { Vec::new() };
+        if !names.is_empty() && self.council.has_warm_quorum_without(&names) { names } else { Vec::new() }
+    }
+
     /// The members that have been silent for too long, or why they must stay.
     pub(crate) fn members_to_evict(&self, now: Time) -> Result<Evictions, String> {
         if !self.is_settled() {

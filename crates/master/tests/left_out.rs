@@ -118,12 +118,16 @@ fn a_new_master_evicts_the_member_that_was_lost_with_the_last() {
 
 #[test]
 fn the_word_does_not_bring_a_late_quorum_forward() {
-    let mut job = Job::running(4, 1);
-    job.restart_master(0);
-    job.restart(&[0, 1, 2, 3]);
-    job.route(&[3], None);
-    name(&mut job, &[0, 1, 2], &[0, 1, 2]);
-    assert!(stays_whole(&mut job, EVICT_AFTER_S - 2) && !stays_whole(&mut job, 4));
+    for does_the_master_restart in [false, true] {
+        let mut job = Job::running(4, 1);
+        if does_the_master_restart {
+            job.restart_master(0);
+        }
+        job.restart(&[0, 1, 2, 3]);
+        job.route(&[3], None);
+        name(&mut job, &[0, 1, 2], &[0, 1, 2]);
+        assert!(stays_whole(&mut job, EVICT_AFTER_S - 2) && !stays_whole(&mut job, 4));
+    }
 }
 
 #[test]

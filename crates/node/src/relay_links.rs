@@ -84,6 +84,10 @@ impl<S> RelayLink<S> {
 }
 
 impl<S> Relay<S> {
+    fn is_out_of_reach(&self, now: Time) -> bool {
+        self.unanswered_since.is_some_and(|at| now >= at + OUT_OF_REACH_AFTER)
+    }
+
     fn link(&self) -> Option<&RelayLink<S>> {
         match &self.connection {
             Connection::Up(link) => Some(link),
@@ -334,9 +338,13 @@ impl<S: Default> RelayLinks<S> {
 
     /// Names one that the master hears, and that has long not answered this node.
     pub fn problem(&self, now: Time) -> Option<String> {
-        let is_lost = |it: &&Relay<S>| it.unanswered_since.is_some_and(|at| now >= at + OUT_OF_REACH_AFTER);
-        let (address, role) = (&self.relays.iter().find(is_lost)?.listed.address, self.peer);
+        let (address, role) = (&self.relays.iter().find(|it| it.is_out_of_reach(now))?.listed.address, self.peer);
         Some(format!("{OUT_OF_REACH} the {role} at {address}; check the firewall, and that address"))
+    }
+
+    /// Whether the master lists some, and all have long not answered this node.
+    pub fn are_all_out_of_reach(&self, now: Time) -> bool {
+        !self.relays.is_empty() && self.relays.iter().all(|it| it.is_out_of_reach(now))
     }
 
     pub fn all_confirmed(&self) -> bool {

@@ -11,6 +11,7 @@ use reshuffle_wire::{
 };
 
 use crate::{
+    breakdowns::Breakdown,
     impostor::Impostor,
     network::{End, Host},
     regroup::Regrouping,
@@ -79,6 +80,8 @@ pub enum Fault {
     Amnesia,
     /// Trainers make a new process group without some machines. Only in jobs that are aimed at it.
     Regroup,
+    /// Workers cannot write, or reach only the masters, for minutes. Only in jobs that are aimed at it.
+    Breakdown,
 }
 
 impl Fault {
@@ -115,7 +118,10 @@ pub struct Injection {
     pub repaired_at: Time,
     pub counts: BTreeMap<Fault, u64>,
     pub split: Split,
+    pub breakdown: Breakdown,
     pub regrouping: Option<Regrouping>,
+    /// When the last one ended.
+    pub regrouped_at: Time,
     pub forced_split_until: Time,
     /// How many more messages until a fault. Timing by messages finds the short, busy moments.
     pub messages_until_fault: Option<u64>,

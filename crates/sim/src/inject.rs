@@ -124,6 +124,7 @@ impl World {
             Fault::Force => self.force(any_master),
             Fault::ForcedSplit => self.split_by_force(lasts),
             Fault::Amnesia => self.make_many_forget()?,
+            Fault::Breakdown => self.break_down(lasts),
             Fault::Regroup => self.regroup(lasts)?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
@@ -287,7 +288,7 @@ impl World {
         Ok(())
     }
 
-    fn break_disk(&mut self, worker: usize, fault: Fault, lasts: Duration) {
+    pub fn break_disk(&mut self, worker: usize, fault: Fault, lasts: Duration) {
         let disk = &self.folders[worker].disk;
         let taken = disk.file_len(File::Data) + disk.bookkeeping_bytes();
         match fault {

@@ -15,6 +15,7 @@
 //! Any of those seeds plus 100000000000 is that kind of job with readers. Its multiples add more: see `readers.rs`.
 
 mod bad_peer;
+mod breakdowns;
 mod clients;
 mod corpus;
 mod datagrams;
@@ -58,7 +59,7 @@ pub use self::{
     },
     run::{Outcome, Sweep, find, replay, run, sweep},
     scenario::{
-        FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
+        FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED,
         FIRST_LEDGER_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
         FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
         FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,

@@ -26,6 +26,7 @@ impl World {
     pub fn act_as_operator(&mut self) -> Verdict {
         self.after(LOOKS_EVERY, Event::OperatorLooks);
         self.give_init();
+        self.check_who_should_leave()?;
         if self.injection.is_over && self.now >= self.injection.repaired_at {
             self.vouch_for_a_record();
             self.empty_a_lost_founding();

@@ -11,6 +11,7 @@ use crate::{
     faults::{Fault, Repair},
     judge::{Verdict, ensure},
     network::Host,
+    processes::RESTART_AFTER,
     random::Random,
     scenario::{FaultMix, Scenario},
     world::World,
@@ -18,6 +19,9 @@ use crate::{
 
 /// An outage of this length leaves time to find a new master, and for that to evict a member.
 const LONG_OUTAGE: Duration = Duration::from_secs(25);
+
+/// By then a ballot has taken in the workers that have restarted.
+const SETTLES_WITHIN: Duration = Duration::from_secs(3);
 
 /// The machines that were last left out.
 #[derive(Default)]
@@ -80,6 +84,11 @@ impl World {
         if let Some(leader) = self.leader.filter(|_| self.scenario.masters > 1 && self.random.one_in(3)) {
             self.lose(leader, lasts)?;
         }
+        // Workers that have all restarted are no warm quorum.
+        let survivors_restart = self.random.one_in(5);
+        for survivor in (0..self.folders.len()).filter(|it| survivors_restart && !victims.contains(it)) {
+            self.stop(Host::Worker(survivor), RESTART_AFTER, true);
+        }
         let mut named_by = BTreeSet::from_iter(group.names().iter().cloned());
         let is_unanimous = !self.random.one_in(5);
         if !is_unanimous {
@@ -92,10 +101,11 @@ impl World {
         let mut launcher = self.launcher.borrow_mut();
         let is_calm = self.scenario.faults.iter().all(|fault| *fault == Fault::Regroup)
             && self.scenario.bad_peer.is_none()
+            && self.now >= self.injection.regrouped_at + SETTLES_WITHIN
             && launcher.release.as_ref().is_some_and(|release| release.members == roster)
             && roster.count() as usize == self.folders.len();
         let has_majority = 2 * group.count() > roster.count();
-        let must_be_evicted = is_calm && has_majority && is_long && is_unanimous && !stays_well;
+        let must_be_evicted = is_calm && has_majority && is_long && is_unanimous && !stays_well && !survivors_restart;
         launcher.regroup(group, named_by, self.random.one_in(2));
         drop(launcher);
         self.injection.regrouping = Some(Regrouping { left_out, must_be_evicted });
@@ -120,6 +130,7 @@ impl World {
     /// The machines are back, and are added again, as a launch would do.
     pub fn end_regrouping(&mut self) -> Verdict {
         let Regrouping { left_out, must_be_evicted } = self.injection.regrouping.take().unwrap_or_default();
+        self.injection.regrouped_at = self.now;
         let still_waits = self.launcher.borrow_mut().group.take().is_some();
         ensure!(
             !(must_be_evicted && still_waits),

@@ -229,6 +229,7 @@ impl World {
     fn run_until_faults_have_ended(&mut self) -> Verdict {
         self.run_with_faults()?;
         self.injection.is_over = true;
+        self.outlast_the_breakdown()?;
         self.launcher.borrow_mut().restless = false;
         // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.
         self.launcher.borrow_mut().resting = true;

@@ -67,6 +67,9 @@ pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 /// From here on, trainers keep making new process groups without some machines.
 pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
 
+/// From here on, workers that still answer their master can do no work for minutes.
+pub const FIRST_BREAKDOWN_SEED: u64 = 16_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -162,6 +165,7 @@ impl Scenario {
     fn draw_job(seed: u64) -> Self {
         let random = &mut Random::new(seed, "scenario");
         match seed {
+            FIRST_BREAKDOWN_SEED.. => return Self::breakdowns(random),
             FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),

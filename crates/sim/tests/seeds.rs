@@ -1,6 +1,6 @@
 use rayon::prelude::*;
 use reshuffle_sim::{
-    FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED,
+    FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED,
     FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED,
     FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REGROUPING_SEED,
     FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
@@ -78,6 +78,15 @@ fn a_job_goes_on_without_the_machines_that_its_trainers_have_left_out() {
         "trainers leave out a machine that is well",
         "one machine's trainers still count on a lost one",
     ] {
+        assert!(swept.total.marks.contains(mark), "{mark}");
+    }
+}
+
+#[test]
+fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
+    let swept = sweep(FIRST_BREAKDOWN_SEED..FIRST_BREAKDOWN_SEED + 40);
+    assert_eq!(swept.failures, Default::default());
+    for mark in ["a broken machine is told to leave", "half of the workers or more break down"] {
         assert!(swept.total.marks.contains(mark), "{mark}");
     }
 }

@@ -293,6 +293,9 @@ pub struct WorkerReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+    /// Present while it can do no work at all. `problem` has the words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     /// Its trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
@@ -311,6 +314,21 @@ pub struct WorkerReport {
     /// Present if one is due, and it stands in for a sender that its machine once ran.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erasure: Option<ErasureReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub cause: BreakdownCause,
+    /// A trainer waits for a sample of the released slice.
+    pub stalls_reads: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BreakdownCause {
+    /// The worker's disk fails or hangs.
+    Disk,
+    /// The worker has long reached none of the senders or relays that the master hears.
+    Unreachable,
 }
 
 impl WorkerReport {

@@ -144,6 +144,9 @@ pub struct LaunchReport {
     /// The worker is heard, and an operator has removed it since its machine joined.
     #[serde(default)]
     pub was_removed: bool,
+    /// As [`WorkerStatus::should_leave`], for the worker of the machine that asks.
+    #[serde(default)]
+    pub should_leave: Option<String>,
     /// A later launch has asked this one to end.
     pub is_replaced: bool,
     /// One has lately asked that, on condition that the job's files are unchanged.
@@ -293,6 +296,9 @@ pub struct WorkerStatus {
     pub disk_tasks: u64,
     pub damaged_samples: u64,
     pub problem: Option<String>,
+    /// Why its machine should leave the job: it has long been broken, the others wait for it, and could do without it.
+    #[serde(default)]
+    pub should_leave: Option<String>,
     /// Why multicast does not reach it, so that it is served by unicast.
     pub unicast_cause: Option<String>,
 }

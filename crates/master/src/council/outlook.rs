@@ -76,6 +76,13 @@ impl Council {
         self.attendance.quorum(Grounds::default()).is_some()
     }
 
+    /// Whether the workers would be a warm quorum if these left. One that is only stalled for a moment counts.
+    pub fn has_warm_quorum_without(&self, leavers: &[String]) -> bool {
+        let mut rest = self.in_reach.clone();
+        leavers.iter().for_each(|name| rest.leave(name));
+        rest.quorum(Grounds::default()).is_some()
+    }
+
     /// Whether a ballot would pass with no operator. `is_late` says that the absent are overdue for eviction.
     pub fn has_quorum(&self, is_late: bool) -> bool {
         self.attendance.quorum(self.grounds(is_late, None)).is_some()

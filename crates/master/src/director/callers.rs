@@ -67,6 +67,8 @@ pub struct WorkerSlot {
     pub silence: Duration,
     /// When that count last began anew.
     pub silent_since: Time,
+    /// For how long it has been broken without a break, while the others waited and could have done without it.
+    pub in_the_way_for: Duration,
     /// As [`WorkerInfo::was_turned_away`].
     pub was_turned_away: bool,
     /// As of its last hello.
@@ -184,6 +186,7 @@ impl WorkerSlot {
             contested_until: Time::ZERO,
             silence: Duration::ZERO,
             silent_since: now,
+            in_the_way_for: Duration::ZERO,
             was_turned_away: false,
             course: None,
             is_heir: false,

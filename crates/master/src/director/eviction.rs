@@ -39,7 +39,7 @@ impl Eviction {
         Self { after, had_quorum: false, is_in_a_lull: false, lull: after..after }
     }
 
-    fn is_on(&self) -> bool {
+    pub fn is_on(&self) -> bool {
         self.after != Duration::MAX
     }
 
@@ -198,7 +198,7 @@ impl Director {
 
     /// Why too few would be left, if so. Evictions count together until the next release, so that workers which die
     /// one by one leave no minority.
-    fn lack_of_members(&self, overdue: &[String]) -> Option<String> {
+    pub(super) fn lack_of_members(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;
         let roster = &self.state.roster;
         let release = self.state.release.as_ref().filter(|it| it.serial > roster.launch.after_serial);
@@ -215,7 +215,7 @@ impl Director {
 
     /// Why the other members could not hold the corpus, if so.
     /// If the rest could not go on anyway, the overdue had better stay members: then their return is enough.
-    fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
+    pub(super) fn lack_of_disk(&self, overdue: &[String]) -> Option<String> {
         overdue.first()?;
         let rest = self.members().filter(|(name, _)| overdue.binary_search(name).is_err());
         let needed = self.spec().ample_disk(rest.clone().count() as u32);

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `nodes`, `waiting_senders`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
 //! | `eviction` | who is heard, and who has been silent for too long |
+//! | `breakdowns` | who is heard but can do no work, and should leave |
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
@@ -15,6 +16,7 @@
 
 mod accounts;
 mod barrier;
+mod breakdowns;
 mod callers;
 mod delivery;
 mod early_start;

@@ -79,6 +79,7 @@ impl Director {
                     .then(|| CONTESTED.into())
                     .or(report.problem)
                     .or(problem_of(report.erasure.as_ref())),
+                should_leave: self.reason_to_leave(name),
                 unicast_cause: report.unicast_cause,
             });
         }

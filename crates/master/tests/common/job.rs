@@ -8,7 +8,7 @@ use reshuffle_node::{Action, HEARTBEAT, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_wire::{
     ballot::Standing,
-    control::{FromMaster, MasterId, Order, RunId, ToMaster, WorkerInfo},
+    control::{FromMaster, MasterId, Order, RoleInfo, RunId, SenderReport, Term, ToMaster, WorkerInfo},
     frame::Incarnation,
     message::{self, LENGTH_BYTES},
     status::Status,
@@ -25,6 +25,7 @@ type Port = (usize, LinkId);
 enum Peer {
     Worker(usize),
     Master(Port),
+    Sender,
     Operator,
 }
 
@@ -34,6 +35,9 @@ pub struct Job {
     pub spec: JobSpec,
     pub ledgers: Vec<TestLedger>,
     pub workers: Vec<Worker>,
+    /// What a sender keeps reporting to the first master, if one runs.
+    pub sender: Option<SenderReport>,
+    sender_link: Option<Port>,
     pub are_masters_cut_off: bool,
     /// It keeps its links, and takes no turns.
     pub paused_master: Option<usize>,
@@ -61,6 +65,8 @@ impl Job {
             spec: spec(),
             ledgers,
             workers,
+            sender: None,
+            sender_link: None,
             are_masters_cut_off,
             paused_master,
             answer,
@@ -262,6 +268,7 @@ impl Job {
     pub fn tick(&mut self) {
         self.now += TICK;
         (0..self.workers.len()).for_each(|worker| self.run_worker(worker));
+        self.run_sender();
         for ((master, link), body) in
             self.unread.extract_if(.., |(port, _)| Some(port.0) != self.paused_master)
         {
@@ -298,6 +305,17 @@ impl Job {
             self.say(worker, &self.workers[worker].report());
             answers.iter().for_each(|answer| self.say(worker, answer));
         }
+    }
+
+    fn run_sender(&mut self) {
+        let Some(report) = self.sender.clone() else { return };
+        if self.sender_link.is_none() {
+            self.sender_link = self.connect(0, Peer::Sender);
+            let (job, role) = (self.config.job.clone(), RoleInfo::Sender { corpus: self.spec.corpus }.into());
+            let hello = ToMaster::Hello { job, term_seen: Term(0), name: "s0".into(), incarnation: Incarnation(0), role };
+            self.unread.extend(self.sender_link.map(|port| (port, Some(body_of(&hello)))));
+        }
+        self.unread.extend(self.sender_link.map(|port| (port, Some(body_of(&ToMaster::Sender(report))))));
     }
 
     fn connect(&mut self, master: usize, caller: Peer) -> Option<Port> {
@@ -338,6 +356,7 @@ impl Job {
                 self.peers.remove(&other);
                 self.unread.push((other, None));
             }
+            Some(Peer::Sender) => self.sender_link = None,
             Some(Peer::Operator) | None => {}
         }
     }

@@ -4,7 +4,7 @@ use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{Membership, Portion, ReadingOrder};
 use reshuffle_wire::{
     ballot::FromHolder,
-    control::{GoalProgress, ToMaster, WorkerReport},
+    control::{Breakdown, BreakdownCause, GoalProgress, ToMaster, WorkerReport},
     erasure,
     local::Progress,
 };
@@ -82,6 +82,18 @@ impl Worker {
         })
     }
 
+    /// What is wrong with the disk, and the remedy.
+    fn disk_problem(&self, now: Time) -> Option<String> {
+        let problem = self.storage.problem(now).or_else(|| self.trainers.problem());
+        problem.or_else(|| self.pool.problem()).or_else(|| self.record.problem(now))
+    }
+
+    fn breakdown(&self, now: Time) -> Option<Breakdown> {
+        let unreachable = || self.receiver.upstream.is_out_of_reach(now).then_some(BreakdownCause::Unreachable);
+        let cause = self.disk_problem(now).map(|_| BreakdownCause::Disk).or_else(unreachable)?;
+        Some(Breakdown { cause, stalls_reads: self.trainers.is_read_waiting() || self.validation.has_waiters() })
+    }
+
     fn status(&self, now: Time) -> WorkerReport {
         let (state, cache) = (self.state.as_ref(), self.storage.cache());
         let shortfall = self.shortfall();
@@ -107,11 +119,9 @@ impl Worker {
             damaged_samples: cache.map_or(0, |cache| cache.policy.damaged_samples),
             problem: shortfall
                 .clone()
-                .or_else(|| self.storage.problem(now))
-                .or_else(|| self.trainers.problem())
-                .or_else(|| self.pool.problem())
-                .or_else(|| self.receiver.upstream.problem(now))
-                .or_else(|| self.record.problem(now)),
+                .or_else(|| self.disk_problem(now))
+                .or_else(|| self.receiver.upstream.problem(now)),
+            breakdown: self.breakdown(now),
             is_blocked: shortfall.is_some(),
             unicast_cause: self.receiver.upstream.unicast_cause(),
             has_handed_out: self.trainers.has_handed_out,

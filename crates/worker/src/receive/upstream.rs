@@ -146,6 +146,10 @@ impl Upstream {
         self.links.problem(now)
     }
 
+    pub fn is_out_of_reach(&self, now: Time) -> bool {
+        self.links.are_all_out_of_reach(now)
+    }
+
     pub fn unicast_cause(&self) -> Option<String> {
         let member = self.member.as_ref()?;
         member.forgery.problem().or_else(|| member.reach.problem())

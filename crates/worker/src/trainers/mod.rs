@@ -335,6 +335,10 @@ impl TrainerSessions {
         self.read_wait.total(now)
     }
 
+    pub fn is_read_waiting(&self) -> bool {
+        self.read_wait.is_under_way()
+    }
+
     /// Counts the time for which a read has waited. Call it at every poll, after [`Self::serve`].
     pub fn count_read_wait(&mut self, now: Time, state: &EpochState) {
         let is_past_the_barrier =

@@ -19,6 +19,10 @@ impl ReadWait {
         *self = Self { serial, ended, waiting_since: is_waiting.then_some(now) };
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.waiting_since.is_some()
+    }
+
     pub fn total(&self, now: Time) -> Duration {
         self.ended + self.waiting_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }

@@ -1,0 +1,32 @@
+# A broken machine is told to leave
+
+## The problem
+
+A worker whose disk fails every write, or that reaches only the master, is never silent. In 0.4.0 a tester found the job still standing after eight times `--evict-after`.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Evict it | No. Its ranks stay in the process group, and the others' trainers go on naming it. |
+| Let its trainers read from peers | No. That is a second read path, and does nothing for a machine that is cut off. |
+| The worker exits by itself | No. It cannot know whether the others are broken too, or could do without it. |
+| The master tells its machine to leave | Chosen. The machine is then silent, and [the trainers' word](the-trainers-word.md) or a spare does the rest. |
+
+The worker reports a typed `breakdown`, since its `problem` also covers one unreachable sender among several. The master counts the time for which all of these hold:
+
+- the job waits for the broken members: all the others ask for an epoch, or a read on a broken one waits;
+- every member is heard, no other is blocked, and some sender can read the corpus;
+- the others are a warm quorum, most of the epoch's members, and have the disks for the corpus.
+
+## Where this departs from the first design
+
+- **It wanted all others to be ready.** But a coded stream waits for every worker's room in a small job, so the others may never be. And a disk that dies in mid-epoch blocks a read, and with it the others' collective call: they never ask. Both would have waited for ever.
+- **It wanted 60 s.** A worker takes 30 s to call its disk hung, and 20 s to call a sender out of reach, and `run` looks every 5 s. To be gone within 90 s, the count is 50 s.
+
+All broken members are told at once, if the job can do without all of them. If it can spare only some, none is told, since the job would stand anyway.
+
+## How it is checked
+
+Seeds from 16,000,000,000 break one worker, two, half of them or the corpus, for up to 90 s. Nobody may be told early, or if the job could not spare it, and in a calm job a dead disk must be told.
+The round `breaks_down` of the check of promises does that to real workers.
