@@ -31,7 +31,7 @@ The middle column was about 550 s. The 3 s of silence pass while torchrun waits,
 ## What went wrong on the way
 
 - **The first plan would have loosened a quorum.** A late quorum, as after a power cut, passes once the absent are overdue *or are being removed*. An eviction on the trainers' word is a removal, so it would have passed as late after 3 s.
-  An early eviction now waits for the absent as if they stayed. So after most workers have restarted, a lost one still costs `--evict-after`. The simulation's judge was made stricter to match.
+  An early eviction now waits for the absent as if they stayed. So after most workers have restarted, a lost one still costs `--evict-after`. The simulation's judge had to be made stricter twice to catch this as a planted bug: it took a member for heard until the master's next save.
 - **A silent member's last report stood in the way.** If two machines are lost in a row, the second still names the first group. Only members that are heard count.
 - **Reporting the word at once moved three seeds** of the simulation that are kept for rare situations. It now goes with the next heartbeat, which costs at most 0.2 s.
 - **The new round of the check of promises found an older fault.** A master that was killed with a release in its ledger only, and restarted after another had released something else, listed its own among the epochs for good. It now holds those figures back until it sees the release committed.
@@ -42,5 +42,5 @@ Ranks that wait in `set_epoch` make no collective call, so they do not notice a 
 
 ## How it is checked
 
-Seeds from 15,000,000,000 have trainers regroup without machines that are dead, paused, cut off or well, with all of them or all but one, amid other faults. 1,000 seeds passed.
+Seeds from 15,000,000,000 have trainers regroup without machines that are dead, paused, cut off or well, with all of them or all but one, amid other faults. 1,000 seeds passed. Of 200 seeds, 106 catch the eviction of a member that is heard, 12 one on the word of only some, 1 one of a name that has yet to start, and 3 a worker that ignores requests for validation.
 The round `left_out` of the check of promises does the same on real processes with `--evict-after 1h`. Its rule **fair_eviction** now also accepts 3 s of silence, but only where the record shows that word from every machine that stayed.

@@ -236,7 +236,8 @@ impl Master {
 
     /// The broken members that hold the job up, if the others would be a quorum that can evict them.
     pub(crate) fn dispensable_broken_members(&self, now: Time) -> Vec<String> {
-        let names = if self.council.is_leading() { self.director.members_in_the_way(now) } else { Vec::new() };
+        let names =
+            if self.council.is_leading() { self.director.members_in_the_way(now) } else { Vec::new() };
         if !names.is_empty() && self.council.has_warm_quorum_without(&names) { names } else { Vec::new() }
     }
 

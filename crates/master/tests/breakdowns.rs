@@ -15,7 +15,8 @@ fn break_down(mut job: Job, workers: &[usize], breakdown: Breakdown) -> Job {
     job.ask_for(1);
     for &worker in workers {
         let worker = &mut job.workers[worker];
-        (worker.disk.breakdown, worker.disk.problem, worker.asking) = (Some(breakdown), Some("is ill".into()), None);
+        (worker.disk.breakdown, worker.disk.problem, worker.asking) =
+            (Some(breakdown), Some("is ill".into()), None);
     }
     job
 }
@@ -43,7 +44,10 @@ fn a_machine_stays_while_it_holds_nobody_up() {
         assert_eq!(leavers_after(&mut job, 60).len(), usize::from(stalls_reads));
     }
     let unreachable = Breakdown { cause: BreakdownCause::Unreachable, ..DEAD_DISK };
-    assert!(leavers_after(&mut break_down(Job::running(3, 1), &[2], unreachable), 60).is_empty(), "it is ready");
+    assert!(
+        leavers_after(&mut break_down(Job::running(3, 1), &[2], unreachable), 60).is_empty(),
+        "it is ready"
+    );
 }
 
 #[test]
@@ -53,7 +57,8 @@ fn a_machine_stays_if_the_others_could_not_go_on_without_it() {
     of_three.restart(&[0]);
     let never = Job::new(MasterConfig { evict_after: None, ..named(3) }, 1).begun();
     let mut in_an_outage = break_down(Job::running(3, 1), &[2], DEAD_DISK);
-    in_an_outage.sender = Some(SenderReport { problem: Some("the store is down".into()), ..Default::default() });
+    in_an_outage.sender =
+        Some(SenderReport { problem: Some("the store is down".into()), ..Default::default() });
     let jobs = [
         of_three,
         break_down(never, &[2], DEAD_DISK),

@@ -338,7 +338,8 @@ impl<S: Default> RelayLinks<S> {
 
     /// Names one that the master hears, and that has long not answered this node.
     pub fn problem(&self, now: Time) -> Option<String> {
-        let (address, role) = (&self.relays.iter().find(|it| it.is_out_of_reach(now))?.listed.address, self.peer);
+        let (address, role) =
+            (&self.relays.iter().find(|it| it.is_out_of_reach(now))?.listed.address, self.peer);
         Some(format!("{OUT_OF_REACH} the {role} at {address}; check the firewall, and that address"))
     }
 

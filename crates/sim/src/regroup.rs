@@ -105,7 +105,8 @@ impl World {
             && launcher.release.as_ref().is_some_and(|release| release.members == roster)
             && roster.count() as usize == self.folders.len();
         let has_majority = 2 * group.count() > roster.count();
-        let must_be_evicted = is_calm && has_majority && is_long && is_unanimous && !stays_well && !survivors_restart;
+        let must_be_evicted =
+            is_calm && has_majority && is_long && is_unanimous && !stays_well && !survivors_restart;
         launcher.regroup(group, named_by, self.random.one_in(2));
         drop(launcher);
         self.injection.regrouping = Some(Regrouping { left_out, must_be_evicted });

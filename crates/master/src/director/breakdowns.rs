@@ -46,7 +46,11 @@ impl Director {
             let before = slot.in_the_way_for;
             slot.in_the_way_for = in_the_way.binary_search(name).map_or(Duration::ZERO, |_| before + elapsed);
             if before < LEAVE_AFTER && slot.in_the_way_for >= LEAVE_AFTER {
-                self.log.note(&self.state, now, format!("worker {name} is broken, and its machine should leave"));
+                self.log.note(
+                    &self.state,
+                    now,
+                    format!("worker {name} is broken, and its machine should leave"),
+                );
             }
         }
     }

@@ -312,7 +312,13 @@ impl Job {
         if self.sender_link.is_none() {
             self.sender_link = self.connect(0, Peer::Sender);
             let (job, role) = (self.config.job.clone(), RoleInfo::Sender { corpus: self.spec.corpus }.into());
-            let hello = ToMaster::Hello { job, term_seen: Term(0), name: "s0".into(), incarnation: Incarnation(0), role };
+            let hello = ToMaster::Hello {
+                job,
+                term_seen: Term(0),
+                name: "s0".into(),
+                incarnation: Incarnation(0),
+                role,
+            };
             self.unread.extend(self.sender_link.map(|port| (port, Some(body_of(&hello)))));
         }
         self.unread.extend(self.sender_link.map(|port| (port, Some(body_of(&ToMaster::Sender(report))))));

@@ -189,7 +189,10 @@ fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> S
         (*presence != Presence::Live).then(|| format!("{presence:?}").to_lowercase()),
         (*slice_samples > 0).then(|| format!("holds {held_samples} of {slice_samples}")),
         problem.clone(),
-        worker.should_leave.as_ref().map(|_| "should leave: the others can go on without its machine".to_owned()),
+        worker
+            .should_leave
+            .as_ref()
+            .map(|_| "should leave: the others can go on without its machine".to_owned()),
     ];
     let notes: Vec<_> = notes.into_iter().flatten().collect();
     format!("  {name:name_width$} {} {}", bar(held_fraction(worker)), notes.join(", "))

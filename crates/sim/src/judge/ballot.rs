@@ -50,6 +50,7 @@ impl Change {
 struct Setting {
     changes: Vec<Change>,
     awaited: BTreeSet<String>,
+    overdue: BTreeSet<String>,
 }
 
 /// What one master process has heard and proposed.
@@ -236,8 +237,11 @@ impl BallotWatch {
         records: &Records,
     ) -> Result<(Option<BallotNumber>, Basis), String> {
         self.votes.proposes(self.master, proposal)?;
-        self.setting =
-            Setting { changes: self.changes.values().cloned().collect(), awaited: self.silence.awaited() };
+        self.setting = Setting {
+            changes: self.changes.values().cloned().collect(),
+            awaited: self.silence.awaited(),
+            overdue: self.silence.overdue(),
+        };
         let try_base = |base: Option<&JobRecord>| {
             self.check_members(base, proposal)?;
             let basis = self.basis(base, proposal, self.votes.turnout(proposal, |_| true), records)?;
@@ -318,11 +322,11 @@ impl BallotWatch {
         let lists = records.line(base.number).take(open + 1).map(|it| &it.record.voters);
         let shown =
             self.shown(base.number, records).map_or(&self.first_members, |it| &it.payload.roster.members);
-        let awaited = shown.names().iter().filter(|name| self.setting.awaited.contains(*name));
-        turnout.awaited = awaited
-            .filter(|name| members.contains(name) || proposal.payload.roster.is_evicted(name))
-            .cloned()
-            .collect();
+        let is_awaited = |name: &&String| match proposal.payload.roster.is_evicted(name) {
+            true => !self.setting.overdue.contains(*name),
+            false => self.setting.awaited.contains(*name) && members.contains(name),
+        };
+        turnout.awaited = shown.names().iter().filter(is_awaited).cloned().collect();
         turnout.has_etcd = self.has_etcd;
         let lacks_quorum =
             || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);

@@ -156,7 +156,8 @@ impl SilenceWatch {
         &silent.collect::<BTreeSet<_>>() - &self.overdue()
     }
 
-    fn overdue(&self) -> BTreeSet<String> {
+    /// Those that have been silent for `--evict-after`.
+    pub fn overdue(&self) -> BTreeSet<String> {
         let overdue =
             self.workers.iter().filter(|(_, it)| it.longest_silence + TOLERANCE >= self.evict_after);
         overdue.map(|(name, _)| name.clone()).collect()

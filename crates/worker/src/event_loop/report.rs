@@ -89,9 +89,13 @@ impl Worker {
     }
 
     fn breakdown(&self, now: Time) -> Option<Breakdown> {
-        let unreachable = || self.receiver.upstream.is_out_of_reach(now).then_some(BreakdownCause::Unreachable);
+        let unreachable =
+            || self.receiver.upstream.is_out_of_reach(now).then_some(BreakdownCause::Unreachable);
         let cause = self.disk_problem(now).map(|_| BreakdownCause::Disk).or_else(unreachable)?;
-        Some(Breakdown { cause, stalls_reads: self.trainers.is_read_waiting() || self.validation.has_waiters() })
+        Some(Breakdown {
+            cause,
+            stalls_reads: self.trainers.is_read_waiting() || self.validation.has_waiters(),
+        })
     }
 
     fn status(&self, now: Time) -> WorkerReport {
