@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use reshuffle_node::Time;
+use reshuffle_plan::Epoch;
 use reshuffle_store::Snapshot;
 use reshuffle_wire::{
     control::{FromMaster, Order, Term},
@@ -119,6 +120,8 @@ pub struct Injection {
     pub counts: BTreeMap<Fault, u64>,
     pub split: Split,
     pub breakdown: Breakdown,
+    /// In a job with one loss: the worker, and the epoch that had been released.
+    pub loss: Option<(usize, Epoch)>,
     pub regrouping: Option<Regrouping>,
     /// When the last one ended.
     pub regrouped_at: Time,
