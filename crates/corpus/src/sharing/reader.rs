@@ -10,7 +10,9 @@ use std::{
 };
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
+use reshuffle_samples::{
+    Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus,
+};
 
 use super::{
     Deal, Sharing,
@@ -43,7 +45,12 @@ pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
         (Deal::of_indexed(corpus.files(), 1), Vec::new(), vec![None].into());
     let others = Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at };
     let has_all_copies = corpus.needs_no_other_copies();
-    Arc::new(SharedCorpus { shelf: Shelf::new(corpus, Arc::default()), others: Some(others), has_all_copies })
+    Arc::new(SharedCorpus {
+        shelf: Shelf::new(corpus, Arc::default()),
+        place: None,
+        others: Some(others),
+        has_all_copies,
+    })
 }
 
 impl Sharing {
@@ -52,9 +59,10 @@ impl Sharing {
         let Some((own, holder)) = &self.own else { return read_alone(corpus) };
         let digest = corpus.digest();
         let shelf = holder.offer(digest, |staging| Shelf::new(corpus.clone(), staging));
+        let place = Some((*own as u32, self.senders.len() as u32));
         let has_all_copies = corpus.needs_no_other_copies();
         if has_all_copies && !corpus.may_have_mirrors() {
-            return Arc::new(SharedCorpus { shelf, others: None, has_all_copies });
+            return Arc::new(SharedCorpus { shelf, place, others: None, has_all_copies });
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
@@ -62,12 +70,14 @@ impl Sharing {
         let has_others_copies =
             has_all_copies || corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
         let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
-        Arc::new(SharedCorpus { shelf, others: Some(others), has_all_copies })
+        Arc::new(SharedCorpus { shelf, place, others: Some(others), has_all_copies })
     }
 }
 
 struct SharedCorpus {
     shelf: Arc<Shelf>,
+    /// This sender's number, and how many there are. Absent if it is alone.
+    place: Option<(u32, u32)>,
     /// Absent if this sender has all that it needs for good, and only serves.
     others: Option<Others>,
     /// Whether it had a copy of every file at the start, so that reading ahead would gain nothing.
@@ -304,6 +314,10 @@ impl Corpus for SharedCorpus {
 
     fn note_dropped(&self, sample: SampleId) {
         self.shelf.corpus.note_dropped(sample);
+    }
+
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        self.shelf.corpus.clone().shards(self.place)
     }
 
     fn useful_concurrency(&self) -> usize {
