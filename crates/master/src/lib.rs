@@ -282,6 +282,7 @@ impl Master {
         self.exchange_news(now, out);
         if !self.has_stood_still(now) {
             self.director.count_silence(now, elapsed, self.could_evict());
+            self.director.count_holdups(now, elapsed);
             self.director.count_breakdowns(now, elapsed, &self.dispensable_broken_members(now));
         }
         (self.decided_at, self.has_news) = (now, false);

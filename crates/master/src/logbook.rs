@@ -1,17 +1,19 @@
 //! All that a master keeps in its ledger. It grows with workers, never with samples.
 
 use reshuffle_node::Time;
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Epoch, Membership};
 use reshuffle_wire::{
     control::{Course, JobState, LinkSettings, Release, Term},
     record::JobHolder,
-    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
+    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, PersistentStraggler, Status},
 };
 use serde::{Deserialize, Serialize};
 
 /// A ledger in a file is rewritten whole at every save.
 const KEPT_EPOCHS: usize = 2000;
 const KEPT_EVENTS: usize = 200;
+/// A straggler is persistent if it has held up so many of so many latest epochs.
+const PERSISTENT: (usize, usize) = (3, 5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
@@ -115,6 +117,24 @@ impl Logbook {
         self.events.drain(..self.events.len().saturating_sub(KEPT_EVENTS));
     }
 
+    fn persistent_straggler(&self, members: &Membership) -> Option<PersistentStraggler> {
+        let (least, latest) = (PERSISTENT.0, &self.epochs[self.epochs.len().saturating_sub(PERSISTENT.1)..]);
+        let holdups = latest.iter().filter_map(|figures| figures.held_up_by.as_ref());
+        holdups.clone().filter(|it| members.contains(&it.worker)).find_map(|holdup| {
+            let own = holdups.clone().filter(|it| it.worker == holdup.worker);
+            let (epochs, lost_s) = (own.clone().count(), own.map(|it| it.seconds).sum::<f64>());
+            let all_s = latest.iter().map(|figures| figures.period_s).sum::<f64>().max(lost_s);
+            let worker = holdup.worker.clone();
+            (epochs >= least).then(|| PersistentStraggler {
+                worker,
+                epochs,
+                of_epochs: latest.len(),
+                lost_s,
+                share: lost_s / all_s,
+            })
+        })
+    }
+
     /// A status without the job's identity, and without what only a running master knows.
     pub(crate) fn status(&self, state: &JobState, term: Term) -> Status {
         let release = state.release.as_ref();
@@ -138,6 +158,7 @@ impl Logbook {
             epochs: self.epochs.iter().filter(|it| it.serial != state.open_serial()).cloned().collect(),
             next: None,
             stragglers: Vec::new(),
+            persistent_straggler: self.persistent_straggler(&state.roster.members),
             workers: Vec::new(),
             nodes: Vec::new(),
             events: self.events.clone(),

@@ -290,6 +290,9 @@ pub struct WorkerReport {
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
     #[serde(default)]
     pub disk_tasks: u64,
+    /// It has stopped reading the stream until its disk has caught up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_behind: bool,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     /// Why multicast does not reach it, so that it is served by unicast.
@@ -352,6 +355,7 @@ impl WorkerReport {
                 disk_capacity_bytes,
                 disk_tasks,
                 disk_used_bytes,
+                is_disk_behind: last.is_disk_behind,
                 peer_bytes,
                 progress,
                 ..self.clone()

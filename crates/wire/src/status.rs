@@ -55,6 +55,9 @@ pub struct Status {
     pub next: Option<NextEpoch>,
     /// Members that are holding the others up.
     pub stragglers: Vec<String>,
+    /// The member that has held up most of the latest epochs, if one has.
+    #[serde(default)]
+    pub persistent_straggler: Option<PersistentStraggler>,
     pub workers: Vec<WorkerStatus>,
     pub nodes: Vec<NodeStatus>,
     pub events: Vec<JobEvent>,
@@ -238,6 +241,9 @@ pub struct EpochFigures {
     pub read_wait_s: f64,
     #[serde(default)]
     pub worst_read_wait_s: f64,
+    /// The member that alone added the most to `wait_s`, if that was half a second or more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_up_by: Option<Holdup>,
     pub released_unix_s: f64,
     /// After an early start: how much of the period came after the release.
     #[serde(default)]
@@ -245,6 +251,24 @@ pub struct EpochFigures {
     /// After an early start whose stream was cut short: the share of the slices that had not come.
     #[serde(default)]
     pub missing_share: f64,
+}
+
+/// The time for which all trainers waited, and only this worker was in the way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holdup {
+    pub worker: String,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PersistentStraggler {
+    pub worker: String,
+    /// How many it has held up, of so many latest epochs.
+    pub epochs: usize,
+    pub of_epochs: usize,
+    /// By how much in all, and what share of those latest epochs' time that is.
+    pub lost_s: f64,
+    pub share: f64,
 }
 
 impl EpochFigures {

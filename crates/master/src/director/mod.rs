@@ -13,7 +13,7 @@
 //! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status`, `accounts`, `waits` | what goes out |
+//! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
 
 mod accounts;
 mod barrier;
@@ -25,6 +25,7 @@ mod erasure;
 mod eviction;
 mod exchange;
 mod file_order;
+mod holdups;
 mod legs;
 mod namesakes;
 mod nodes;
@@ -58,6 +59,7 @@ use self::{
     delivery::Delivery,
     eviction::Eviction,
     exchange::Directory,
+    holdups::Holdups,
     outage::TotalOutage,
     record::Founded,
     relay_rates::RelayRates,
@@ -134,6 +136,7 @@ pub struct Director {
     fills_every_epoch: Cell<(u64, bool)>,
     has_taken_work_back: bool,
     outage: TotalOutage,
+    holdups: Holdups,
     accounts: Accounts,
 }
 
@@ -167,6 +170,7 @@ impl Director {
             fills_every_epoch: Cell::default(),
             has_taken_work_back: false,
             outage: TotalOutage::default(),
+            holdups: Holdups::default(),
             accounts: Accounts::default(),
         };
         director.update_slots(now);

@@ -18,7 +18,7 @@ use super::{
 use crate::{HEARTBEAT_EVERY, logbook::Standstill, wording::clipped};
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
-const STRAGGLING_AFTER: Duration = ms(500);
+pub(super) const STRAGGLING_AFTER: Duration = ms(500);
 
 impl Director {
     pub fn set_obstacle(&mut self, now: Time, obstacle: Option<String>) {

@@ -24,6 +24,7 @@ impl Director {
         let in_reads = self.members().map(|(_, slot)| self.read_wait_s(slot));
         figures.barrier_wait_s = in_whole_ms(at_barrier.sum::<f64>() / members);
         figures.read_wait_s = in_whole_ms(in_reads.clone().sum::<f64>() / members);
+        figures.held_up_by = self.worst_holdup();
         figures.worst_read_wait_s = in_whole_ms(in_reads.fold(0.0, f64::max));
     }
 }

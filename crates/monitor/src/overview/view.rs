@@ -4,7 +4,7 @@ use reshuffle_program::{
     corpus::describe_validation,
     units::{show_bytes, show_gain, show_rate},
 };
-use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
+use reshuffle_wire::status::{EpochFigures, PersistentStraggler, Presence, Status, WorkerStatus};
 
 use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
@@ -96,6 +96,11 @@ impl<'a> View<'a> {
             Some(format!("{:8}{}: {problem}", node.role, node.name))
         }));
         lines.extend(self.trainers_waits());
+        lines.extend(status.persistent_straggler.as_ref().map(|it| {
+            let PersistentStraggler { worker, epochs, of_epochs, lost_s, share } = it;
+            let percent = share * 100.0;
+            format!("slow    {worker} alone held up {epochs} of the last {of_epochs} epochs, for {lost_s:.1} s: {percent:.0}% of their time")
+        }));
         let Some(next) = &status.next else {
             let cause = match self.has_launch_ended {
                 true => "the launch has ended on this machine",

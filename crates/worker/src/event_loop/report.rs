@@ -120,6 +120,7 @@ impl Worker {
             is_capacity_to_come: cache.is_none(),
             data_file: cache.and_then(|cache| cache.reservation.data_file),
             disk_tasks: self.pool.cache_tasks,
+            is_disk_behind: cache.is_some_and(|cache| cache.pipeline.is_full()),
             damaged_samples: cache.map_or(0, |cache| cache.policy.damaged_samples),
             problem: shortfall
                 .clone()
