@@ -7,6 +7,7 @@ A row takes about two minutes, most of which torchrun spends waiting. It needs u
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -20,6 +21,9 @@ sys.path.append(str(Path(__file__).parents[2] / "tests"))
 
 from benchmarks.failures.launch import HOSTS, Cost, Launch
 
+from cluster import Process
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
 VICTIM, NEWCOMER = "d", "e"
 # A machine that is cut off closes no connection. Only this timeout of the process group tells the others.
 SHORT_GROUP_TIMEOUT_S = 60
@@ -102,6 +106,33 @@ def pause(launch: Launch) -> Cost:
     return strike(launch, freeze, regroups=False)
 
 
+def dead_disk(launch: Launch) -> Cost:
+    """Every write of the worker fails. This needs strace."""
+
+    def fail_writes() -> None:
+        calls, worker = "pwrite64,pwritev,fsync,fdatasync", launch.machines[VICTIM].nodes()["worker"]
+        inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
+        Process(["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", int(worker)])  # ends with the worker
+
+    return strike(launch, fail_writes)
+
+
+def survivors(launch: Launch) -> Cost:
+    """The example that goes on in the same processes. All of its time counts as the wait for a batch."""
+    digits, hosts = launch.folder / "digits", HOSTS[:3]
+    subprocess.run([sys.executable, EXAMPLES / "digits.py", digits], check=True, capture_output=True)
+    flags = [*launch.flags, "--corpus", digits / "train", "--readers", 12, "--masters", 2]
+    command = [sys.executable, EXAMPLES / "train_survivors.py", digits, "--step-s", 0.1]
+    place = {"WORLD_SIZE": len(hosts), "MASTER_ADDR": hosts[0], "MASTER_PORT": 29500}
+    for rank, host in enumerate(hosts):
+        launch.machines[host] = launch.network.start(host, *flags, command=command, RANK=rank, **place)
+    launch.machines[hosts[0]].await_line("step 45:")
+    failed_at = time.monotonic()
+    die(launch, hosts[-1])
+    launch.machines[hosts[0]].await_line("on 2 ranks")
+    return Cost(0, time.monotonic() - failed_at, 0)
+
+
 def head(launch: Launch) -> Cost:
     """As a scheduler would, this stops what is left, and launches again with a new machine."""
 
@@ -117,7 +148,10 @@ def head(launch: Launch) -> Cost:
     return strike(launch, relaunch)
 
 
-ROWS = {it.__name__: it for it in (death, cut, sigterm, leader, replacement, spare, pause, head)}
+ROWS = {
+    it.__name__: it
+    for it in (death, cut, sigterm, leader, replacement, spare, pause, dead_disk, survivors, head)
+}
 
 
 def measure(row: str, transport: str) -> str:
