@@ -136,15 +136,17 @@ class Samples(_LazySequence[bytes]):
     def worker(self) -> str:
         return self._native.worker
 
-    def _read_in_runs(self, positions: Sequence[int]) -> Iterator[list[tuple[str, bytes]]]:
+    def _read_in_runs(
+        self, positions: Sequence[int], threads: _native.Threads | None = None
+    ) -> Iterator[list[tuple[str, bytes]]]:
         """Yields `(key, sample)` for the positions, in runs. Small samples share one native call.
 
         An empty run stands for one sample that raised `SampleDropped`.
         """
-        done, ahead = 0, MOST_IN_A_RUN
+        done, ahead, reader = 0, MOST_IN_A_RUN, threads or self._native
         while done < len(positions):
             try:
-                run = self._native.read_some(positions[done : done + ahead])
+                run = reader.read_some(positions[done : done + ahead])
             except SampleDropped:
                 run = []
             count = max(len(run), 1)

@@ -2,7 +2,7 @@
 //!
 //! Data loaders fork, so nothing here keeps a lock or a connection between calls, or needs a thread to
 //! survive. A [`Worker`] or a [`Slice`] works the same in a forked child, from many threads at once, and
-//! after its worker has restarted.
+//! after its worker has restarted. Only [`ReadThreads`] belongs to the process that made it.
 
 mod edition;
 mod error;
@@ -16,6 +16,7 @@ mod mark;
 mod page_cache;
 mod ready;
 mod slice;
+mod threads;
 mod wait;
 mod worker;
 
@@ -25,5 +26,6 @@ pub use mark::is_marked;
 pub use ready::ReadySample;
 pub use reshuffle_wire::local::{JobSummary, Lease, LocalRank, Progress, Refusal};
 pub use slice::Slice;
+pub use threads::{Buffer, ReadThreads, Taken};
 pub use wait::{OnWait, keep_waiting};
 pub use worker::{Identity, Worker};

@@ -243,11 +243,10 @@ impl Slice {
         }))
     }
 
-    /// How many of these samples, from the first, could still be read without asking the worker. Samples that were
-    /// read some time ago are handed over only if so, since the lease may have ended or a sample have been dropped.
-    pub fn still_ready(&self, positions: &[usize]) -> usize {
-        let is_ready = |&&it: &&usize| matches!(self.listed(it), Ok(Some(entry)) if entry.is_readable);
-        self.with_leased_data(|_| ()).map_or(0, |()| positions.iter().take_while(is_ready).count())
+    /// As [`Slice::ready`], but none if the lease has ended. Samples that were read some time ago are handed over only
+    /// if they are still ready, since they may have been dropped meanwhile.
+    pub fn still_ready(&self, positions: &[usize]) -> Vec<ReadySample<'_>> {
+        self.with_leased_data(|_| self.ready(positions, usize::MAX)).unwrap_or_default()
     }
 
     /// Fills the buffer with a sample's stored bytes, unverified. Reads that wait for the disk start the hints.

@@ -2,10 +2,12 @@
 //! them in the public API.
 
 mod freed_memory;
+mod join;
 mod row;
+mod threads;
 mod unfilled_bytes;
 
-use std::{ops::ControlFlow, path::PathBuf, time::Duration};
+use std::{ops::ControlFlow, path::PathBuf, sync::Arc, time::Duration};
 
 use pyo3::{
     exceptions::{PyIndexError, PyValueError},
@@ -13,7 +15,9 @@ use pyo3::{
     prelude::*,
     types::{PyBytes, PyString},
 };
-use reshuffle_client::{self as client, ClientError, Lease, LocalRank, OnWait, Progress, Refusal};
+use reshuffle_client::{
+    self as client, Buffer, ClientError, Lease, LocalRank, OnWait, Progress, ReadySample, Refusal,
+};
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
 
 use crate::unfilled_bytes::UnfilledBytes;
@@ -34,7 +38,10 @@ const BATCH_BYTES: usize = 256 << 10;
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Slice, Worker, checkpoint, pause_reads, resume_reads, row::unpack_row};
+    use super::{
+        Slice, Worker, checkpoint, join::join_into, pause_reads, resume_reads, row::unpack_row,
+        threads::Threads,
+    };
 
     /// The workspace's, which the program and the wheel have too.
     #[pymodule_export]
@@ -105,7 +112,7 @@ impl Worker {
     fn validation(&self, py: Python, members: Option<Vec<String>>, timeout: Option<f64>) -> PyResult<Slice> {
         let members = members.map(Membership::new).transpose().map_err(value_error)?;
         let timeout = duration(timeout)?;
-        blocking(py, None, |on_wait| self.0.validation(members, timeout, on_wait)).map(Slice)
+        blocking(py, None, |on_wait| self.0.validation(members, timeout, on_wait)).map(Slice::from)
     }
 
     #[expect(clippy::too_many_arguments, reason = "they are those of `Worker.epoch`, in Python")]
@@ -124,12 +131,19 @@ impl Worker {
             Portion { epoch, checkpoint: checkpoint.map(str::parse).transpose().map_err(value_error)? };
         let timeout = duration(timeout)?;
         let worker = self.0.clone().with_early_start(early_start);
-        blocking(py, Some(&observer), |on_wait| worker.epoch(portion, members, timeout, on_wait)).map(Slice)
+        blocking(py, Some(&observer), |on_wait| worker.epoch(portion, members, timeout, on_wait))
+            .map(Slice::from)
     }
 }
 
 #[pyclass(frozen, weakref, module = "reshuffle._native")]
-struct Slice(client::Slice);
+struct Slice(Arc<client::Slice>);
+
+impl From<client::Slice> for Slice {
+    fn from(slice: client::Slice) -> Self {
+        Self(slice.into())
+    }
+}
 
 /// (key, sample)
 type Item<'py> = (Bound<'py, PyString>, Bound<'py, PyBytes>);
@@ -142,7 +156,7 @@ impl Slice {
         blocking(py, None, |on_wait| {
             client::Slice::reopen(&socket, Lease(lease as u64), (lease >> 64) as usize, timeout, on_wait)
         })
-        .map(Self)
+        .map(Self::from)
     }
 
     /// The release's lease, and above its 64 bits how many drops the slice has had since.
@@ -272,19 +286,12 @@ impl Slice {
         let ready = self.0.ready(&positions, BATCH_BYTES);
         let mut unfilled =
             ready.iter().map(|it| UnfilledBytes::new(py, it.size())).collect::<PyResult<Vec<_>>>()?;
-        let buffers = Vec::from_iter(unfilled.iter_mut().map(UnfilledBytes::buffer));
+        let buffers = Vec::from_iter(unfilled.iter_mut().map(Buffer::bytes));
         let originals = py.detach(|| self.0.read_ready(&ready, buffers));
         if !originals.is_empty() {
-            let mut items = Vec::with_capacity(originals.len());
-            for ((original, sample), stored) in originals.into_iter().zip(&ready).zip(unfilled) {
-                // SAFETY: each sample that `read_ready` answers for has filled its buffer.
-                let stored = unsafe { stored.assume_filled() };
-                items.push((
-                    key_as_text(py, sample.key())?,
-                    original.map_or(stored, |it| PyBytes::new(py, &it)),
-                ));
-            }
-            return Ok(items);
+            // SAFETY: each sample that `read_ready` answers for has filled its buffer.
+            let made = |((original, sample), stored)| unsafe { item(py, sample, stored, original) };
+            return originals.into_iter().zip(&ready).zip(unfilled).map(made).collect();
         }
         // The sample first: with rounds, asking for a key alone may fetch its label.
         let sample = self.read(py, first)?;
@@ -292,7 +299,7 @@ impl Slice {
     }
 
     fn still_ready(&self, py: Python, positions: Vec<usize>) -> usize {
-        py.detach(|| self.0.still_ready(&positions))
+        py.detach(|| self.0.still_ready(&positions).len())
     }
 
     fn size(&self, py: Python, position: usize) -> PyResult<usize> {
@@ -305,14 +312,14 @@ impl Slice {
             None => blocking(py, None, |on_wait| self.0.size(position, on_wait))?,
         };
         let mut unfilled = UnfilledBytes::new(py, size)?;
-        let buffer = unfilled.buffer();
+        let buffer = unfilled.bytes();
         let original = blocking(py, None, |on_wait| {
             self.0.read_into_uninit(position, buffer, on_wait)?;
             // SAFETY: a read that succeeds has filled its buffer.
             self.0.decompress(position, unsafe { buffer.assume_init_ref() })
         })?;
         // SAFETY: as above.
-        let stored = unsafe { unfilled.assume_filled() };
+        let stored = unsafe { unfilled.assume_filled(py) };
         Ok(original.map_or(stored, |it| PyBytes::new(py, &it)))
     }
 
@@ -355,6 +362,20 @@ fn checkpoint(
     let earlier = earlier.map(str::parse).transpose().map_err(value_error)?;
     let members = Membership::new(members).map_err(value_error)?;
     Checkpoint::new(earlier.as_ref(), &members, &trained, pads).map(String::from).map_err(value_error)
+}
+
+/// # Safety
+///
+/// The sample must have been read into `stored`.
+unsafe fn item<'py>(
+    py: Python<'py>,
+    sample: &ReadySample,
+    stored: UnfilledBytes,
+    original: Option<Vec<u8>>,
+) -> PyResult<Item<'py>> {
+    // SAFETY: the caller says so.
+    let stored = unsafe { stored.assume_filled(py) };
+    Ok((key_as_text(py, sample.key())?, original.map_or(stored, |it| PyBytes::new(py, &it))))
 }
 
 /// Bytes that are not UTF-8 appear as in `os.fsdecode`.

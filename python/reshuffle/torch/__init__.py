@@ -1,6 +1,7 @@
 """A dataset for PyTorch's DataLoader. Needs the `torch` extra."""
 
 from reshuffle._marks import one_for_one
+from reshuffle.torch._buffers import BatchBuffer, collate_buffer
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
@@ -10,6 +11,7 @@ from reshuffle.torch._stream.stream import Stream
 from reshuffle.torch._validation import ValidationDataset, ValidationLoader
 
 __all__ = [
+    "BatchBuffer",
     "Dataset",
     "EpochLoader",
     "ImageFolder",
@@ -18,6 +20,7 @@ __all__ = [
     "ValidationDataset",
     "ValidationImageFolder",
     "ValidationLoader",
+    "collate_buffer",
     "load_loader_state",
     "one_for_one",
 ]

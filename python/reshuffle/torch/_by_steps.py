@@ -207,10 +207,17 @@ class BatchShare:
         return self._now(self._in_seat(self._empty_seats.other(index - self._start)))
 
     def positions(self, run: range) -> Sequence[int]:
-        batch, seat = divmod(self._empty_seats.other(run.start - self._start), self._seats)
-        positions = self._positions(batch)[self._own(self._width)[seat] :: self._ranks.local_ranks]
-        is_one_run = len(positions) >= len(run) and not self._is_emptied
-        return positions[: len(run)] if is_one_run else list(map(self.position, run))
+        earlier: list[int] = []
+        while run and not self._is_emptied:
+            batch, seat = divmod(self._empty_seats.other(run.start - self._start), self._seats)
+            positions = self._positions(batch)[self._own(self._width)[seat] :: self._ranks.local_ranks]
+            if len(positions) >= len(run):
+                return [*earlier, *positions[: len(run)]] if earlier else positions[: len(run)]
+            if not positions:  # the padding
+                break
+            earlier += positions
+            run = run[len(positions) :]
+        return [*earlier, *map(self.position, run)]
 
     def dropped(self) -> Sequence[int]:
         return self._left_of(self._positions(self.batches)[self._ranks.local_rank :: self._ranks.local_ranks])

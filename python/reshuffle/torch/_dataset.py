@@ -46,6 +46,7 @@ from reshuffle.torch._peeks import Peeks, Request
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._private import check_is_only_rank, start_private_job
 from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
+from reshuffle.torch._read_ahead import ReadAhead, checked_threads
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._rest_or_whole import AskAgain, RestOrWhole
 from reshuffle.torch._shared import Cursor, Shared, SharedText
@@ -78,6 +79,8 @@ class Dataset(WorkerDataset[T]):
         on_error: What to do when the transform raises on a sample. "skip" leaves its batch one short, and
             "replace" repeats the batch's first good item. Steps and states stay as they would be.
         max_errors: How many of this rank's samples may fail in an epoch, before `TooManyErrors` is raised.
+        threads: How many threads read and verify the coming samples, without the GIL. With about 4, a transform
+            that is quick needs no `num_workers`. The transform itself still runs in the thread that asks.
         discard: Gives each sample's disk space to the next epoch some time after it is read, so that
             the next epoch arrives during training. Turn it off if you read each epoch several times.
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
@@ -94,6 +97,8 @@ class Dataset(WorkerDataset[T]):
 
     # How often the program itself has called `set_epoch`, which gives up an `EpochLoader`'s open pass.
     _times_named = 0
+    _threads = 0
+    _read_ahead: ReadAhead | None = None
 
     def __init__(
         self,
@@ -107,6 +112,9 @@ class Dataset(WorkerDataset[T]):
         # on. Turn it on if the corpus is not known to be clean. See journal/bad-samples.md.
         on_error: OnError = "raise",
         max_errors: int = 100,
+        # Makes a loader with no processes about three times as fast. Off, since it takes cores and two batches of
+        # memory, and gains little beside a slow transform. See journal/reading-on-threads.md.
+        threads: int = 0,
         discard: bool = True,
         # Going from 32 machines to 31 half-way, the rest of the epoch took 0.99 slices of the link, where a
         # redo took 9.8 and trained on half of the samples twice. Off, since it makes `set_epoch` collective.
@@ -124,6 +132,7 @@ class Dataset(WorkerDataset[T]):
         if tail not in get_args(Tail):
             raise ValueError(f'tail is "drop", "pad" or "uneven", not {tail!r}')
         bad = BadSamples(on_error, max_errors)
+        self._threads = checked_threads(threads)
         is_private = corpus is not None or bool(flags)
         self._private_job = start_private_job(socket, corpus, flags, local) if is_private else None
         super().__init__(
@@ -326,7 +335,7 @@ class Dataset(WorkerDataset[T]):
 
     def __getstate__(self) -> dict[str, Any]:
         """Leaves out the process group, and the open slice, which the copy reopens when it first reads."""
-        return self.__dict__ | {"_last_view": None, "_group": None, "_last_read": None, "_peeks": None}
+        return self.__dict__ | dict.fromkeys(["_last_view", "_group", "_last_read", "_peeks", "_read_ahead"])
 
     def _learn_ranks(self, group: "dist.ProcessGroup | None") -> None:
         if self._private_job:
@@ -617,7 +626,7 @@ class Dataset(WorkerDataset[T]):
         part, start = view.part, view.start
         if len(view.positions) and not (len(part) or part._table):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
-        self._last_view, self._viewed_at = view, self._generation + 1
+        self._last_view, self._viewed_at, self._read_ahead = view, self._generation + 1, None
         self._layout.set(json.dumps(view.kept_layout).encode())
         self._changes.list_drops(part, view.layout.listed)
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
@@ -674,7 +683,8 @@ class Dataset(WorkerDataset[T]):
         may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
         done, dropped = 0, set()
         view.announce_fillers(positions)
-        for pairs in view.part._read_in_runs(positions):
+        threads = self._ahead_in(view).reader(indices, positions) if self._threads else None
+        for pairs in view.part._read_in_runs(positions, threads):
             items += self._checked_items(pairs)
             first, done = done, done + max(len(pairs), 1)
             if not pairs:
@@ -696,6 +706,11 @@ class Dataset(WorkerDataset[T]):
         if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
             return _mending.items_in(seats)
         return self._note_departure(cursor, indices, seats)
+
+    def _ahead_in(self, view: View) -> ReadAhead:
+        if not ((ahead := self._read_ahead) and ahead.serves(view)):
+            ahead = self._read_ahead = ReadAhead(view, self._threads)
+        return ahead
 
     def _note_as_planned(self, cursor: Cursor, indices: Sequence[int]) -> None:
         """A transform that fails only now and then may have failed in an earlier read of this batch."""

@@ -117,11 +117,16 @@ class View:
         """The indices, as a range if they are a run; and their positions in the slice."""
         own, remaining = self.positions, self.remaining
         if run := as_run(indices, len(remaining)):
-            indices, positions = run, own.positions(remaining[run.start : run.stop])
-        else:
-            positions = [own.position(remaining[index]) for index in indices]
-        has_gaps = isinstance(own, UnevenShare) and own.gaps
-        return indices, [it for it in positions if it != NO_SAMPLE] if has_gaps else positions
+            return run, self.positions_of(run)
+        return indices, self._without_gaps([own.position(remaining[index]) for index in indices])
+
+    def positions_of(self, run: range) -> Sequence[int]:
+        """The positions in the slice of these indices, which may go on beyond the last."""
+        return self._without_gaps(self.positions.positions(self.remaining[run.start : run.stop]))
+
+    def _without_gaps(self, positions: Sequence[int]) -> Sequence[int]:
+        has_gaps = isinstance(own := self.positions, UnevenShare) and own.gaps
+        return [it for it in positions if it != NO_SAMPLE] if has_gaps else positions
 
     def announce_fillers(self, positions: Sequence[int]) -> None:
         """Call it before each read, since a worker forgets them when it restarts."""

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import count
+from operator import itemgetter
 from typing import Any
 
 from reshuffle import Error, Progress, StateMismatch, Unreadable
@@ -19,9 +20,10 @@ from reshuffle._changes import check_order, order_of
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._layout import Meaning, saved_layout
 from reshuffle.torch._stream.board import Board, Wait
+from reshuffle.torch._stream.coming import Coming, Sample
 from reshuffle.torch._stream.elastic import Cells, Fingerprints
 from reshuffle.torch._stream.laggards import Alarm, Pace, check_meetings_agree, fell_behind
-from reshuffle.torch._stream.share import Room, Sample, Share
+from reshuffle.torch._stream.share import Room, Share
 from reshuffle.torch._stream.state import EpochOrder, Position, Rest, digest
 
 # The samples last read stay in memory, for a new iterator that goes back across an epoch's end.
@@ -99,7 +101,8 @@ class Epochs:
     def chunks(self, share: Share, indices: Iterator[int]) -> Iterator[list[Sample]]:
         """Reads these samples. The rank is through with earlier epochs."""
         self._close_before(share.epoch)
-        while found := share.read_chunk(indices):
+        coming = Coming(indices, share.threads)
+        while found := share.read_chunk(coming):
             chunk = [self._recall(share.epoch, it) if isinstance(it, int) else it for it in found]
             self._recent.add(share.epoch, chunk)
             if prints := self._start.fingerprints:
@@ -294,7 +297,9 @@ class Epochs:
             check_order(part, *start.epoch_steps.setdefault(epoch, (table.steps.stop, order_of(part))))
         self.members = part.members
         turns = slice(ranks.local_rank, None, ranks.local_ranks)
-        share = Share(part, turns, first, rest, discards=dataset._discards is not None)
+        share = Share(
+            part, turns, first, rest, discards=dataset._discards is not None, threads=dataset._threads
+        )
         if share.cells and start.fingerprints:
             self._cells[epoch] = share.cells
         if table and share.cells and start.position.has_old_cut and epoch in start.position.owed:
@@ -328,7 +333,7 @@ class _Recent:
         return self._chunks[0][0] if self._chunks else 0
 
     def add(self, epoch: int, chunk: list[Sample]) -> None:
-        size = sum(len(it[2]) for it in chunk) + SAMPLE_OVERHEAD_BYTES * len(chunk)
+        size = sum(map(len, map(itemgetter(2), chunk))) + SAMPLE_OVERHEAD_BYTES * len(chunk)
         self._chunks.append((epoch, chunk, size))
         self._bytes += size
         while self._bytes > RECENT_BYTES and len(self._chunks) > 1:

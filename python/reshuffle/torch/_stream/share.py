@@ -11,16 +11,15 @@ from array import array
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain, filterfalse
+from operator import itemgetter
 from pathlib import Path
 from typing import BinaryIO
 
 from reshuffle import SampleDropped, Slice, Unreadable
 from reshuffle.torch._discards import Discards
+from reshuffle.torch._stream.coming import Coming, Sample
 from reshuffle.torch._stream.elastic import Cells, fingerprint, unpacked
 from reshuffle.torch._stream.state import Rest
-
-# Its index in the share, its key and its bytes.
-Sample = tuple[int, str, bytes]
 
 # A chunk is what is read in one go, and sent to a loader process in one message.
 CHUNK_SAMPLES = 64
@@ -66,8 +65,10 @@ def _memory_bytes() -> int:
 class Share:
     """Every `local_ranks`-th sample of a slice. One thread may read it while another sets it aside."""
 
-    def __init__(self, part: Slice, turns: slice, first_needed: int, rest: Rest, *, discards: bool) -> None:
-        self.epoch = part.epoch
+    def __init__(
+        self, part: Slice, turns: slice, first_needed: int, rest: Rest, *, discards: bool, threads: int
+    ) -> None:
+        self.epoch, self.threads = part.epoch, threads
         self.cells = Cells(part._table, part._table.cells[turns]) if part._table else None
         self.used_tokens: dict[int, int] = {}
         """By index, how much of a sample was trained on before an elastic resume."""
@@ -94,16 +95,16 @@ class Share:
         """Leaves out holes, also later ones, and samples that were trained on before an elastic resume."""
         return filterfalse(self._done.__contains__, indices)
 
-    def read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
+    def read_chunk(self, coming: Coming) -> list[Sample | int]:
         """Reads the next few. A sample that is no longer kept appears as its bare index."""
         with self._lock:
-            return self._read_chunk(indices)
+            return self._read_chunk(coming)
 
     def set_aside(self, room: Room) -> None:
         """Copies the unread samples out of the slice, which may then be given up."""
         with self._lock:
             if self._part is not None and self._first_unread < len(self._places):
-                unread = self.indices_from(self._first_unread)
+                unread = Coming(self.indices_from(self._first_unread), self.threads)
                 self._spill = _Spill(room, self._first_unread)
                 while chunk := self._read_chunk(unread):
                     self._spill.add([it for it in chunk if not isinstance(it, int)])
@@ -115,30 +116,39 @@ class Share:
                 self._spill.close()
             self._part = self._spill = None
 
-    def _read_chunk(self, indices: Iterator[int]) -> list[Sample | int]:
+    def _read_chunk(self, coming: Coming) -> list[Sample | int]:
+        part = self._part
+        if part is None:
+            return self._spilled_chunk(coming)
         chunk: list[Sample | int] = []
-        part, read, size = self._part, [], 0
-        keys = () if part is None else part.keys
-        for index in indices:
-            position = self._position(index)
-            if part is not None:
-                try:
-                    sample: Sample | None = index, keys[position], part[position]
-                except SampleDropped:
-                    self._done.add(index)
-                    read.append(index)
-                    continue
-            else:
-                sample = self._spill.read(index) if self._spill else None
+        read: list[int] = []
+        size = 0
+        while len(chunk) < CHUNK_SAMPLES and size < CHUNK_BYTES and coming.look_ahead(part, self._position):
+            try:
+                samples = coming.read(part, CHUNK_SAMPLES - len(chunk), CHUNK_BYTES - size)
+            except SampleDropped:
+                samples = []
+                self._done.add(coming.indices[0])
+            chunk += samples
+            size += sum(map(len, map(itemgetter(2), samples)))
+            count = max(len(samples), 1)
+            last = coming.indices[count - 1]
+            read += coming.take(count)
+        if read:
+            self._first_unread = max(self._first_unread, last + 1)
+            if self._discards:
+                self._discards.add(part, read)
+        return chunk
+
+    def _spilled_chunk(self, coming: Coming) -> list[Sample | int]:
+        chunk: list[Sample | int] = []
+        size = 0
+        for index in self.not_done(coming.without_slice()):
+            sample = self._spill.read(index) if self._spill else None
             chunk.append(sample or index)
-            read.append(index)
             size += len(sample[2]) if sample else 0
             if len(chunk) == CHUNK_SAMPLES or size >= CHUNK_BYTES:
                 break
-        if part is not None and read:
-            self._first_unread = max(self._first_unread, read[-1] + 1)
-            if self._discards:
-                self._discards.add(part, map(self._position, read))
         return chunk
 
     def _recognise(self, part: Slice, rest: Rest) -> list[int]:

@@ -15,8 +15,9 @@ from torch.utils.data import DataLoader
 from reshuffle._cuts import Cut
 from reshuffle._stream_mark import StreamMark
 from reshuffle.torch._bad_samples import Failed, too_many
+from reshuffle.torch._stream.coming import Sample
 from reshuffle.torch._stream.epochs import Epochs
-from reshuffle.torch._stream.share import Sample, Share
+from reshuffle.torch._stream.share import Share
 from reshuffle.torch._stream.state import Position
 
 log = logging.getLogger("reshuffle")

@@ -1,0 +1,55 @@
+"""Tells a dataset's threads which samples come next. See journal/reading-on-threads.md.
+
+This changes only when a sample is read. The dataset notes, checks and discards it when the loader asks for it.
+"""
+
+import operator
+import os
+from collections.abc import Sequence
+
+from torch.utils.data import get_worker_info
+
+from reshuffle import _native
+from reshuffle.torch._view import View
+
+MOST_THREADS = 256
+# The threads keep this many batches ready, so that they read while the trainer takes its step.
+BATCHES_AHEAD = 2
+# They are told of at least so many positions more, since small batches alone would not keep them busy.
+POSITIONS_AHEAD = 4096
+
+
+def checked_threads(threads: int) -> int:
+    if isinstance(threads, bool) or not hasattr(threads, "__index__") or not 0 <= threads <= MOST_THREADS:
+        raise ValueError(f"threads is a whole number from 0 to {MOST_THREADS}, not {threads!r}")
+    return operator.index(threads)
+
+
+class ReadAhead:
+    """One process's threads for one view."""
+
+    def __init__(self, view: View, threads: int) -> None:
+        self._view, self._pid = view, os.getpid()
+        self._threads = _native.Threads(view.part._native, threads)
+        # A loader's process gets only some of the batches, and its loader asks for those ahead of time.
+        self._looks_ahead = get_worker_info() is None
+        # The index after the last read, and the one after the last that the threads expect.
+        self._read_to = self._expected_to = 0
+
+    def serves(self, view: View) -> bool:
+        return view is self._view and self._pid == os.getpid()
+
+    def reader(self, indices: Sequence[int], positions: Sequence[int]) -> _native.Threads | None:
+        """The threads, which now expect these positions, and later ones too if reads go in order."""
+        if len(indices) == 1 and type(indices[0]) is int and indices[0] >= 0:
+            indices = range(indices[0], indices[0] + 1)
+        if not (self._looks_ahead and isinstance(indices, range) and indices.start == self._read_to):
+            self._read_to = self._expected_to = indices.stop if isinstance(indices, range) else -1
+            self._threads.expect(positions if len(positions) > 1 else (), len(positions), True)
+            return self._threads if len(positions) > 1 else None
+        self._read_to, samples = indices.stop, BATCHES_AHEAD * len(indices)
+        first, least = self._expected_to, indices.stop + samples + POSITIONS_AHEAD
+        if first < min(least, len(self._view.remaining)):
+            self._expected_to = least + POSITIONS_AHEAD
+            self._threads.expect(self._view.positions_of(range(first, self._expected_to)), samples, False)
+        return self._threads
