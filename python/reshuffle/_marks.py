@@ -198,7 +198,7 @@ def regroups(loader: object) -> bool:
 
 
 def checked_pair(pair: Any, kind: type[M]) -> tuple[Any, M]:
-    if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[1], kind)):
+    if not (isinstance(pair, (tuple, list)) and len(pair) == 2 and isinstance(pair[1], kind)):
         raise TypeError(
             "a stage must yield (item, mark) pairs; put a wrapper of bare items into one_for_one()"
         )

@@ -83,7 +83,8 @@ class OrderCheck:
         return map(self._next_of, repeat(iter(stage(map(self._going_in, pairs)))))
 
     def _going_in(self, pair: Any) -> Any:
-        if self._is_pair(pair):
+        # The first test is the usual case, and is much quicker.
+        if (type(pair) is tuple and len(pair) == 2 and type(pair[1]) is self._kind) or self._is_pair(pair):
             with self._lock:
                 if self._newest:
                     self._enter_newest()
@@ -105,7 +106,8 @@ class OrderCheck:
         """A refusal stands, since a loop may catch it and go on."""
         if self._problem:
             raise self._refusal(self._problem)
-        if not self._is_pair(pair := next(outputs)):
+        pair = next(outputs)
+        if not ((type(pair) is tuple and len(pair) == 2 and type(pair[1]) is self._kind) or self._is_pair(pair)):
             return pair
         with self._lock:
             if newest := self._newest:

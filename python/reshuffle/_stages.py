@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, MutableSequence, Sequence
 from copy import copy
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain
+from operator import length_hint
 from typing import Any
 
 from reshuffle._buffer import Buffer, ByKey, ByLength, Index
@@ -98,20 +99,25 @@ def _note_mergers(
         for item, mark in pairs:
             if not mark._ingredients and mark._owed is None and (has_pack or mark._resumed_cut.has_pack):
                 mark._ingredients = [(mark._drawn, [_as_it_is(item)])]
-            read.append((id(item), mark, operator.length_hint(item)))
+            read.append((id(item), mark, length_hint(item)))
             yield item, mark
 
     for pair in stage(inputs()):
-        (item, mark), sources = checked_pair(pair, StreamMark), []
+        item, mark = checked_pair(pair, StreamMark)
+        if len(read) == 1 and read[0][1] is mark and read[0][0] == id(item) and read[0][2] == length_hint(item):
+            read.popleft()  # the usual case: the stage has passed on its one item as it was
+            yield pair
+            continue
+        sources = []
         while read and read[0][1]._drawn <= mark._drawn:
             sources.append(read.popleft())
-        is_as_read = not sources or (id(item), operator.length_hint(item)) == sources[-1][::2]
+        is_as_read = not sources or (id(item), length_hint(item)) == sources[-1][::2]
         if mark._owed is None and not is_as_read:
             mark._is_merged |= len(sources) > 1
             # An item of which any sample was not kept gets no form, so that it passes for no single one.
             known = [source._ingredients for _, source, _ in sources]
             mark._ingredients = [*chain(*known)] if all(known) else [(mark._drawn, [])]
-            if len(mark._ingredients) > 1 and operator.length_hint(item) <= sources[-1][2] + 2:
+            if len(mark._ingredients) > 1 and length_hint(item) <= sources[-1][2] + 2:
                 mark._ingredients = not_rejected(item, mark._ingredients)
             if len(mark._ingredients) == 1 and mark._ingredients[0][1]:
                 mark._ingredients[0][1].append(_as_it_is(item))
@@ -120,7 +126,12 @@ def _note_mergers(
 
 def _as_it_is(item: Any) -> Any:
     """A later stage may merge others into a list."""
-    return copy(item) if isinstance(item, MutableSequence) else item
+    return copy(item) if _is_mutable_sequence(type(item)) else item
+
+
+@lru_cache
+def _is_mutable_sequence(kind: type) -> bool:
+    return issubclass(kind, MutableSequence)
 
 
 def _note_hidden_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> Iterator[Any]:
@@ -132,7 +143,7 @@ def _note_hidden_mergers(stage: Callable[[Any], Any], pairs: Iterator[Any]) -> I
         before = 0
         for item, mark in pairs:
             if mark._owed is None:
-                read.append((mark._drawn, before, operator.length_hint(item)))
+                read.append((mark._drawn, before, length_hint(item)))
             before = mark._drawn
             yield item, mark
 
@@ -208,10 +219,18 @@ class _Pack(_HoldingStage):
                     f"pack() takes 1-D arrays of numbers, but {mark._key} gave {type(item).__name__} of "
                     f"shape {tokens.shape} and type {tokens.dtype}; make one in the dataset's transform"
                 )
-            if mark._resumed_cut:
-                used = self._used_before(mark._resumed_cut, tokens, mark, draws, mark._samples - samples)
+            if resumed := mark._resumed_cut:
+                resumed.has_pack = True
+                if draws.start < resumed.draws or resumed.divided or resumed.rules_out_mergers:
+                    used = self._used_before(resumed, tokens, mark, draws, mark._samples - samples)
                 samples = mark._samples
-            is_merged = mark._is_merged or has_merger
+            is_merged, left = mark._is_merged or has_merger, len(tokens)
+            if left < room and not (is_merged or used):  # the usual case: the whole item fits
+                if left:
+                    pieces.append(tokens)
+                    keys += mark._lazy_keys
+                    room -= left
+                continue
             spans = spans_in(tokens, mark._ingredients) if is_merged else {}
             has_merger = has_merger or (len(spans) > 1 and all(spans.values()))
             digest, digested = 0, 0
@@ -234,7 +253,6 @@ class _Pack(_HoldingStage):
 
     def _used_before(self, cut: Cut, tokens: Any, mark: StreamMark, draws: range, samples: int) -> int:
         """How many tokens were trained on before the resume, of an item that took so many samples."""
-        cut.has_pack = True
         if draws.start >= cut.draws and cut.divided.isdisjoint(draws) and not cut.rules_out_mergers:
             return mark._resumed_tokens
         is_of_one = samples == 1 or bool(span_of_last(tokens, mark._ingredients))

@@ -88,7 +88,10 @@ impl<B: Buffer> ReadThreads<B> {
                 break;
             }
             positions.truncate(ready.len());
-            let buffers = ready.iter().map(|it| allocate(it.size())).collect::<Result<_, _>>()?;
+            let mut buffers = Vec::with_capacity(ready.len());
+            for sample in &ready {
+                buffers.push(allocate(sample.size())?);
+            }
             let (bytes, (answer, receiver)) =
                 (ready.iter().map(ReadySample::bytes_in_memory).sum(), bounded(1));
             self.runs.push_back(Run {
@@ -132,6 +135,11 @@ impl<B: Buffer> ReadThreads<B> {
         let count = read.len().clamp(1, run.left);
         self.advance(count);
         read
+    }
+
+    /// Whether the threads have read the next position, or are reading it.
+    pub fn has_next(&self) -> bool {
+        self.runs.front().is_some_and(|run| run.answer.is_some() || !run.filled.is_empty())
     }
 
     /// Passes so many positions of the first run, or one that is in no run.

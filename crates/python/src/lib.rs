@@ -3,6 +3,7 @@
 
 mod freed_memory;
 mod join;
+mod positions;
 mod row;
 mod threads;
 mod unfilled_bytes;
@@ -20,7 +21,7 @@ use reshuffle_client::{
 };
 use reshuffle_plan::{Checkpoint, Epoch, Membership, Portion};
 
-use crate::unfilled_bytes::UnfilledBytes;
+use crate::{positions::Positions, unfilled_bytes::UnfilledBytes};
 
 import_exception!(reshuffle.errors, Error);
 import_exception!(reshuffle.errors, MembershipMismatch);
@@ -281,7 +282,8 @@ impl Slice {
     }
 
     /// (key, sample) for the first of the positions: as many as are ready and fit in a batch, and at least one.
-    fn read_some<'py>(&self, py: Python<'py>, positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
+    fn read_some<'py>(&self, py: Python<'py>, positions: Positions) -> PyResult<Vec<Item<'py>>> {
+        let Positions(positions) = positions;
         let Some(&first) = positions.first() else { return Ok(Vec::new()) };
         let ready = self.0.ready(&positions, BATCH_BYTES);
         let mut unfilled =

@@ -5,7 +5,10 @@ use std::{process, sync::Mutex};
 use pyo3::prelude::*;
 use reshuffle_client::ReadThreads;
 
-use crate::{Item, Slice, item, unfilled_bytes::UnfilledBytes};
+use crate::{Item, Slice, item, positions::Positions, unfilled_bytes::UnfilledBytes};
+
+/// A call hands over further runs until it has so much, which is then still in the processor's cache.
+const ENOUGH_BYTES: usize = 1 << 20;
 
 #[pyclass(frozen, module = "reshuffle._native")]
 pub struct Threads {
@@ -24,34 +27,43 @@ impl Threads {
     }
 
     /// Says which positions will be asked for next: from now on, or after those that are expected already.
-    fn expect(&self, py: Python, positions: Vec<usize>, samples_ahead: usize, anew: bool) -> PyResult<()> {
+    fn expect(&self, py: Python, positions: Positions, samples_ahead: usize, anew: bool) -> PyResult<()> {
         let expect = |threads: &mut ReadThreads<_>| {
             if anew {
                 threads.forget();
             }
-            threads.expect(&positions, samples_ahead);
+            threads.expect(&positions.0, samples_ahead);
             threads.begin_runs(|len| UnfilledBytes::new(py, len))
         };
         self.with_threads(expect).unwrap_or(Ok(()))
     }
 
     /// As [`Slice::read_some`], which also reads whatever the threads have not.
-    fn read_some<'py>(&self, py: Python<'py>, mut positions: Vec<usize>) -> PyResult<Vec<Item<'py>>> {
-        let slice = self.slice.get();
+    fn read_some<'py>(&self, py: Python<'py>, positions: Positions) -> PyResult<Vec<Item<'py>>> {
+        let (slice, Positions(mut positions)) = (self.slice.get(), positions);
         let take = |threads: &mut ReadThreads<_>| {
-            let taken = py.detach(|| threads.take(&slice.0, &positions));
-            threads.begin_runs(|len| UnfilledBytes::new(py, len)).map(|()| taken)
+            let (mut items, mut bytes) = (Vec::with_capacity(positions.len()), 0);
+            loop {
+                let rest = &positions[items.len()..];
+                let taken = py.detach(|| threads.take(&slice.0, rest));
+                threads.begin_runs(|len| UnfilledBytes::new(py, len))?;
+                let is_last = taken.is_empty() || taken.len() == rest.len();
+                for (sample, stored, original) in taken {
+                    bytes += original.as_ref().map_or(sample.size(), Vec::len);
+                    // SAFETY: each sample that is taken has filled its buffer.
+                    items.push(unsafe { item(py, &sample, stored, original) }?);
+                }
+                if is_last || bytes >= ENOUGH_BYTES || !threads.has_next() {
+                    return PyResult::Ok(items);
+                }
+            }
         };
         match self.with_threads(take).transpose()? {
-            Some(taken) if !taken.is_empty() => {
-                // SAFETY: each sample that is taken has filled its buffer.
-                let made = |(sample, stored, original)| unsafe { item(py, &sample, stored, original) };
-                return taken.into_iter().map(made).collect();
-            }
+            Some(items) if !items.is_empty() => return Ok(items),
             Some(_) => positions.truncate(1),
             None => {}
         }
-        slice.read_some(py, positions)
+        slice.read_some(py, Positions(positions))
     }
 }
 

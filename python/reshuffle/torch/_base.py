@@ -6,8 +6,6 @@ import time
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
-from itertools import starmap
 from typing import TypeVar, cast
 
 import torch.distributed as dist
@@ -27,6 +25,9 @@ log = logging.getLogger("reshuffle")
 
 # How long a socket may take to appear. A worker that is there is waited for, with a warning this often.
 STARTUP_TIMEOUT_S = 60.0
+
+# A loop over the loader, or over the dataset, would take these for its end if a transform raised them.
+_LIKE_AN_END = StopIteration, IndexError
 
 # This process's elastic datasets by their `id`, since a subclass may have no hash.
 waits_for_members: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
@@ -135,24 +136,36 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
             time.sleep(0.05)
 
     def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
-        if self.transform is None and type(self)._item is WorkerDataset._item:
+        """The items. If bad samples are allowed, some may be `Failed`, which the caller must take out."""
+        make_item = self.transform if type(self)._item is WorkerDataset._item else self._item
+        if make_item is None:
             return cast("list[T]", list(pairs))
-        make_item = partial(attempt, self._item) if self._bad.are_allowed else self._checked_item
-        return list(starmap(make_item, pairs))
+        if self._bad.are_allowed:
+            return [attempt(make_item, key, sample) for key, sample in pairs]
+        items = []
+        for key, sample in pairs:
+            try:
+                items.append(make_item(key, sample))
+            except _LIKE_AN_END as error:
+                raise _transform_error(error, key) from error
+        return items
 
     def _checked_item(self, key: str, sample: bytes) -> T:
-        """The item. If bad samples are allowed, it may be `Failed`, which the caller must take out."""
+        """As `_checked_items`, for one sample."""
         if self._bad.are_allowed:
             item: T = attempt(self._item, key, sample)
             return item
         try:
             return self._item(key, sample)
-        except (StopIteration, IndexError) as error:
-            # A loop over the loader, or over the dataset, would take these for its end.
-            raise Error(f"the transform raised {error!r} on {key}") from error
+        except _LIKE_AN_END as error:
+            raise _transform_error(error, key) from error
 
     def _item(self, key: str, sample: bytes) -> T:
         return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
+
+
+def _transform_error(error: Exception, key: str) -> Error:
+    return Error(f"the transform raised {error!r} on {key}")
 
 
 def _reach(socket: str) -> str:

@@ -79,8 +79,8 @@ class Dataset(WorkerDataset[T]):
         on_error: What to do when the transform raises on a sample. "skip" leaves its batch one short, and
             "replace" repeats the batch's first good item. Steps and states stay as they would be.
         max_errors: How many of this rank's samples may fail in an epoch, before `TooManyErrors` is raised.
-        threads: How many threads read and verify the coming samples, without the GIL. With about 4, a transform
-            that is quick needs no `num_workers`. The transform itself still runs in the thread that asks.
+        threads: How many threads read and verify the coming samples, without the GIL. With about 4, a quick
+            transform needs no `num_workers`. The transform itself still runs in the thread that asks.
         discard: Gives each sample's disk space to the next epoch some time after it is read, so that
             the next epoch arrives during training. Turn it off if you read each epoch several times.
         elastic: Lets a state resume on other machines or ranks than it was saved on: the rest of its epoch is
@@ -112,8 +112,8 @@ class Dataset(WorkerDataset[T]):
         # on. Turn it on if the corpus is not known to be clean. See journal/bad-samples.md.
         on_error: OnError = "raise",
         max_errors: int = 100,
-        # Makes a loader with no processes about three times as fast. Off, since it takes cores and two batches of
-        # memory, and gains little beside a slow transform. See journal/reading-on-threads.md.
+        # Makes a loader with no processes up to four times as fast. Off, since it takes cores and two batches
+        # of memory, and gains little beside a slow transform. See journal/reading-on-threads.md.
         threads: int = 0,
         discard: bool = True,
         # Going from 32 machines to 31 half-way, the rest of the epoch took 0.99 slices of the link, where a

@@ -1,6 +1,6 @@
 """Tells a dataset's threads which samples come next. See journal/reading-on-threads.md.
 
-This changes only when a sample is read. The dataset notes, checks and discards it when the loader asks for it.
+Only the read itself is done early. The dataset notes, checks and discards a sample when the loader asks.
 """
 
 import operator

@@ -114,7 +114,9 @@ class Source:
         self.has_prefetcher |= threading.get_ident() != self.batching_thread
         if used_tokens:
             cut.divided.add(self.drawn - 1)
-        return StreamMark(self.issuer, self.drawn, key, used_tokens, _resumed_cut=cut, _samples=self._samples)
+        mark = StreamMark(self.issuer, self.drawn, key, used_tokens)  # keywords would double the cost
+        mark._resumed_cut, mark._samples = cut, self._samples
+        return mark
 
     def _pass_over(self, epoch: int, failed: Failed) -> None:
         """A bad sample keeps its draw, as a dropped one does. A stream of only such would never yield."""
