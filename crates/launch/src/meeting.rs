@@ -70,7 +70,7 @@ impl Launch {
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
-                Patience { after_success: self.args.job.evict_after, for_a_node: self.args.launch_timeout };
+                Patience { after_success: self.longest_silence(), for_a_node: self.args.launch_timeout };
             let mut machine = Head::new(&arrival, self.place.last_call, &self.place.note_on_count, patience);
             Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
         });
@@ -190,6 +190,7 @@ impl Launch {
             rivals: self.folder.rivals(),
             released: self.folder.released(),
             share_port: None,
+            may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }
 

@@ -3,12 +3,12 @@
 use std::{
     net::{IpAddr, SocketAddr},
     path,
-    time::Duration,
 };
 
 use anyhow::Result;
 use reshuffle_corpus::Manifest;
 use reshuffle_program::{
+    flags::EvictAfter,
     nodes::{
         FollowerFlags, MasterSettings, NodeCorpus, NodeSettings, RelaySettings, Restarts, SenderSettings,
         Supervisor, WorkerSettings,
@@ -22,8 +22,6 @@ use super::{
     Launch,
     rendezvous::protocol::{NodeKind, Start},
 };
-
-const NEVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 impl Launch {
     pub(super) fn start_nodes(&self, start: &Start) -> Result<Supervisor> {
@@ -50,7 +48,7 @@ impl Launch {
         let args = &self.args;
         let mut job = args.job.resuming(Some(start.job.scheme));
         if !self.evicts() {
-            job.evict_after = NEVER;
+            job.evict_after = EvictAfter(None);
         }
         Ok(MasterSettings {
             name: format!("m{number}"),
@@ -81,6 +79,7 @@ impl Launch {
             name: format!("s{number}"),
             corpus,
             answer_at,
+            beside_worker: Some(serde_json::to_string(&self.local_worker()?)?),
             interface,
             node,
             ..Default::default()
@@ -98,7 +97,7 @@ impl Launch {
 
     fn worker(&self, start: &Start) -> Result<WorkerSettings> {
         let mut worker = WorkerSettings {
-            name: start.worker.clone(),
+            name: Some(start.worker.clone()),
             dir: self.folder.node_dir(Role::Worker),
             flags: self.args.worker.clone(),
             interface: self.args.interface.clone(),
@@ -110,7 +109,9 @@ impl Launch {
         if !start.roles.has(NodeKind::Sender) && self.args.job.grid.key().is_some() {
             let own =
                 [self.folder.manifest(), self.args.corpus().default_manifest_path()].map(ManifestPlace::Path);
-            let places = own.iter().chain(&self.args.manifest);
+            let view = self.args.manifest.as_ref().zip(self.args.selection.view());
+            let view = view.map(|(place, name)| place.viewed_as(Some(name)));
+            let places = own.iter().chain(&view).chain(&self.args.manifest);
             worker.erase_by = places.map(ManifestPlace::absolute).collect::<Result<_, _>>()?;
             worker.erase_under = self.args.corpus().staging_root.map(path::absolute).transpose()?;
         }

@@ -60,6 +60,8 @@ pub struct Session<'a> {
     address: IpAddr,
     lookout: Lookout,
     situation: Situation,
+    /// What the masters have said, on the head's machine.
+    outsiders: Outsiders,
     stalls: Stalls,
     fence: Option<Fence>,
     /// When this process was last told to stop.
@@ -112,6 +114,7 @@ impl<'a> Session<'a> {
             address: start.address,
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
+            outsiders: Outsiders::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             signalled_at: None,
@@ -305,13 +308,11 @@ impl<'a> Session<'a> {
     }
 
     fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
+        if self.start.is_head {
+            self.outsiders.update(&reports);
+            self.attendee.report_outsiders(self.outsiders.clone());
+        }
         if let Some(report) = reports.iter().find(|report| report.leads) {
-            if self.start.is_head {
-                self.attendee.report_outsiders(Outsiders {
-                    all: report.outsiders.iter().cloned().collect(),
-                    evicted: report.evicted.clone(),
-                });
-            }
             if report.is_check_wanted {
                 self.check_for_a_successor();
             }
@@ -328,7 +329,7 @@ impl<'a> Session<'a> {
             self.situation.is_rejoining &= best.has_missed_the_epoch;
             self.is_early = self.situation.is_rejoining && best.are_others_in_it;
         }
-        let patience = self.launch.args.job.evict_after.max(ALL_ENDED_AFTER);
+        let patience = self.launch.longest_silence().max(ALL_ENDED_AFTER);
         self.have_all_ended =
             reports.iter().filter_map(|report| report.last_at_work).all(|ago| ago >= patience);
         if !self.have_all_ended {
@@ -481,7 +482,7 @@ impl<'a> Session<'a> {
             return silence < LEAVE_WITHIN;
         }
         let patience = match has_nodes && !self.have_all_ended {
-            true => self.launch.args.job.evict_after.max(ALL_ENDED_AFTER),
+            true => self.launch.longest_silence().max(ALL_ENDED_AFTER),
             false => ALL_ENDED_AFTER,
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience

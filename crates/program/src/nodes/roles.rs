@@ -39,7 +39,7 @@ impl NodeSettings {
             Self::Master(it) => &it.name,
             Self::Sender(it) => &it.name,
             Self::Relay(it) => &it.name,
-            Self::Worker(it) => &it.name,
+            Self::Worker(it) => it.name.as_deref().expect("a supervisor names its workers"),
         }
     }
 
@@ -125,6 +125,9 @@ pub struct SenderSettings {
     /// With --senders-at: the one of those addresses that is this sender's
     #[arg(long, value_name = "HOST:PORT", value_parser = flags::address, requires = "senders_at")]
     pub answer_at: Option<String>,
+    /// The worker on this machine, whose room mirrors must leave. `reshuffle run` gives this
+    #[arg(long, value_name = "JSON", hide = true)]
+    pub beside_worker: Option<String>,
     /// Threads that read, hash and encode [default: what suits the corpus]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroU16>,
@@ -155,9 +158,10 @@ pub struct RelaySettings {
 
 #[derive(clap::Args, Serialize, Clone, Default)]
 pub struct WorkerSettings {
-    /// A name that stays the same when the worker restarts; slices are dealt by it
+    /// A name that stays the same when the worker restarts; slices are dealt by it [default: the name that --dir was
+    /// filled under, or else the short host name]
     #[arg(long, value_parser = flags::node_name)]
-    pub name: String,
+    pub name: Option<String>,
     /// A folder of its own, for its samples. Trainers connect to DIR/worker.sock
     #[arg(long)]
     pub dir: PathBuf,
