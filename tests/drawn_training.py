@@ -40,6 +40,7 @@ class Launch:
     on_error: str = "raise"
     bad: frozenset[int] = frozenset()
     """The samples on which the transform raises."""
+    threads: int = 0
 
 
 @dataclass
@@ -71,7 +72,12 @@ class Program:
         self.launch, self.outcome, self.model = launch, Outcome(), Counts()
         self.saved, self.ranks = launch.folder / "saved", len(launch.sockets)
         self.dataset = reshuffle.torch.Dataset(
-            socket, tail=launch.tail, elastic=True, transform=self.item, on_error=launch.on_error
+            socket,
+            tail=launch.tail,
+            elastic=True,
+            transform=self.item,
+            on_error=launch.on_error,
+            threads=launch.threads,
         )
 
     def item(self, key, _):

@@ -45,6 +45,7 @@ def test_the_batches_are_those_of_the_good_samples_with_no_stop(up, tmp_path, se
     restart_at = rng.randrange(STEPS)
     while len(batches) < STEPS:
         options = {"on_error": rng.choice(["skip", "replace"]), "max_errors": len(bad), "timeout": PATIENCE_S}
+        options["threads"] = random.Random(f"threads {seed} {len(batches)}").choice([0, 1, 3])
         dataset = Dataset(job.socket("w0"), tail="uneven", transform=partial(decode_unless, bad), **options)
         stream = Stream(dataset, *stages, last, num_workers=int(rng.random() < 0.1))
         if state:

@@ -120,6 +120,8 @@ def check_a_drawn_training(up, tmp_path, seed, on_error):
     if on_error != "raise":
         first.on_error, first.bad = on_error, frozenset(rng.sample(web, rng.choice([3, 12])))
     second = replace(first, stop=None, **(shape() if rng.random() < 0.6 else {}))
+    # These come from a generator of their own, so that a seed keeps its other draws.
+    first.threads, second.threads = random.Random(f"threads {seed}").choices([0, 1, 3], k=2)
     if when == "during":
         first.change = list(map(str, ["reshuffle", "corpus", job.run, *change]))
     print(flags, kind, when, first, second, sep="\n")

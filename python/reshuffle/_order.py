@@ -107,7 +107,9 @@ class OrderCheck:
         if self._problem:
             raise self._refusal(self._problem)
         pair = next(outputs)
-        if not ((type(pair) is tuple and len(pair) == 2 and type(pair[1]) is self._kind) or self._is_pair(pair)):
+        if not (
+            (type(pair) is tuple and len(pair) == 2 and type(pair[1]) is self._kind) or self._is_pair(pair)
+        ):
             return pair
         with self._lock:
             if newest := self._newest:

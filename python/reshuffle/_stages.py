@@ -104,7 +104,12 @@ def _note_mergers(
 
     for pair in stage(inputs()):
         item, mark = checked_pair(pair, StreamMark)
-        if len(read) == 1 and read[0][1] is mark and read[0][0] == id(item) and read[0][2] == length_hint(item):
+        if (
+            len(read) == 1
+            and read[0][1] is mark
+            and read[0][0] == id(item)
+            and read[0][2] == length_hint(item)
+        ):
             read.popleft()  # the usual case: the stage has passed on its one item as it was
             yield pair
             continue
@@ -126,7 +131,8 @@ def _note_mergers(
 
 def _as_it_is(item: Any) -> Any:
     """A later stage may merge others into a list."""
-    return copy(item) if _is_mutable_sequence(type(item)) else item
+    kind: type = type(item)
+    return copy(item) if _is_mutable_sequence(kind) else item
 
 
 @lru_cache

@@ -339,7 +339,7 @@ def with_stream(model, plan):
     """A hash of all batches so far stands for the weights. Once a rank falls behind, it is let to skip. Once
     one has no memory for its rest, all get a folder.
     """
-    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=tokenize, elastic=True)
+    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=tokenize, elastic=True, **plan.reading)
     rank = reshuffle.connect().name(), int(os.environ["LOCAL_RANK"])
     layout, held_out = from_all(rank), validation_loader(plan)
     is_slow = SETTINGS["has_a_laggard"] and rank == min(layout)
@@ -405,7 +405,7 @@ def validation_loader(plan):
 
 
 def with_loader(model, plan):
-    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=decode, elastic=True)
+    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=decode, elastic=True, **plan.reading)
     if SETTINGS.get("by_steps"):
         sampler = dataset.batch_sampler(global_batch=plan.steps * SETTINGS["readers"])
         loader = DataLoader(dataset, batch_sampler=sampler, num_workers=plan.loaders)
@@ -430,6 +430,7 @@ def make_plan():
         saves_when_hit=not IS_EARLIER and random.random() < 0.5,
         memory_pages=random.choice([None, None, 0, 300]),
         validates_first=random.random() < 0.5,
+        reading={} if IS_EARLIER else {"threads": random.choice([0, 1, 3])},
     )
 
 

@@ -1,6 +1,9 @@
 //! A sequence of positions from Python. A `range` is expanded here, without an object for each number.
 
-use pyo3::{prelude::*, types::{PyRange, PyRangeMethods}};
+use pyo3::{
+    prelude::*,
+    types::{PyRange, PyRangeMethods},
+};
 
 pub struct Positions(pub Vec<usize>);
 
