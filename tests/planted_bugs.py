@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "file order": 30_000_000_000,
     "refills": 20_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
@@ -383,6 +384,12 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
+    "in file order, miss the last sample": [
+        ("sender/src/planner.rs", "sample.0 < self.spec.sizes", "sample.0 + 1 < self.spec.sizes"),
+    ],
+    "in file order, read from the store what another sender has on its disk": [
+        ("master/src/director/segments/by_files.rs", "(copied | offer.copies, ", "(copied, "),
+    ],
     "refill from no last owner": [
         ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
         ("worker/src/tasks/holders.rs", "neighbours.chain(earlier.iter().cloned())", "neighbours"),
@@ -457,7 +464,7 @@ FOR_THE_SIMULATION_ONLY = {
     "found a named job with no init",
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
-    *(name for name in BUGS if re.search("ballot|left out", name)),
+    *(name for name in BUGS if re.search("ballot|left out|file order", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -476,6 +483,7 @@ ONLY_IN = {
     "multicast": "multicast",
     "slow": "slow owners",
     "no cap": "capped peers",
+    "file order": "file order",
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",

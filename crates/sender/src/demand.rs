@@ -10,6 +10,7 @@ pub fn of(goal: &Goal, spec: &JobSpec, has_peers: bool) -> Demand {
     match (is_last_pass, goal.early_start.is_some()) {
         // An early start cannot wait for copies, and to make them beside it would read the store twice.
         (true, true) => Demand::Few,
+        (true, false) if goal.by_files.is_some() => Demand::Few,
         (true, false) if matches!(goal.stream, Stream::Exchange | Stream::Rest) => Demand::Few,
         (false, true) => Demand::MostAtOnce,
         (_, false) => Demand::Most,

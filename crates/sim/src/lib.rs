@@ -44,6 +44,7 @@ mod relaunch;
 mod replaced;
 mod run;
 mod scenario;
+mod shards;
 mod split;
 mod trace;
 mod upgrade;
@@ -63,4 +64,5 @@ pub use self::{
         FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED, FIRST_STALL_SEED,
         FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,
     },
+    shards::FIRST_FILE_ORDER_SEED,
 };
