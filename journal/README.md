@@ -714,3 +714,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
 - [A first pass in file order](a-first-pass-in-file-order.md)
+- [Reading on threads](reading-on-threads.md)
