@@ -19,14 +19,15 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::CONNECTION_MTU,
     peer::Listening,
-    pool::Buffer,
 };
 
 use crate::{
     addresses::{address_of_interface, address_towards},
     inspector::{Inspector, Snapshot, Traffic},
+    lanes::Lanes,
     links::Links,
     multicast::{Interface, MulticastLink, MulticastOutlet},
+    reader::Message,
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
     socket::{self, Listener},
@@ -185,6 +186,11 @@ impl Network {
     /// Lets other threads send through the machine's multicast sockets, whenever it has any.
     pub fn outlet(&self) -> Arc<dyn Outlet> {
         self.outlet.clone()
+    }
+
+    /// Lets a worker's tasks send to the workers that have called it.
+    pub fn lanes(&self) -> Lanes {
+        self.links.lanes.clone()
     }
 
     pub fn inspector(&self) -> Inspector {
@@ -364,13 +370,13 @@ impl Network {
             self.links.look_at_unfinished();
         }
         let mut messages = Vec::new();
-        self.links.hear_from_threads(now);
+        self.traffic.sent_bytes += self.links.hear_from_threads(now) as u64;
         for link in self.links.readable() {
             if !machine.reads_from(link) && !self.links.is_left_by_its_caller(link) {
                 continue;
             }
             // To tell of parts the loop must read for itself. So it also does after any pause, before timers fire.
-            let outcome = self.links.read(now, link, !tells_of_parts, &mut messages);
+            let outcome = self.links.read(now, link, !tells_of_parts, machine.preparer(link), &mut messages);
             for body in messages.drain(..) {
                 self.deliver(machine, now, link, body)?;
             }
@@ -400,19 +406,22 @@ impl Network {
         machine: &mut dyn Machine,
         now: Time,
         link: LinkId,
-        body: Buffer,
+        body: Message,
     ) -> Result<(), Exit> {
         self.traffic.received_bytes += (LENGTH_BYTES + body.len()) as u64;
         // An earlier message of the same read may have closed the link.
         if !self.links.is_open(link) {
             return Ok(());
         }
-        match self.security.check(self.links.caller(link), &body) {
-            Ok(()) if self.links.is_from_peer(link) => {
+        match (self.security.check(self.links.caller(link), &body), body) {
+            (Ok(()), Message::Prepared(body, it)) => {
+                machine.receive_prepared(now, link, body, it, &mut self.out)
+            }
+            (Ok(()), Message::AsRead(body)) if self.links.is_from_peer(link) => {
                 machine.receive_from_peer(now, link, body.share(), &mut self.out)
             }
-            Ok(()) => machine.receive_owned(now, link, body, &mut self.out),
-            Err(forbidden) => {
+            (Ok(()), Message::AsRead(body)) => machine.receive_owned(now, link, body, &mut self.out),
+            (Err(forbidden), _) => {
                 let error = SecurityError::Forbidden(forbidden).into();
                 self.links.refuse(now, link, refusal(forbidden.to_string()), error);
             }
