@@ -140,11 +140,12 @@ impl World {
                 self.processes.insert(host, Process::new(None));
                 return Ok(());
             }
-            Host::Sender(sender) => {
-                let (config, is_slow) =
-                    (scenario.sender_config(identity), scenario.slow_sender == Some(sender));
-                Box::new(InlineSender::new(config, scenario.corpus.clone(), is_slow, random))
-            }
+            Host::Sender(sender) => Box::new(InlineSender::new(
+                scenario.sender_config(identity),
+                scenario.corpus_of(sender),
+                scenario.slow_sender == Some(sender),
+                random,
+            )),
             Host::Relay(_) => Box::new(scenario.relay(identity)),
             Host::Worker(worker) => {
                 let pool = SimulatedPool::default();

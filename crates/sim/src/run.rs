@@ -127,7 +127,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     mark!("the job has no faults", world.scenario.fault_mix == FaultMix::None);
     mark!("only the master crashes", world.scenario.fault_mix == FaultMix::MasterCrashes);
     match world.scenario.fault_mix {
-        FaultMix::None => check_the_accounts(&world)?,
+        FaultMix::None => check_the_accounts(&world).and(world.scenario.check_the_stores_reads())?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
         FaultMix::Random if world.scenario.slow_sender.is_some() => check_what_a_slow_sender_cost(&world)?,
@@ -260,6 +260,7 @@ impl World {
     fn run_until_faults_have_ended(&mut self) -> Verdict {
         self.run_with_faults()?;
         self.injection.is_over = true;
+        self.outlast_the_breakdown()?;
         self.launcher.borrow_mut().restless = false;
         // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.
         self.launcher.borrow_mut().resting = true;

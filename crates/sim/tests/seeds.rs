@@ -1,11 +1,11 @@
 use rayon::prelude::*;
 use reshuffle_sim::{
-    FIRST_BACKUP_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED,
-    FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED,
-    FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED,
-    FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED,
-    FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
-    FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
+    FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED,
+    FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
+    FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED,
+    FIRST_REFILL_SEED, FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED,
+    FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
+    FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -25,6 +25,21 @@ fn the_promises_hold_over_multicast() {
 #[test]
 fn the_promises_hold_between_peers() {
     assert_all_pass(FIRST_PEERS_SEED..FIRST_PEERS_SEED + 750);
+}
+
+#[test]
+fn the_promises_hold_when_a_first_epoch_goes_in_file_order() {
+    use reshuffle_sim::FIRST_FILE_ORDER_SEED as FIRST;
+    let others = [
+        FIRST_VALIDATION_SEED,
+        FIRST_LAUNCH_SEED,
+        FIRST_READERS_SEED,
+        FIRST_MIXTURE_SEED,
+        FIRST_CHANGES_SEED,
+    ];
+    let faults = faults_of_passing(FIRST..FIRST + 200);
+    assert!([Fault::Kill, Fault::KillMaster, Fault::Pause].iter().all(|it| faults.contains(it)));
+    others.into_iter().for_each(|first| _ = faults_of_passing(FIRST + first..FIRST + first + 25));
 }
 
 #[test]
@@ -91,6 +106,15 @@ fn a_job_goes_on_without_the_machines_that_its_trainers_have_left_out() {
         "trainers leave out a machine that is well",
         "one machine's trainers still count on a lost one",
     ] {
+        assert!(swept.total.marks.contains(mark), "{mark}");
+    }
+}
+
+#[test]
+fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
+    let swept = sweep(FIRST_BREAKDOWN_SEED..FIRST_BREAKDOWN_SEED + 40);
+    assert_eq!(swept.failures, Default::default());
+    for mark in ["a broken machine is told to leave", "half of the workers or more break down"] {
         assert!(swept.total.marks.contains(mark), "{mark}");
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     ballot::{FromHolder, LedgerReport, Standing, ToHolder},
     bounds,
     erasure::ErasureReport,
+    file_order::{FileOrderOffer, LineUpId},
     frame::Incarnation,
     message::{DecodeError, Message, read_control, write_control},
     patch::Patch,
@@ -55,12 +56,15 @@ pub struct Goal {
     /// too. Such a goal is never released.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub yields_room: bool,
-    /// If present, and the job has no rounds, the stream is plain and goes in reading order.
+    /// If present, and the job has no rounds, the stream is plain. It goes in reading order, unless it goes `by_files`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub early_start: Option<EarlyStart>,
     /// With readers, where the rest of an epoch begins, and so that order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_step: Option<u32>,
+    /// If present, the stream goes in file order, and its segments are those of this line-up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_files: Option<LineUpId>,
 }
 
 /// How far an early start has got.
@@ -286,6 +290,9 @@ pub struct WorkerReport {
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
     #[serde(default)]
     pub disk_tasks: u64,
+    /// It has stopped reading the stream until its disk has caught up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_behind: bool,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     /// Why multicast does not reach it, so that it is served by unicast.
@@ -293,6 +300,9 @@ pub struct WorkerReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+    /// Present while it can do no work at all. `problem` has the words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     /// Its trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
@@ -313,6 +323,21 @@ pub struct WorkerReport {
     pub erasure: Option<ErasureReport>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub cause: BreakdownCause,
+    /// A trainer waits for a sample of the released slice.
+    pub stalls_reads: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BreakdownCause {
+    /// The worker's disk fails or hangs.
+    Disk,
+    /// The worker has long reached none of the senders or relays that the master hears.
+    Unreachable,
+}
+
 impl WorkerReport {
     /// Whether it has no news, but for figures that drift all the time.
     pub fn repeats(&self, last: &Self) -> bool {
@@ -330,6 +355,7 @@ impl WorkerReport {
                 disk_capacity_bytes,
                 disk_tasks,
                 disk_used_bytes,
+                is_disk_behind: last.is_disk_behind,
                 peer_bytes,
                 progress,
                 ..self.clone()
@@ -390,6 +416,9 @@ pub struct SenderReport {
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
+    /// Present if it can send a stream in file order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_order: Option<FileOrderOffer>,
     /// Of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,

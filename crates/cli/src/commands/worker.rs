@@ -71,7 +71,9 @@ pub fn run(args: WorkerSettings) -> Result<()> {
     let (identity, mut network, masters) = node::begin_following(Role::Worker, name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
-    let disk = open_disk(&args.dir)?;
+    // A node's share is half of the machine's memory.
+    let direct_from_bytes = args.flags.direct_writes_from.unwrap_or(4 * host::memory().bytes);
+    let disk = open_disk(&args.dir)?.writing_directly_from(direct_from_bytes);
     if let Some(seed) = args.new_seed {
         hand_samples_to(seed, &disk)?;
     }
@@ -136,8 +138,11 @@ pub fn run(args: WorkerSettings) -> Result<()> {
     if config.job.is_none() && config.launch.is_none() {
         check_unnamed(&config, record_from, &args.dir, args.allow_unnamed)?;
     }
-    let mut worker =
-        Worker::new(config, record_from, Box::new(DiskThreads::new(disk.clone(), network.waker())))?;
+    let mut worker = Worker::new(
+        config,
+        record_from,
+        Box::new(DiskThreads::new(disk.clone(), network.waker(), network.lanes())),
+    )?;
     if !args.erase_by.is_empty() {
         let places = args.erase_by;
         let roots = Vec::from_iter(

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader};
+use reshuffle_samples::{Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus};
 
+use super::shards::ViewShards;
 use crate::Manifest;
 
 pub struct ViewCorpus {
@@ -60,6 +61,10 @@ impl Corpus for ViewCorpus {
 
     fn remote(&self) -> Option<&dyn RemoteCorpus> {
         self.whole.remote().is_some().then_some(self)
+    }
+
+    fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
+        Some(Arc::new(ViewShards { view: self.view.clone(), whole: self.whole.clone().in_shards()? }))
     }
 }
 

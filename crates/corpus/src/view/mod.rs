@@ -3,6 +3,7 @@
 mod choose;
 mod corpus;
 mod draft;
+mod shards;
 
 pub use choose::Lists;
 pub(crate) use corpus::ViewCorpus;

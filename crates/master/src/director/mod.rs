@@ -4,23 +4,28 @@
 //! |---|---|
 //! | `nodes`, `waiting_senders`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
 //! | `eviction` | who is heard, and who has been silent for too long |
+//! | `breakdowns` | who is heard but can do no work, and should leave |
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
+//! | `file_order` | when a first epoch goes in the order of the corpus's files |
 //! | `legs` | an epoch that takes several streams, as with rounds |
 //! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status`, `accounts`, `waits` | what goes out |
+//! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
 
 mod accounts;
 mod barrier;
+mod breakdowns;
 mod callers;
 mod delivery;
 mod early_start;
 mod erasure;
 mod eviction;
 mod exchange;
+mod file_order;
+mod holdups;
 mod legs;
 mod namesakes;
 mod nodes;
@@ -54,6 +59,7 @@ use self::{
     delivery::Delivery,
     eviction::Eviction,
     exchange::Directory,
+    holdups::Holdups,
     outage::TotalOutage,
     record::Founded,
     relay_rates::RelayRates,
@@ -130,6 +136,7 @@ pub struct Director {
     fills_every_epoch: Cell<(u64, bool)>,
     has_taken_work_back: bool,
     outage: TotalOutage,
+    holdups: Holdups,
     accounts: Accounts,
 }
 
@@ -163,6 +170,7 @@ impl Director {
             fills_every_epoch: Cell::default(),
             has_taken_work_back: false,
             outage: TotalOutage::default(),
+            holdups: Holdups::default(),
             accounts: Accounts::default(),
         };
         director.update_slots(now);
