@@ -12,7 +12,7 @@ from memory_bucket import bucket
 
 @pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
 def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, transport):
-    corpus = {f"{number}.bin": random.Random(number).randbytes(100_000) for number in range(240)}
+    corpus = {f"{number}.bin": random.Random(number).randbytes(400_000) for number in range(60)}
     objects = {f"data/{key}": sample for key, sample in corpus.items()}
     hangs, is_over, held_up = threading.Event(), threading.Event(), []
 
@@ -32,7 +32,7 @@ def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, 
             cluster.restart("s1")
             cluster.epoch(0)
             cluster.epoch(1)
-            wait_until(lambda: len(cluster.status()["senders"]) == 2, "both senders run")
+            wait_until(lambda: "s1" in [it["name"] for it in cluster.status()["nodes"]], "both senders run")
             hangs.set()
             try:
                 cluster.wipe("w1")

@@ -207,7 +207,7 @@ mod tests {
         senders[0].sent_at = ms(2000);
         assert_eq!([4000, 5000].map(|at| take_late(ms(at), senders.iter_mut())), [vec![], vec![1]]);
         senders[1].add(ms(5000), 2, 1000);
-        assert_eq!(take_late(ms(60_000), senders.iter_mut()), []);
+        assert!(take_late(ms(60_000), senders.iter_mut()).is_empty());
     }
 
     #[test]
