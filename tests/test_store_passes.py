@@ -1,5 +1,6 @@
 """A job reads a store once, on small disks and under faults. Mirrors give way to the worker."""
 
+import json
 import os
 import shutil
 import signal
@@ -17,6 +18,8 @@ from test_shares import small_disk  # noqa: F401
 HOSTS, ROW_BYTES = "abcd", 64 << 10
 MEGABYTES = [12, 9, 8, 7, 6, 5, 4, 4, 3, 3, 2, 1]
 RELAY, PEERS = ("--transport", "relay"), ("--transport", "peers")
+
+GOES_BACK = "later epochs will go back to the store"
 
 pytestmark = pytest.mark.root
 
@@ -85,6 +88,7 @@ def test_machines_with_under_five_slices_of_disk_read_the_store_once(job, transp
     job.train(0, 1, 2)
     finish(job.machines)
     job.assert_read_once()
+    assert not any(GOES_BACK in machine.log.read_text() for machine in job.machines)
 
 
 def test_so_does_a_lone_sender_with_a_manifest(job):
@@ -102,8 +106,40 @@ def test_as_many_mirrors_are_kept_as_leave_the_worker_its_room(job, has_a_manife
     asked = set()
     job.store.answer = lambda request: asked.add(len(job.objects[request.path.split("/")[-1]]))
     job.train(1)
+    assert GOES_BACK in job.machines[0].log.read_text()
     assert asked
     assert len(asked) <= len(MEGABYTES) - len(job.mirrors())
+
+
+def plan(*flags):
+    command = ["reshuffle", "plan", "--corpus", "s3://bucket", "--workers", len(HOSTS), *flags]
+    return subprocess.run([*map(str, command)], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_plan_forecasts_what_a_job_with_no_mirrors_asks_of_the_store(job):
+    forecast = json.loads(plan(*RELAY, "--store-requests", 100, "--json"))["store"]
+    assert forecast["first_pass"]["bytes"] == forecast["mirror_bytes"] == job.store.bytes
+    assert forecast["first_pass"]["requests"] == len(MEGABYTES)
+    later = forecast["later_epoch_without_mirrors"]
+    assert later["time_s"] == pytest.approx(later["requests"] / 100, rel=0.01)
+    assert "assume mirrors" in plan(*RELAY)
+    assert json.loads(plan(*PEERS, "--json"))["store"]["later_epoch_without_mirrors"]["requests"] == 0
+
+    job.launch("--senders", 1, *RELAY, *job.manifest(), slices=3.4)
+    job.train(0, 1, 2)
+    finish(job.machines)
+    assert not job.mirrors()
+    assert f"since {len(job.samples)} samples" in job.machines[0].log.read_text()
+    # The epoch after the last may have been sent in part.
+    first = forecast["first_epoch_without_mirrors"]["bytes"]
+    assert 0.95 * (first + 2 * later["bytes"]) <= job.store.bytes <= 1.05 * (first + 3 * later["bytes"])
+
+
+def test_run_says_that_loose_objects_have_no_mirrors_with_a_manifest(job):
+    job.objects.clear()
+    job.objects |= {f"{number}.jpg": row for number, row in enumerate(random_rows(0, 9, ROW_BYTES))}
+    job.launch("--senders", 1, *RELAY, *job.manifest())
+    job.machines[0].await_line(f"{len(job.objects)} samples of this machine's share are loose objects")
 
 
 def test_mirrors_leave_room_for_as_few_machines_as_the_launch_goes_on_with(job):

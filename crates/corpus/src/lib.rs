@@ -21,6 +21,7 @@
 //! | `mixture` | several named sources as one corpus |
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
+//! | `in_store` | what reading a store costs, and what has no mirror |
 //! | `inspect` | reading samples by key, with no job |
 //! | [`vet`] | the traits through which indexing has a corpus vetted, and what the vetting may use |
 
@@ -31,6 +32,7 @@ mod file_kind;
 mod filter;
 mod formats;
 mod hashing;
+mod in_store;
 mod index;
 mod inspect;
 mod key;
@@ -56,6 +58,7 @@ pub mod vet;
 pub use cache::{default_staging_root, keep_cache_under_at_worst};
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
+pub use in_store::{SamplesInFiles, StoreContents, Unmirrored};
 pub use index::{
     Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_privately,
     globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,

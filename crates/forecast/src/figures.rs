@@ -33,6 +33,11 @@ pub struct Figures {
     pub uncoded_bytes: u64,
     /// What workers copy from each other.
     pub peer_bytes: u64,
+    /// The samples that senders read for it, and their bytes. `status` has no such figures.
+    #[serde(skip)]
+    pub read_samples: u64,
+    #[serde(skip)]
+    pub read_bytes: u64,
     /// The time that the bytes need on the slowest part of their way.
     pub period_s: f64,
     pub bottleneck: Bottleneck,

@@ -14,6 +14,7 @@ mod network;
 mod planners;
 mod readers;
 mod run;
+mod store;
 mod target;
 mod traffic;
 mod warning;
@@ -28,6 +29,7 @@ pub use self::{
     network::{Multicast, Rates, Transport},
     readers::ring_link_bytes,
     run::{forecast, steady_forecast},
+    store::{Store, StoreForecast, StoreReads},
     target::{MAX_SPARE_SEARCHED, least_spare},
     warning::{Warning, warnings},
 };

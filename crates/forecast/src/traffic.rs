@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx};
+use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx, bits};
 use reshuffle_wire::{
     ballot::ToHolder,
     block::Header,
@@ -37,6 +37,9 @@ pub(crate) struct Traffic {
     pub repair: f64,
     /// On the port of an average worker.
     pub port: f64,
+    /// What senders read from the corpus.
+    pub read_samples: f64,
+    pub read_bytes: f64,
 }
 
 impl Traffic {
@@ -46,6 +49,8 @@ impl Traffic {
             payload: self.payload * factor,
             repair: self.repair * factor,
             port: self.port * factor,
+            read_samples: self.read_samples * factor,
+            read_bytes: self.read_bytes * factor,
         }
     }
 }
@@ -55,7 +60,14 @@ impl Add for Traffic {
 
     fn add(self, other: Self) -> Self {
         let (link, payload) = (self.link + other.link, self.payload + other.payload);
-        Self { link, payload, repair: self.repair + other.repair, port: self.port + other.port }
+        Self {
+            link,
+            payload,
+            repair: self.repair + other.repair,
+            port: self.port + other.port,
+            read_samples: self.read_samples + other.read_samples,
+            read_bytes: self.read_bytes + other.read_bytes,
+        }
     }
 }
 
@@ -213,7 +225,12 @@ impl<'a> TrafficMeter<'a> {
     ) -> Traffic {
         self.describe(samples, packets);
         let mut envelope = Envelope { to, purpose, payload_bytes: 0 };
-        (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope)).sum()
+        let read =
+            || bits(packets.iter().fold(0, |all, packet| all | packet)).map(|it| self.header.labels[it].size);
+        let (read_samples, read_bytes) = (read().count() as f64, read().sum::<u64>() as f64);
+        let sent =
+            (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope));
+        Traffic { read_samples, read_bytes, ..sent.sum() }
     }
 
     /// Makes the header that of this group.
@@ -253,7 +270,7 @@ impl<'a> TrafficMeter<'a> {
                 link: sent + key_bytes.fract() + repair,
                 payload: payload as f64,
                 repair,
-                port: 0.0,
+                ..Traffic::default()
             };
         }
         let envelope_bytes = self.message_head_bytes
@@ -272,7 +289,7 @@ impl<'a> TrafficMeter<'a> {
             repair = frames * (envelope_bytes + sharding.header_bytes() + sharding.shard_bytes) as f64
                 + receivers as f64 * unheard / (1.0 - unheard) * sent;
         }
-        Traffic { link: sent + repair, payload: payload as f64, repair, port: 0.0 }
+        Traffic { link: sent + repair, payload: payload as f64, repair, ..Traffic::default() }
     }
 }
 

@@ -11,7 +11,7 @@
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
-//! | `room` | the disk that its worker may need, which mirrors must leave |
+//! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
@@ -43,6 +43,7 @@ mod replace;
 mod room;
 mod session;
 mod stall;
+mod store_warning;
 mod wait;
 mod witness;
 

@@ -146,15 +146,18 @@ impl Launch {
         Ok(need)
     }
 
-    /// Frees the room before the worker starts. Indexing could not know how much that is.
+    /// Frees the room before the worker starts. Indexing could not know how much that is. Warns if mirrors are left with too little.
     pub(super) fn make_room_for_the_worker(&self, need: &WorkerNeed, start: &Start) {
         let manifest =
             Manifest::open(&self.folder.manifest()).ok().filter(|_| start.roles.reads_the_corpus());
-        if let Some(manifest) = manifest {
-            let spec = self.args.job.resuming(Some(start.job.scheme)).spec(&manifest);
-            need.bytes.lock().unwrap().0 = need.worker.most_bytes(&spec, start.members.count());
+        let spec = manifest.as_ref().map(|it| self.args.job.resuming(Some(start.job.scheme)).spec(it));
+        if let Some(spec) = &spec {
+            need.bytes.lock().unwrap().0 = need.worker.most_bytes(spec, start.members.count());
         }
         make_way(&mut RoomKeeper::new(self.staging_root()));
+        if let Some((manifest, spec)) = manifest.zip(spec) {
+            self.warn_of_reads_from_the_store(start, &manifest, &spec);
+        }
     }
 }
 

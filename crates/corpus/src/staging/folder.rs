@@ -64,6 +64,11 @@ impl StagingFolder {
         self.room.fits(bytes)
     }
 
+    /// The bytes that more mirrors could take. The folder need not exist.
+    pub fn room_for_mirrors(&self) -> u64 {
+        self.room.bytes_left()
+    }
+
     /// Keeps its mirrors from being replaced by another job's.
     pub fn note_in_use(&self) {
         room::note_in_use(&self.path);

@@ -14,7 +14,7 @@ use std::{
 };
 
 use reshuffle_folder::{belongs_to_another_user, refuse_planted};
-use rustix::fs::fstatvfs;
+use rustix::fs::{StatVfs, fstatvfs};
 
 use super::{
     contents,
@@ -123,7 +123,30 @@ impl MirrorRoom {
 
     /// Whether mirrors keep to their part of the disk, if they take so many bytes more. Other machines may write there too.
     pub fn fits(&self, bytes: u64) -> bool {
-        let Ok(disk) = fs::File::open(&self.root) else { return false };
+        let fits = |counts: &StatVfs, spared: u64, idle: &mut Vec<Mirror>| {
+            let mut missing = spared.saturating_add(bytes).saturating_sub(counts.f_bavail * counts.f_frsize);
+            while missing > 0
+                && let Some(mirror) = idle.pop()
+            {
+                missing = missing.saturating_sub(mirror.delete());
+            }
+            missing == 0 && (bytes == 0 || bytes >= SMALL_FILE_BYTES || counts.f_favail >= counts.f_files / 2)
+        };
+        self.look(fits).unwrap_or(false)
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        let left = |counts: &StatVfs, spared, idle: &mut Vec<Mirror>| {
+            (counts.f_bavail * counts.f_frsize + idle.iter().map(|it| it.bytes).sum::<u64>())
+                .saturating_sub(spared)
+        };
+        self.look(left).unwrap_or(0)
+    }
+
+    /// Gives `judge` the disk's counts, the bytes that mirrors must leave free, and the mirrors that no process uses.
+    fn look<T>(&self, judge: impl FnOnce(&StatVfs, u64, &mut Vec<Mirror>) -> T) -> Option<T> {
+        let disk =
+            std::path::absolute(&self.root).ok()?.ancestors().find_map(|it| fs::File::open(it).ok())?;
         let (worker, mut measured) = (WORKER.get().map(|ask| ask(&disk)), self.measured.lock().unwrap());
         measured.take_if(|it| it.at.elapsed() >= MEASURE_AGAIN_AFTER);
         let measured = measured.get_or_insert_with(|| {
@@ -135,14 +158,7 @@ impl MirrorRoom {
             Some(worker) => worker.lacking_bytes.saturating_add(measured.bytes / BYTES_A_FREE_BYTE),
             None => measured.bytes - measured.bytes / BYTES_A_MIRRORED_BYTE,
         };
-        let Ok(counts) = fstatvfs(&disk) else { return false };
-        let mut missing = spared.saturating_add(bytes).saturating_sub(counts.f_bavail * counts.f_frsize);
-        while missing > 0
-            && let Some(mirror) = measured.idle.pop()
-        {
-            missing = missing.saturating_sub(mirror.delete());
-        }
-        missing == 0 && (bytes == 0 || bytes >= SMALL_FILE_BYTES || counts.f_favail >= counts.f_files / 2)
+        Some(judge(&fstatvfs(&disk).ok()?, spared, &mut measured.idle))
     }
 }
 

@@ -157,7 +157,12 @@ impl Bands<'_> {
             let passes = passes_over(number, source.samples);
             for (run, mean_bytes) in sizes.runs(ids) {
                 let one = meter.plain(SampleId(run.start.midpoint(run.end)), receivers);
-                let mean = Traffic { link: one.link - one.payload + mean_bytes, payload: mean_bytes, ..one };
+                let mean = Traffic {
+                    link: one.link - one.payload + mean_bytes,
+                    payload: mean_bytes,
+                    read_bytes: mean_bytes,
+                    ..one
+                };
                 traffic = traffic + mean.times((run.end - run.start) as f64 * passes);
             }
         }

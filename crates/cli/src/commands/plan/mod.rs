@@ -2,6 +2,7 @@
 
 mod chart;
 mod readers;
+mod store;
 mod table;
 mod transports;
 mod validation;
@@ -13,11 +14,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reshuffle_corpus::{Location, Manifest};
+use reshuffle_corpus::{Location, Manifest, StoreContents};
 use reshuffle_folder::{open_output, write_output};
 use reshuffle_forecast::{
-    Forecast, Idle, Job, KeyBytes, Rates, Training, Warning, forecast, idle_times, least_passes, least_spare,
-    steady_forecast, warnings,
+    Forecast, Idle, Job, KeyBytes, Rates, StoreForecast, Training, Warning, forecast, idle_times,
+    least_passes, least_spare, steady_forecast, warnings,
 };
 use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
 use reshuffle_program::{
@@ -30,6 +31,7 @@ use serde::Serialize;
 
 use self::{
     readers::ReaderAdvice,
+    store::StoreFlags,
     transports::{BY_PREFERENCE, NetworkFlags},
     validation::ValidationCost,
 };
@@ -73,6 +75,8 @@ pub struct Args {
     job: JobFlags,
     #[command(flatten)]
     network: NetworkFlags,
+    #[command(flatten)]
+    store: StoreFlags,
 }
 
 #[derive(Serialize)]
@@ -97,6 +101,8 @@ struct Report {
     idle: Option<Vec<Idle>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     validation: Option<ValidationCost>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    store: Option<StoreForecast>,
     #[serde(flatten)]
     choice: Option<Choice>,
     #[serde(flatten)]
@@ -161,6 +167,8 @@ pub fn run(args: Args) -> Result<()> {
         trust_hashes_s: args.trust_hashes_for.as_secs_f64(),
     });
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
+    let store = corpus.in_store.map(|it| args.store.store(&job, it, corpus.profile.all_samples()));
+    let store = store.map(|it| it.forecast(&job, &chosen.forecast));
     let (readers, out) = (ReaderAdvice::of(&job, chosen.forecast.steady.link_bytes), &mut stdout());
     if args.json {
         let report = Report {
@@ -178,6 +186,7 @@ pub fn run(args: Args) -> Result<()> {
             idle,
             readers,
             validation,
+            store,
         };
         writeln!(out, "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -192,6 +201,9 @@ pub fn run(args: Args) -> Result<()> {
         }
         writeln!(out, "\n{readers}")?;
         table::write_transports(out, &job, &args, &args.choose(&job, &chosen)?)?;
+        if let Some(store) = &store {
+            store::write(out, store)?;
+        }
         if let Some((training, idle)) = training.zip(idle) {
             table::write_idle(out, &job, training, &idle)?;
         }
@@ -315,6 +327,7 @@ struct Samples {
     key_bytes: KeyBytes,
     /// A generated corpus needs none.
     manifest: Option<Manifest>,
+    in_store: Option<StoreContents>,
 }
 
 impl Samples {
@@ -323,7 +336,7 @@ impl Samples {
         if let Location::Synthetic(synthetic) = corpus.location {
             let key_bytes = KeyBytes::of(&synthetic.some_keys());
             let sizes = Box::new(move |sample| synthetic.size(sample));
-            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, manifest: None });
+            return Ok(Self { profile: synthetic.sizes(), sizes, key_bytes, manifest: None, in_store: None });
         }
         let manifest =
             indexing::index(&corpus.location, &corpus.default_manifest_path(), &corpus.index_options())?;
@@ -331,6 +344,7 @@ impl Samples {
             profile: manifest.sizes().clone(),
             key_bytes: KeyBytes::of(&manifest.some_keys()?),
             manifest: Some(manifest.clone()),
+            in_store: StoreContents::of(&corpus.location, &manifest),
             sizes: Box::new(move |sample| manifest.size(sample)),
         })
     }

@@ -1,0 +1,62 @@
+"""Machines on one host. Each has a network namespace with a capped port, and a disk and shared memory of its own."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+SUBNET = "10.77.0"
+STORE_HOST = f"{SUBNET}.254"
+
+
+def sh(script: str, inside: list[str] | None = None) -> None:
+    subprocess.run([*(inside or []), "sh", "-ec", script], check=True)
+
+
+@contextlib.contextmanager
+def running(command: list[object], **options: Any) -> Iterator[subprocess.Popen[str]]:
+    """Ends the command's process group afterwards."""
+    with subprocess.Popen([*map(str, command)], start_new_session=True, text=True, **options) as process:
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@dataclass
+class Machine:
+    address: str
+    disk: Path
+    # The words that run a command on it.
+    inside: list[str]
+
+
+def make_switch() -> None:
+    sh(f"ip link set lo up; ip link add switch mtu 9000 up type bridge; ip addr add {STORE_HOST}/24 dev switch")
+
+
+@contextlib.contextmanager
+def machine(number: int, disk: Path, disk_bytes: int, port_mbit: int) -> Iterator[Machine]:
+    """A port of 0 Mbit/s has no cap. The disk is in memory, and is empty each time."""
+
+    def cap(device: str) -> str:
+        return f"tc qdisc add dev {device} root tbf rate {port_mbit}mbit burst 512k latency 20ms" if port_mbit else ":"
+
+    disk.mkdir(exist_ok=True)
+    mounts = f"mount -t tmpfs none /dev/shm; mount -t tmpfs -o size={disk_bytes},mode=755 none {disk}"
+    holder = ["unshare", "--net", "--mount", "sh", "-ec", f"{mounts}; echo; exec cat"]
+    with running(holder, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        inside = ["nsenter", "--net", "--mount", f"--target={process.pid}", f"--wd={disk.parent}"]
+        port, address = f"port{number}", f"{SUBNET}.{number + 1}"
+        sh(f"ip link add {port} mtu 9000 up master switch type veth peer eth0 mtu 9000 netns {process.pid}; {cap(port)}")
+        sh(f"ip link set lo up; ip link set eth0 up; ip addr add {address}/24 dev eth0; {cap('eth0')}", inside)
+        try:
+            yield Machine(address, disk, inside)
+        finally:
+            sh(f"ip link delete {port}")

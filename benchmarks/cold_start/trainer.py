@@ -1,0 +1,67 @@
+"""One machine's trainer. It reads its epochs through one loader, and prints when things happened."""
+
+import json
+import os
+import sys
+import time
+from collections.abc import Iterable
+from typing import Any
+
+STARTED = time.time()
+BATCH, LOADER_PROCESSES = 64, 2
+
+
+def open_loader(job: dict[str, Any]) -> tuple[Any, Iterable[list[Any]]]:
+    """Returns the dataset and its loader. Each shuffles as its documentation suggests, and nothing is decoded."""
+    from torch.utils.data import DataLoader
+
+    url, store = f"s3://{job['bucket']}", os.environ["AWS_ENDPOINT_URL"]
+    cache = os.path.join(os.environ["XDG_CACHE_HOME"], "shards")
+    if job["loader"] == "reshuffle":
+        import reshuffle.torch
+
+        data = reshuffle.torch.Dataset(tail="uneven", early_start=job["early_start"])
+        return data, DataLoader(data, BATCH, collate_fn=list)
+    if job["loader"] == "webdataset":
+        import webdataset
+
+        shards = f"{store}/{job['bucket']}/{{0000..{job['shards'] - 1:04}}}.tar"
+        data = webdataset.WebDataset(shards, shardshuffle=100, nodesplitter=webdataset.split_by_node)
+        return data, DataLoader(data.shuffle(1000), BATCH, collate_fn=list, num_workers=LOADER_PROCESSES)
+    if job["loader"] == "streaming":
+        import streaming
+
+        data = streaming.StreamingDataset(remote=url, local=cache, batch_size=BATCH, shuffle=True)
+        return data, DataLoader(data, BATCH, collate_fn=list, num_workers=LOADER_PROCESSES)
+    import litdata
+    from litdata.streaming import downloader
+
+    downloader._OBSTORE_CLIENT_OPTIONS["allow_http"] = True
+    options = {"shuffle": True, "drop_last": False, "storage_options": {"endpoint_url": store}}
+    data = litdata.StreamingDataset(url, cache_dir=cache, **options)
+    return data, litdata.StreamingDataLoader(data, batch_size=BATCH, collate_fn=list, num_workers=LOADER_PROCESSES)
+
+
+def main(job: dict[str, Any]) -> None:
+    import torch.distributed
+
+    place = {"rank": int(os.environ["RANK"]), "world_size": int(os.environ["WORLD_SIZE"])}
+    torch.distributed.init_process_group("gloo", job["rendezvous"], **place)
+    (data, loader), first_batch, ends, samples = open_loader(job), None, [], []
+    for epoch in range(job["epochs"]):
+        if job["loader"] == "reshuffle":
+            data.set_epoch(epoch)
+        samples.append(0)
+        for batch in loader:
+            first_batch = first_batch or time.time()
+            samples[-1] += len(batch)
+            time.sleep(len(batch) * job["train_s_a_sample"])
+        ends.append(time.time())
+    times = {"started": STARTED, "first_batch": first_batch, "ends": ends, "samples": samples}
+    with open(job["result"], "w") as result:
+        json.dump(times, result)
+    torch.distributed.barrier()
+
+
+if __name__ == "__main__":
+    main(json.loads(sys.argv[1]))

@@ -1,0 +1,146 @@
+//! What of a corpus lies in a store, for forecasts and warnings of what reading it costs.
+
+use std::path::Path;
+
+use reshuffle_plan::SampleId;
+
+use crate::{
+    Location, Manifest,
+    file_kind::FileKind,
+    formats::requests_for,
+    key::evenly_spaced,
+    manifest::{Files, Origin},
+    mixture::{staging_of, with_manifests},
+    sharing::Deal,
+    source::File,
+    staging::{LEAST_MIRRORED_BYTES, StagingFolder},
+};
+
+/// The files of a corpus that lie in a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StoreContents {
+    /// Those of one pass over the files.
+    pub requests: u64,
+    pub bytes: u64,
+    /// The samples that are read in place, and the bytes of their files. The others are staged.
+    pub in_place: SamplesInFiles,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SamplesInFiles {
+    pub samples: u64,
+    pub file_bytes: u64,
+}
+
+impl SamplesInFiles {
+    fn add(&mut self, other: Self) {
+        (self.samples, self.file_bytes) = (self.samples + other.samples, self.file_bytes + other.file_bytes);
+    }
+}
+
+/// The samples of one sender's share that have no mirror, and will get none.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Unmirrored {
+    /// Those in shards that do not fit.
+    pub in_shards: SamplesInFiles,
+    /// Loose objects, which only indexing mirrors.
+    pub loose: SamplesInFiles,
+}
+
+/// A file that is read in place. In a corpus of loose objects it stands for many.
+struct InPlace {
+    file: File,
+    requests: u64,
+    contents: SamplesInFiles,
+}
+
+impl StoreContents {
+    /// `None` if no source is in a store.
+    pub fn of(location: &Location, manifest: &Manifest) -> Option<Self> {
+        let sources = sources_in_a_store(location, manifest, Path::new(""));
+        let mut all = Self::default();
+        for (manifest, files, _) in &sources {
+            for file in files.staged.iter().map(|it| &it.file) {
+                // Parquet and Arrow files have a footer, which takes a request unless the file comes whole.
+                let kind = FileKind::of(&file.path, files.selection.format);
+                let requests = requests_for(file.stamp.bytes);
+                all.requests +=
+                    requests + u64::from(requests > 1 && matches!(kind, FileKind::Parquet | FileKind::Arrow));
+                all.bytes += file.stamp.bytes;
+            }
+            for it in in_place(manifest, files) {
+                all.requests += it.requests;
+                all.in_place.add(it.contents);
+            }
+        }
+        (!sources.is_empty()).then_some(Self { bytes: all.bytes + all.in_place.file_bytes, ..all })
+    }
+}
+
+impl Unmirrored {
+    /// For the sender with this number among so many, whose staging folder is at `staging`.
+    pub fn of(
+        location: &Location,
+        manifest: &Manifest,
+        staging: &Path,
+        (own, senders): (usize, usize),
+    ) -> Self {
+        let (mut all, mut room) = (Self::default(), None);
+        let mut sources = sources_in_a_store(location, manifest, staging);
+        sources.retain(|(manifest, ..)| manifest.sizes().all_bytes() >= LEAST_MIRRORED_BYTES);
+        sources.iter().for_each(|(.., folder)| folder.note_in_use());
+        for (manifest, files, folder) in &sources {
+            let (deal, room) =
+                (Deal::of_indexed(files, senders), room.get_or_insert_with(|| folder.room_for_mirrors()));
+            let is_missing = |it: &InPlace| {
+                deal.holder(&it.file.path, |_| true) == Some(own) && !folder.mirror_of(&it.file).exists()
+            };
+            for InPlace { file, contents, .. } in in_place(manifest, files).into_iter().filter(is_missing) {
+                if FileKind::of(&file.path, files.selection.format) == FileKind::Whole {
+                    all.loose.add(contents);
+                } else if let Some(left) = room.checked_sub(contents.file_bytes) {
+                    *room = left;
+                } else {
+                    all.in_shards.add(contents);
+                }
+            }
+        }
+        all
+    }
+}
+
+fn sources_in_a_store<'a>(
+    location: &'a Location,
+    manifest: &'a Manifest,
+    staging: &Path,
+) -> Vec<(&'a Manifest, &'a Files, StagingFolder)> {
+    match (location, manifest.origin()) {
+        (Location::Mixture(sources), _) => (with_manifests(sources, manifest).into_iter().flatten())
+            .flat_map(|(source, part)| {
+                sources_in_a_store(&source.location, part, &staging_of(source, &part.selection(), staging))
+            })
+            .collect(),
+        (Location::Objects(_), Origin::Files(files)) => vec![(manifest, files, StagingFolder::new(staging))],
+        _ => Vec::new(),
+    }
+}
+
+/// A manifest lists no files that have only a few samples each, so some hundred samples stand for all.
+fn in_place(manifest: &Manifest, files: &Files) -> Vec<InPlace> {
+    let listed = files.tallies.iter().map(|(file, tally)| InPlace {
+        file: file.clone(),
+        requests: requests_for(file.stamp.bytes),
+        contents: SamplesInFiles { samples: tally.count, file_bytes: file.stamp.bytes },
+    });
+    let samples = if files.tallies.is_empty() { manifest.sizes().samples() } else { 0 };
+    let probes = Vec::from_iter(evenly_spaced(samples));
+    let drawn = (0..).zip(&probes).filter_map(|(number, &id): (u64, _)| {
+        let entry = manifest.entry(SampleId(id)).ok()?;
+        let (place, count) = (entry.place?, probes.len() as u64);
+        let samples = samples / count + u64::from(number < samples % count);
+        let file = File { path: entry.key[..place.path_bytes].into(), stamp: place.stamp };
+        let contents = SamplesInFiles { samples, file_bytes: samples * entry.size };
+        Some(InPlace { file, requests: samples * requests_for(entry.size), contents })
+    });
+    listed.chain(drawn).filter(|it| files.staged_file(&it.file.path).is_none()).collect()
+}
