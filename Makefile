@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
+.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -155,6 +155,10 @@ bench-idle: $(TOOLS_READY)
 # fetching a second one.
 compare: compare-tools
 	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare $(ARGS)
+
+# From a launch to the end of epoch 0, with the corpus in a store: make bench-cold-start ARGS='--machines 8'
+bench-cold-start: compare-tools
+	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.cold_start $(ARGS)
 
 # A loader process's CPU for a sample, against LitData's.
 loader-cpu: compare-tools

@@ -20,6 +20,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+from ..compare.offline import forget_clouds
 from .machines import STORE_HOST, SUBNET, machine, make_switch, running, sh
 from .store import COUNTS
 
@@ -27,7 +28,6 @@ HERE = Path(__file__).resolve().parent
 STORE_PORT = 9000
 STORE = f"http://{STORE_HOST}:{STORE_PORT}"
 BUCKETS = {"reshuffle": "tar", "webdataset": "tar", "litdata": "chunks", "streaming": "mds"}
-CLOUD_SETTINGS = ("AWS_", "GOOGLE_", "AZURE_", "GCE_")
 
 
 def parse() -> argparse.Namespace:
@@ -58,16 +58,12 @@ class Bench:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.root = args, args.scratch
         self.samples = args.mb * 10**6 // args.sample_bytes
-        kept = {name: value for name, value in os.environ.items() if not name.startswith(CLOUD_SETTINGS)}
-        self.env = {name: value for name, value in kept.items() if not name.lower().endswith("_proxy")} | {
+        forget_clouds(self.root)
+        self.env = os.environ | {
+            **dict.fromkeys(["no_proxy", "NO_PROXY"], f"{os.environ['no_proxy']},{STORE_HOST}"),
             **dict.fromkeys(["AWS_ENDPOINT_URL", "S3_ENDPOINT_URL"], STORE),
-            **dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"], "none"),
-            **dict.fromkeys(["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE"], os.devnull),
-            **dict.fromkeys(["WORLD_SIZE", "NNODES"], str(args.machines)),
             "AWS_DEFAULT_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
             "GLOO_SOCKET_IFNAME": "eth0",
-            "LITDATA_DISABLE_VERSION_CHECK": "1",
             "LOCAL_RANK": "0",
             "LOCAL_WORLD_SIZE": "1",
             "XDG_CACHE_HOME": str(self.root / "cache"),
@@ -120,6 +116,7 @@ class Bench:
             began = time.time()
             for rank, it in enumerate(machines):
                 own = {"RANK": rank, "GLOBAL_RANK": rank, "XDG_CACHE_HOME": it.disk / "cache", "TMPDIR": it.disk}
+                own |= {"WORLD_SIZE": args.machines, "NNODES": args.machines}
                 env = self.env | {name: str(value) for name, value in own.items()}
                 log = enter((self.root / f"{rank}.log").open("w"))
                 command = [*it.inside, *self.command(loader, rank, it.disk)]

@@ -132,8 +132,8 @@ fn in_place(manifest: &Manifest, files: &Files) -> Vec<InPlace> {
         requests: requests_for(file.stamp.bytes),
         contents: SamplesInFiles { samples: tally.count, file_bytes: file.stamp.bytes },
     });
-    let samples = if files.tallies.is_empty() { manifest.sizes().samples() } else { 0 };
-    let probes = Vec::from_iter(evenly_spaced(samples));
+    let samples = manifest.sizes().samples();
+    let probes = Vec::from_iter(evenly_spaced(samples).filter(|_| files.tallies.is_empty()));
     let drawn = (0..).zip(&probes).filter_map(|(number, &id): (u64, _)| {
         let entry = manifest.entry(SampleId(id)).ok()?;
         let (place, count) = (entry.place?, probes.len() as u64);
