@@ -34,6 +34,8 @@ Whether a missing mirror is worth making depends on the goal, so the sender says
 The asker decides, not the holder, which may not have the goal yet. A download waits out throttling and outages within its range, so it never begins again from the start.
 Askers used to spare a holder for 5 s once it had lacked all mirrors of one request. With partial mirrors that sent reads of mirrored files to the store, so it now holds only for loose objects.
 
+A fault test found that a sender which is killed as it downloads leaves its drafts, with their room reserved. On a small disk its successor then had none, and read single samples. Drafts that nobody writes are now deleted as a sender starts, and by `run`.
+
 ## What it gains by itself
 
 `tests/test_store_passes.py` holds a job on four disks of 4.9 slices to 1.05 passes and 0.3 requests a MB, under `relay` and `peers`, with and without a manifest.

@@ -7,7 +7,7 @@ use reshuffle_plan::SampleId;
 use crate::{
     Location, Manifest,
     file_kind::FileKind,
-    formats::requests_for,
+    formats::{STORE_GAP_BYTES, requests_for},
     key::evenly_spaced,
     manifest::{Files, Origin},
     mixture::{staging_of, with_manifests},
@@ -24,6 +24,8 @@ pub struct StoreContents {
     pub bytes: u64,
     /// The samples that are read in place, and the bytes of their files. The others are staged.
     pub in_place: SamplesInFiles,
+    /// Those of all sources, wherever they lie, and whichever a view has chosen.
+    pub all_samples: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -57,8 +59,8 @@ struct InPlace {
 impl StoreContents {
     /// `None` if no source is in a store.
     pub fn of(location: &Location, manifest: &Manifest) -> Option<Self> {
-        let sources = sources_in_a_store(location, manifest, Path::new(""));
-        let mut all = Self::default();
+        let sources = sources_in_a_store(location, manifest.whole(), Path::new(""));
+        let mut all = Self { all_samples: manifest.whole().sizes().all_samples(), ..Self::default() };
         for (manifest, files, _) in &sources {
             for file in files.staged.iter().map(|it| &it.file) {
                 // Parquet and Arrow files have a footer, which takes a request unless the file comes whole.
@@ -85,8 +87,8 @@ impl Unmirrored {
         staging: &Path,
         (own, senders): (usize, usize),
     ) -> Self {
-        let (mut all, mut room) = (Self::default(), None);
-        let mut sources = sources_in_a_store(location, manifest, staging);
+        let (mut all, mut room) = (Self::default(), manifest.is_too_sparse_for_mirrors().then_some(0));
+        let mut sources = sources_in_a_store(location, manifest.whole(), staging);
         sources.retain(|(manifest, ..)| manifest.sizes().all_bytes() >= LEAST_MIRRORED_BYTES);
         sources.iter().for_each(|(.., folder)| folder.note_in_use());
         for (manifest, files, folder) in &sources {
@@ -106,6 +108,14 @@ impl Unmirrored {
             }
         }
         all
+    }
+}
+
+impl Manifest {
+    /// Whether it is a view whose samples lie so far apart that a request for each costs less than their shards.
+    pub fn is_too_sparse_for_mirrors(&self) -> bool {
+        let left_out_bytes = self.whole().sizes().all_bytes().saturating_sub(self.sizes().all_bytes());
+        left_out_bytes / self.sizes().all_samples().max(1) > STORE_GAP_BYTES
     }
 }
 

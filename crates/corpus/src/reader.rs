@@ -59,6 +59,7 @@ impl FileCorpus {
         let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
         if source.remote().is_some() {
             staging.note_in_use();
+            staging.free_abandoned_room();
         }
         let (aside, patient_source) = Default::default();
         Self { source, files, staging, aside, open_files, manifest, patient_source }

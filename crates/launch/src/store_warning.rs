@@ -34,7 +34,13 @@ impl Launch {
                  samples of this machine's share {cause}; {remedy}, or {other_way}. `reshuffle plan` gives the cost"
             ))
         };
-        if in_shards.samples > 0 {
+        if in_shards.samples > 0 && manifest.is_too_sparse_for_mirrors() {
+            warn(
+                in_shards.samples,
+                "get no mirrors for so sparse a view",
+                "index the corpus on the senders' machines".into(),
+            );
+        } else if in_shards.samples > 0 {
             let remedy = format!(
                 "give more --senders or a --staging with {} more room",
                 show_bytes(in_shards.file_bytes)

@@ -4,6 +4,11 @@ use reshuffle_plan::{JobSpec, Stream};
 use reshuffle_samples::Demand;
 use reshuffle_wire::control::Goal;
 
+/// Workers may fetch from a sender that has only just joined.
+pub fn before_a_goal(spec: &JobSpec, has_peers: bool) -> Demand {
+    if has_peers && spec.rounds() == 1 { Demand::Few } else { Demand::Most }
+}
+
 pub fn of(goal: &Goal, spec: &JobSpec, has_peers: bool) -> Demand {
     // Once workers pass samples on, only rounds send senders back to the corpus.
     let is_last_pass = has_peers && spec.rounds() == 1;

@@ -260,6 +260,7 @@ impl Sender {
                 (self.on_welcome)(job.as_ref(), &spec);
                 (self.on_goal)(&spec, None);
                 self.has_peers = link.peers.is_some();
+                (self.on_demand)(demand::before_a_goal(&spec, self.has_peers));
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
                 self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();

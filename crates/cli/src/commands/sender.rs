@@ -71,6 +71,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();
+    let on_demand = if manifest.is_too_sparse_for_mirrors() { drop } else { reshuffle_corpus::expect_reads };
     let reader = shared.map_or_else(open, Ok)?;
     let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);
     let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
@@ -90,7 +91,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let pool = SenderThreads::start(&encoder, threads, &network.waker());
     let mut sender = Sender::new(config, Box::new(pool))
         .erasing(eraser)
-        .telling_of_demand(reshuffle_corpus::expect_reads)
+        .telling_of_demand(on_demand)
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {

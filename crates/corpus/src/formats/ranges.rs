@@ -19,7 +19,7 @@ use crate::{CorpusError, source::PendingRead};
 /// A run of wanted bytes is cut evenly into requests of at least this size, and under twice it.
 pub const REQUEST_BYTES: u64 = 8 << 20;
 /// A smaller gap between wanted parts is read too, since it costs about as much as another request.
-const STORE_GAP_BYTES: u64 = 4 << 20;
+pub const STORE_GAP_BYTES: u64 = 4 << 20;
 /// A disk reads whole pages anyway.
 const DISK_GAP_BYTES: u64 = 4 << 10;
 const MOST_REQUESTS_A_FILE: usize = 32;

@@ -154,6 +154,7 @@ impl PartMaker {
             )?,
             made: Mutex::default(),
         };
+        bench.staging.free_abandoned_room();
         Ok(benches.entry(key).or_insert(bench.into()).clone())
     }
 

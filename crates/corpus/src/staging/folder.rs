@@ -117,6 +117,13 @@ impl StagingFolder {
             .try_for_each(fs::remove_file)
     }
 
+    /// Frees the room that a killed process had reserved for mirrors. A folder in which nobody has staged is left alone.
+    pub fn free_abandoned_room(&self) {
+        if self.lock_path().exists() && entries(&self.path).any(|it| is_unfinished(&it)) {
+            _ = self.remove_abandoned();
+        }
+    }
+
     fn lock_path(&self) -> PathBuf {
         self.path.join("lock")
     }

@@ -18,7 +18,7 @@ use rustix::fs::{StatVfs, fstatvfs};
 
 use super::{
     contents,
-    folder::{MIRROR_EXTENSION, entries, is_unfinished},
+    folder::{MIRROR_EXTENSION, StagingFolder, entries, is_unfinished},
 };
 
 /// A disk whose worker is known keeps one byte in so many free. Mirrors are deleted once under half of that is left.
@@ -74,7 +74,11 @@ impl RoomKeeper {
         if self.listed.is_some_and(stands) {
             return 0;
         }
-        let mirrors = Mirrors::under(&self.root);
+        for folder in entries(&self.root).filter(|it| is_ours(it)) {
+            StagingFolder::new(&folder).free_abandoned_room();
+        }
+        let (free, mirrors) = (free_bytes(&disk).unwrap_or(free), Mirrors::under(&self.root));
+        let is_short_of = |bytes: u64| free < worker.lacking_bytes.saturating_add(bytes);
         let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
         let (is_short, has_none) = (is_short_of(margin / 2), mirrors.bytes == 0);
         let freed =
@@ -199,7 +203,7 @@ impl Mirrors {
                     lists.insert(copy, path);
                 }
             }
-            if found.is_empty() || refuse_planted(&folder).is_err() || belongs_to_another_user(&folder) {
+            if found.is_empty() || !is_ours(&folder) {
                 continue;
             }
             let is_idle = fs::File::open(&folder).is_ok_and(|it| it.try_lock().is_ok());
@@ -221,6 +225,10 @@ impl Mirrors {
         }
         freed
     }
+}
+
+fn is_ours(folder: &Path) -> bool {
+    refuse_planted(folder).is_ok() && !belongs_to_another_user(folder)
 }
 
 /// Goes by the whole name, since a user's own folders may lie under `--staging`.

@@ -170,7 +170,7 @@ pub fn run(args: Args) -> Result<()> {
         trust_hashes_s: args.trust_hashes_for.as_secs_f64(),
     });
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
-    let store = corpus.in_store.map(|it| args.store.store(&job, it, corpus.profile.all_samples()));
+    let store = corpus.in_store.map(|it| args.store.store(&job, it));
     let store = store.map(|it| it.forecast(&job, &chosen.forecast));
     let (readers, out) = (ReaderAdvice::of(&job, chosen.forecast.steady.link_bytes), &mut stdout());
     if args.json {

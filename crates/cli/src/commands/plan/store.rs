@@ -21,14 +21,13 @@ pub struct StoreFlags {
 }
 
 impl StoreFlags {
-    /// `samples` counts those of all sources, with the validation split.
-    pub fn store(&self, job: &Job, contents: StoreContents, samples: u64) -> Store {
+    pub fn store(&self, job: &Job, contents: StoreContents) -> Store {
         Store {
             bits_per_second: self.store_rate.unwrap_or(job.rates.link),
             requests_per_s: self.store_requests,
             pass_requests: contents.requests,
             pass_bytes: contents.bytes,
-            in_place_share: contents.in_place.samples as f64 / samples as f64,
+            in_place_share: contents.in_place.samples as f64 / contents.all_samples as f64,
             mirror_bytes: contents.in_place.file_bytes,
         }
     }
