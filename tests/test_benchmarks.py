@@ -160,3 +160,18 @@ def test_the_times_of_a_master_are_moved_only_as_far_as_its_clock_is_seen_to_be_
 def test_the_scripts_for_large_jobs_go_through_all_their_cases(script, flags, rows):
     command = [sys.executable, ROOT / f"benchmarks/{script}.py", shutil.which("reshuffle"), *flags.split()]
     assert subprocess.check_output(command, text=True).count("CPU s") == rows
+
+
+@pytest.mark.root
+def test_the_cold_start_counts_what_each_loader_asks_of_the_store():
+    size = ["--mb", "24", "--shards", "4", "--machines", "2", "--port-mbit", "0", "--train-s", "1"]
+    loaders = ["--loaders", "reshuffle", "webdataset", "--flags=--senders 2", "--runs", "1"]
+    command = [sys.executable, "-m", "benchmarks.cold_start", *size, *loaders, "--json"]
+    lines = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
+    runs = [json.loads(line) for line in lines]
+    assert [run["loader"] for run in runs] == ["reshuffle", "webdataset"]
+    for run in runs:
+        assert run["passes"] == pytest.approx(1)
+        assert run["requests_per_mb"] > 0
+        assert 0 < run["command_s"] < run["first_batch_s"] < run["epoch_0_s"]
+        assert run["idle_s"] == pytest.approx(run["epoch_0_s"] - 1)

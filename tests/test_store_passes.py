@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from cluster import PATIENCE_S, wait_until
+from cluster import PATIENCE_S, in_parallel, wait_until
 from counted_bucket import counted_bucket, random_rows, tar_of
 from launches import finish, train
 from test_shares import small_disk  # noqa: F401
@@ -191,13 +191,18 @@ def test_a_sender_that_is_lost_in_mid_pass_adds_only_its_share(job, fault):
 
 def test_a_sender_that_is_killed_as_it_downloads_frees_the_room_that_it_had_reserved(job):
     flags, may_answer = job.manifest(), threading.Event()
+
+    def drafts():
+        return list(job.site.folder.glob("c/cache/reshuffle/staged/*/*.unfinished"))
+
+    def kill_once_reserved():
+        wait_until(lambda: len(drafts()) >= 2, "room is reserved")
+        job.machines[2].nodes()["sender"].send_signal(signal.SIGKILL)
+        may_answer.set()
+
     job.store.delay = lambda request, _: not may_answer.wait(PATIENCE_S) if is_from("c", request) else 0
     job.launch("--senders", 4, *RELAY, *flags)
-    drafts = lambda: list(job.site.folder.glob("c/cache/reshuffle/staged/*/*.unfinished"))  # noqa: E731
-    wait_until(lambda: len(drafts()) >= 2, "room is reserved")
-    job.machines[2].nodes()["sender"].send_signal(signal.SIGKILL)
-    may_answer.set()
-    job.train(0, 1)
+    in_parallel(lambda step: step(), [kill_once_reserved, lambda: job.train(0, 1)])
     assert not drafts()
     job.assert_read_once(shares_more=1)
 

@@ -80,7 +80,9 @@ class Bench:
         if "reshuffle" in args.loaders:
             self.call("reshuffle", "credentials", self.root / "keys")
             if args.manifest:
-                self.call("reshuffle", "index", "s3://tar", "--no-staging", "--manifest", self.root / "manifest")
+                self.call(
+                    "reshuffle", "index", "s3://tar", "--no-staging", "--manifest", self.root / "manifest"
+                )
 
     def counts(self) -> dict[str, int]:
         return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(STORE + COUNTS))
@@ -103,7 +105,17 @@ class Bench:
         place = ["--machines", args.machines, "--machine-rank", rank, "--head", f"{SUBNET}.1"]
         own = ["--corpus", "s3://tar", "--dir", disk / "job", "--credentials", self.root / "keys"]
         manifest = ["--manifest", self.root / "manifest"] * args.manifest
-        return ["reshuffle", "run", *place, *own, *manifest, *shlex.split(args.flags), "--", sys.executable, *trainer]
+        return [
+            "reshuffle",
+            "run",
+            *place,
+            *own,
+            *manifest,
+            *shlex.split(args.flags),
+            "--",
+            sys.executable,
+            *trainer,
+        ]
 
     def run(self, loader: str) -> dict[str, object]:
         args, ranks = self.args, range(self.args.machines)
@@ -111,11 +123,18 @@ class Bench:
         disk_bytes = int(args.disk_slices * corpus_bytes / args.machines)
         with contextlib.ExitStack() as stack:
             enter, processes = stack.enter_context, []
-            machines = [enter(machine(it, self.root / f"disk{it}", disk_bytes, args.port_mbit)) for it in ranks]
+            machines = [
+                enter(machine(it, self.root / f"disk{it}", disk_bytes, args.port_mbit)) for it in ranks
+            ]
             self.counts()
             began = time.time()
             for rank, it in enumerate(machines):
-                own = {"RANK": rank, "GLOBAL_RANK": rank, "XDG_CACHE_HOME": it.disk / "cache", "TMPDIR": it.disk}
+                own = {
+                    "RANK": rank,
+                    "GLOBAL_RANK": rank,
+                    "XDG_CACHE_HOME": it.disk / "cache",
+                    "TMPDIR": it.disk,
+                }
                 own |= {"WORLD_SIZE": args.machines, "NNODES": args.machines}
                 env = self.env | {name: str(value) for name, value in own.items()}
                 log = enter((self.root / f"{rank}.log").open("w"))
@@ -162,7 +181,11 @@ def main() -> None:
         apart = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child", *as_root]
         # Each machine has a /dev/shm of its own, which would hide a folder there.
         with tempfile.TemporaryDirectory(prefix="cold-start-", dir="/tmp") as scratch:
-            sys.exit(subprocess.call([*apart, sys.executable, "-m", __package__, *sys.argv[1:], "--scratch", scratch]))
+            sys.exit(
+                subprocess.call(
+                    [*apart, sys.executable, "-m", __package__, *sys.argv[1:], "--scratch", scratch]
+                )
+            )
     sh(f"mount -t tmpfs -o mode=755 none {args.scratch}")
     make_switch()
     bench, runs = Bench(args), []

@@ -39,7 +39,9 @@ def open_loader(job: dict[str, Any]) -> tuple[Any, Iterable[list[Any]]]:
     downloader._OBSTORE_CLIENT_OPTIONS["allow_http"] = True
     options = {"shuffle": True, "drop_last": False, "storage_options": {"endpoint_url": store}}
     data = litdata.StreamingDataset(url, cache_dir=cache, **options)
-    return data, litdata.StreamingDataLoader(data, batch_size=BATCH, collate_fn=list, num_workers=LOADER_PROCESSES)
+    return data, litdata.StreamingDataLoader(
+        data, batch_size=BATCH, collate_fn=list, num_workers=LOADER_PROCESSES
+    )
 
 
 def main(job: dict[str, Any]) -> None:
