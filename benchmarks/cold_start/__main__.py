@@ -1,10 +1,10 @@
-"""The cold start: seconds from a launch to the first batch and to the end of epoch 0, with the corpus in a store.
+"""Seconds from a launch to the first batch and to the end of epoch 0, with the corpus in a store.
 
     make bench-cold-start ARGS='--sample-bytes 16000 --machines 8'
 
-The loaders take turns. Each machine is a network namespace with a capped port and a small disk in memory. The store
-answers after 30 ms, gives a connection 80 MB/s, and throttles above 5,500 requests a second. Nothing outside the
-benchmark's own namespace can be reached. It needs unshare, nsenter, ip and tc.
+The loaders take turns. Each machine is a network namespace with a capped port and a small disk in memory.
+The store answers after 30 ms, gives a connection 80 MB/s, and throttles above 5,500 requests a second.
+Nothing outside the benchmark's own namespace can be reached. It needs unshare, nsenter, ip and tc.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Machines on one host. Each has a network namespace with a capped port, and a disk and shared memory of its own."""
+"""Machines on one host, each with its own network namespace, capped port, disk and shared memory."""
 
 import contextlib
 import os
@@ -37,9 +37,8 @@ class Machine:
 
 
 def make_switch() -> None:
-    sh(
-        f"ip link set lo up; ip link add switch mtu 9000 up type bridge; ip addr add {STORE_HOST}/24 dev switch"
-    )
+    sh("ip link set lo up; ip link add switch mtu 9000 up type bridge")
+    sh(f"ip addr add {STORE_HOST}/24 dev switch")
 
 
 @contextlib.contextmanager
@@ -47,11 +46,8 @@ def machine(number: int, disk: Path, disk_bytes: int, port_mbit: int) -> Iterato
     """A port of 0 Mbit/s has no cap. The disk is in memory, and is empty each time."""
 
     def cap(device: str) -> str:
-        return (
-            f"tc qdisc add dev {device} root tbf rate {port_mbit}mbit burst 512k latency 20ms"
-            if port_mbit
-            else ":"
-        )
+        queue = f"tbf rate {port_mbit}mbit burst 512k latency 20ms"
+        return f"tc qdisc add dev {device} root {queue}" if port_mbit else ":"
 
     disk.mkdir(exist_ok=True)
     mounts = f"mount -t tmpfs none /dev/shm; mount -t tmpfs -o size={disk_bytes},mode=755 none {disk}"
@@ -60,13 +56,10 @@ def machine(number: int, disk: Path, disk_bytes: int, port_mbit: int) -> Iterato
         process.stdout.readline()
         inside = ["nsenter", "--net", "--mount", f"--target={process.pid}", f"--wd={disk.parent}"]
         port, address = f"port{number}", f"{SUBNET}.{number + 1}"
-        sh(
-            f"ip link add {port} mtu 9000 up master switch type veth peer eth0 mtu 9000 netns {process.pid}; {cap(port)}"
-        )
-        sh(
-            f"ip link set lo up; ip link set eth0 up; ip addr add {address}/24 dev eth0; {cap('eth0')}",
-            inside,
-        )
+        peer = f"peer eth0 mtu 9000 netns {process.pid}"
+        sh(f"ip link add {port} mtu 9000 up master switch type veth {peer}; {cap(port)}")
+        sh("ip link set lo up; ip link set eth0 up", inside)
+        sh(f"ip addr add {address}/24 dev eth0; {cap('eth0')}", inside)
         try:
             yield Machine(address, disk, inside)
         finally:

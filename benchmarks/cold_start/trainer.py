@@ -12,7 +12,7 @@ BATCH, LOADER_PROCESSES = 64, 2
 
 
 def open_loader(job: dict[str, Any]) -> tuple[Any, Iterable[list[Any]]]:
-    """Returns the dataset and its loader. Each shuffles as its documentation suggests, and nothing is decoded."""
+    """Returns the dataset and its loader. Each shuffles in its usual way, and nothing is decoded."""
     from torch.utils.data import DataLoader
 
     url, store = f"s3://{job['bucket']}", os.environ["AWS_ENDPOINT_URL"]
