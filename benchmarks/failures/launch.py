@@ -1,4 +1,4 @@
-"""An elastic launch under real torchrun, with a network namespace for each machine, and what a failure costs it."""
+"""An elastic launch under real torchrun, with a network namespace for each machine."""
 
 import json
 import time

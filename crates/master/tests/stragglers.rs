@@ -37,3 +37,16 @@ fn nobody_is_named_for_a_wait_that_is_shared_or_that_moves_about() {
         assert_eq!(job.status(0).persistent_straggler, None);
     }
 }
+
+#[test]
+fn an_owner_whose_samples_are_all_that_the_others_lack_is_named() {
+    let mut job = Job::running(5, 1);
+    for late in [1, 2, 4] {
+        job.workers[late].progress.as_mut().unwrap().ready = None;
+        job.workers[late].disk.awaited_owner = Some("w3".into());
+    }
+    assert!(!job.releases(1));
+    job.workers.iter_mut().for_each(|worker| worker.progress.as_mut().unwrap().ready = Some(0));
+    assert!(job.releases(1));
+    assert_eq!(job.status(0).epochs[1].held_up_by.as_ref().unwrap().worker, "w3");
+}

@@ -293,6 +293,9 @@ pub struct WorkerReport {
     /// It has stopped reading the stream until its disk has caught up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_disk_behind: bool,
+    /// While its trainers wait at the barrier: the only peer whose samples it still lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_owner: Option<String>,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     /// Why multicast does not reach it, so that it is served by unicast.
@@ -356,6 +359,7 @@ impl WorkerReport {
                 disk_tasks,
                 disk_used_bytes,
                 is_disk_behind: last.is_disk_behind,
+                awaited_owner: last.awaited_owner.clone(),
                 peer_bytes,
                 progress,
                 ..self.clone()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_node::Time;
-use reshuffle_plan::SEGMENTS;
+use reshuffle_plan::{SEGMENTS, Stream};
 use reshuffle_wire::status::Holdup;
 
 use super::{Director, callers::WorkerSlot, status::STRAGGLING_AFTER};
@@ -27,20 +27,28 @@ impl Director {
         }
     }
 
-    /// While all trainers wait: the only member that is silent, that lacks its slice, or that the stream waits for.
+    /// While all trainers wait: the only member that is silent or lacks its slice; or else the only one that the stream
+    /// waits for; or else the one whose samples are all that the others lack.
     fn sole_obstacle(&self, now: Time) -> Option<&String> {
         let all_wait = self.members().all(|(_, slot)| !slot.is_live(now) || self.requested(slot).is_some());
         let goal = self.goal().filter(|_| all_wait && !self.state.is_filling)?;
-        let only = |is_in_the_way: &dyn Fn(&WorkerSlot) -> bool| {
-            let mut names = self.members().filter(|(_, slot)| is_in_the_way(slot)).map(|(name, _)| name);
+        let late = self.members().filter(|(_, slot)| !slot.is_live(now) || !slot.is_ready(goal.id));
+        let only = |is_it: &dyn Fn(&WorkerSlot) -> bool| {
+            let mut names = late.clone().filter(|(_, slot)| is_it(slot)).map(|(name, _)| name);
             names.next().filter(|_| names.next().is_none())
         };
-        only(&|slot| !slot.is_live(now) || !slot.is_ready(goal.id)).or_else(|| {
-            only(&|slot| {
-                let is_disk_behind = slot.report.as_ref().is_some_and(|report| report.is_disk_behind);
-                !slot.is_ready(goal.id) && (is_disk_behind || slot.segment_limit(goal.id) < SEGMENTS)
-            })
-        })
+        let holds_the_stream_back = |slot: &WorkerSlot| {
+            slot.report.as_ref().is_some_and(|report| report.is_disk_behind)
+                || goal.stream != Stream::Exchange && slot.segment_limit(goal.id) < SEGMENTS
+        };
+        let awaited_by_all = || {
+            let awaits = late.clone().map(|(name, slot)| (name, slot.report.as_ref().and_then(|it| it.awaited_owner.as_ref())));
+            // The owner may be late itself, so one of any two names it.
+            let mut candidates = awaits.clone().take(2).filter_map(|(_, owner)| owner);
+            candidates.find(|&owner| awaits.clone().all(|(name, awaited)| name == owner || awaited == Some(owner)))
+        };
+        let obstacle = only(&|_| true).or_else(|| only(&holds_the_stream_back)).or_else(awaited_by_all);
+        obstacle.filter(|name| self.state.roster.members.contains(name))
     }
 
     /// The member that has added the most to the wait for the coming release, if that is worth a mention.

@@ -163,6 +163,7 @@ impl Director {
     fn take_worker_report(&mut self, now: Time, name: &str, mut report: WorkerReport) {
         let Some(slot) = self.workers.get_mut(name) else { return };
         report.problem = report.problem.map(clipped);
+        report.awaited_owner = report.awaited_owner.map(clipped);
         report.erasure = erasure::clip(report.erasure);
         // An early release keeps its goal, so the goal's id does not show that a report is older than it.
         report.progress.take_if(|_| report.release_serial != self.state.serial());

@@ -41,7 +41,7 @@ pub struct Worker {
     pub turned_away: Option<Order>,
     pub(super) link: Option<(usize, LinkId)>,
     pub inbox: VecDeque<Order>,
-    pub(super) progress: Option<GoalProgress>,
+    pub progress: Option<GoalProgress>,
 }
 
 /// A holder's part in an order. Returns its vote, if one is due.

@@ -121,6 +121,7 @@ impl Worker {
             data_file: cache.and_then(|cache| cache.reservation.data_file),
             disk_tasks: self.pool.cache_tasks,
             is_disk_behind: cache.is_some_and(|cache| cache.pipeline.is_full()),
+            awaited_owner: asking.and_then(|_| self.receiver.peers.last_awaited_owner().cloned()),
             damaged_samples: cache.map_or(0, |cache| cache.policy.damaged_samples),
             problem: shortfall
                 .clone()
