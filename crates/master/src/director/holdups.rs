@@ -42,10 +42,13 @@ impl Director {
                 || goal.stream != Stream::Exchange && slot.segment_limit(goal.id) < SEGMENTS
         };
         let awaited_by_all = || {
-            let awaits = late.clone().map(|(name, slot)| (name, slot.report.as_ref().and_then(|it| it.awaited_owner.as_ref())));
+            let awaits = late
+                .clone()
+                .map(|(name, slot)| (name, slot.report.as_ref().and_then(|it| it.awaited_owner.as_ref())));
             // The owner may be late itself, so one of any two names it.
             let mut candidates = awaits.clone().take(2).filter_map(|(_, owner)| owner);
-            candidates.find(|&owner| awaits.clone().all(|(name, awaited)| name == owner || awaited == Some(owner)))
+            candidates
+                .find(|&owner| awaits.clone().all(|(name, awaited)| name == owner || awaited == Some(owner)))
         };
         let obstacle = only(&|_| true).or_else(|| only(&holds_the_stream_back)).or_else(awaited_by_all);
         obstacle.filter(|name| self.state.roster.members.contains(name))

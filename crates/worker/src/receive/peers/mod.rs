@@ -262,7 +262,8 @@ impl PeerTransport {
     /// The one peer that has samples left to give, if all the others have given theirs.
     pub fn last_awaited_owner(&self) -> Option<&String> {
         let exchange = self.exchange.as_ref()?;
-        let visited = exchange.visits.values().filter(|it| it.awaits_owner() || it.owner.has_unbegun_samples());
+        let visited =
+            exchange.visits.values().filter(|it| it.awaits_owner() || it.owner.has_unbegun_samples());
         let waiting = exchange.waiting.iter().filter(|owner| owner.has_unbegun_samples());
         let mut names = visited.map(|visit| &visit.owner).chain(waiting).map(|owner| &owner.name);
         names.next().filter(|first| names.all(|name| name == *first))
