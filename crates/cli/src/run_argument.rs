@@ -3,6 +3,7 @@
 use std::{
     fmt,
     io::ErrorKind,
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::OnceLock,
     thread,
@@ -148,6 +149,34 @@ impl RunArgument {
         answer.or_else(|unanswered| {
             recorded.ok_or(anyhow!("{unanswered}, or give the folder of a job that has ended"))
         })
+    }
+
+    /// As [`Self::status`]. But if no master answers, a folder may also lead to a launch that is indexing its corpus.
+    pub fn current_status(&self) -> Result<Status> {
+        let status = self.status();
+        if status.as_ref().is_ok_and(|it| it.next.is_some()) {
+            return status;
+        }
+        let ask = |(address, incarnation): (SocketAddr, _)| {
+            let security = self.security.load(needed_at_master(&ToMaster::AskStatus).roles).ok()?;
+            let is_it = |answer: &Status| answer.master_incarnation == Some(incarnation);
+            operator::ask_among(
+                &[address.to_string()],
+                &is_it,
+                &ToMaster::AskStatus,
+                &security,
+                ANSWER_WITHIN,
+            )
+            .ok()
+        };
+        let mut indexing =
+            Vec::from_iter(MachineFolder::placeholders(Path::new(&self.run)).into_iter().filter_map(ask));
+        ensure!(
+            indexing.len() <= 1,
+            "{} holds several jobs that are indexing; give one's own folder",
+            self.run
+        );
+        indexing.pop().map_or(status, Ok)
     }
 
     /// The status of the same run at whichever master that its workers list has had the latest term. Nobody tells a

@@ -25,7 +25,7 @@ const CLEAR_RIGHT: &str = "\x1b[K";
 const CLEAR_BELOW: &str = "\x1b[J";
 
 pub fn watch(run: &RunArgument, every: Duration, as_json: bool, shows_all: bool) -> Result<()> {
-    let (mut status, mut meter) = (run.status()?, LinkMeter::default());
+    let (mut status, mut meter) = (run.current_status()?, LinkMeter::default());
     let terminal = Term::stdout();
     if terminal.is_term() && !as_json {
         // Scrolls what the screen held out of the way, instead of erasing it.
@@ -44,12 +44,19 @@ pub fn watch(run: &RunArgument, every: Duration, as_json: bool, shows_all: bool)
         writeln!(stdout(), "{frame}")?;
         thread::sleep(every.max(AT_MOST_EVERY));
         // A master that is being replaced is just what one wants to watch.
-        status = run.status().unwrap_or_else(|_| without_master(status));
+        status = run.current_status().unwrap_or_else(|_| without_master(status));
     }
 }
 
 fn without_master(status: Status) -> Status {
-    Status { next: None, stragglers: Vec::new(), workers: Vec::new(), nodes: Vec::new(), ..status }
+    Status {
+        next: None,
+        indexing: None,
+        stragglers: Vec::new(),
+        workers: Vec::new(),
+        nodes: Vec::new(),
+        ..status
+    }
 }
 
 fn screen(mut view: View, rows: usize, columns: usize) -> String {

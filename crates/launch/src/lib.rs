@@ -7,6 +7,7 @@
 //! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
+//! | `placeholder` | answering `status` until the master runs |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
@@ -37,6 +38,7 @@ mod one_listing;
 mod operator;
 mod pause;
 mod place;
+mod placeholder;
 mod prepare;
 mod rendezvous;
 mod replace;

@@ -5,7 +5,7 @@ use std::{
     panic,
     sync::Arc,
     thread::{self, JoinHandle},
-    time::{Instant, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -28,6 +28,7 @@ use super::{
     manifest::{Indexed, Stored, index_anew},
     masters::Asker,
     meeting::{LOOK_UP_EVERY, Meeting},
+    placeholder::Placeholder,
     rendezvous::{
         Attendee,
         protocol::{
@@ -41,6 +42,8 @@ use super::{
 
 /// How far the id of a launch may be ahead of this machine's clock, and of its last launch.
 const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
+/// An indexing that is over sooner has nobody asking for its status.
+const ANSWER_STATUS_AFTER: Duration = Duration::from_secs(1);
 
 /// What this machine has worked out for itself.
 #[derive(Default)]
@@ -58,6 +61,10 @@ struct Findings {
     unkept: Option<Manifest>,
     job: Option<Job>,
     master_port: Option<u16>,
+    /// When the first indexing began.
+    indexes_since: Option<Instant>,
+    /// Answers at that port once the indexing takes long. It is tried only once, and the launch can do without it.
+    placeholder: Option<Result<Placeholder>>,
     /// It has been asked to prepare for an automatic sender, and has not withdrawn that itself.
     is_an_automatic_sender: bool,
     /// The wait for a machine that cannot read the store, and when to ask the store again.
@@ -86,6 +93,7 @@ impl Launch {
     ) -> Result<Option<(Start, Clearing, Option<Manifest>)>> {
         let mut found = Findings::default();
         let Some(mut start) = self.await_the_others(meeting, &mut found)? else { return Ok(None) };
+        found.placeholder = None;
         // A machine that comes late has not read the corpus, and can do without the nodes that need that.
         let is_late = start.is_late();
         let offered =
@@ -170,7 +178,7 @@ impl Launch {
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
         let (mut to_prepare, mut stuck_at, mut stuck_host) = (None, None, None);
-        let mut is_a_spare = false;
+        let (mut is_a_spare, mut machines) = (false, 0);
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(Some(*start)),
@@ -190,6 +198,7 @@ impl Launch {
                 }
                 Some(FromHead::Prepare(preparation)) => {
                     found.earlier.set_may_go_on(preparation.last_may_go_on);
+                    machines = preparation.machines;
                     stuck_host.clone_from(&preparation.waits_for_the_store);
                     to_prepare = Some(preparation);
                 }
@@ -223,6 +232,7 @@ impl Launch {
                     }
                 }
             }
+            self.answer_in_the_masters_place(found, meeting, machines);
             self.bear_with(stuck_host.as_ref().filter(|_| stuck_at.is_none()), &mut found.cut_off)?;
             let silence = meeting.attendee.silence();
             if silence >= LOOK_UP_EVERY && looked_up_at.elapsed() >= LOOK_UP_EVERY {
@@ -232,6 +242,16 @@ impl Launch {
             match if silence >= FIRST_NOTICE_AFTER { Some(&head) } else { awaited.as_ref() } {
                 Some(awaited) => wait.go_on(awaited)?,
                 None => wait = Wait::new(self.args.launch_timeout),
+            }
+        }
+    }
+
+    fn answer_in_the_masters_place(&self, found: &mut Findings, meeting: &Meeting, machines: usize) {
+        let Some(port) = found.master_port else { return };
+        if found.indexes_since.is_some_and(|since| since.elapsed() >= ANSWER_STATUS_AFTER) {
+            let start = || Placeholder::start(self, meeting.attendee.head(), port, machines);
+            if let Ok(placeholder) = found.placeholder.get_or_insert_with(start) {
+                placeholder.set_has_indexed(found.indexed.is_some());
             }
         }
     }
@@ -372,6 +392,7 @@ impl Launch {
                 let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
+            found.indexes_since.get_or_insert_with(Instant::now);
             found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
             (found.indexed, found.indexed_for) = (None, stored.clone());
             (found.has_tried_to_keep, found.unkept) = (false, None);

@@ -59,6 +59,7 @@ impl Master {
             spec: self.spec().cloned(),
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
             home: record.and_then(|record| record.payload.home.clone()),
+            indexing: (self.indexing)().filter(|_| self.spec().is_none() && self.settings_to_found.is_none()),
             has_etcd: self.council.has_etcd(),
             master_incarnation: Some(self.config.incarnation),
             leads: self.council.is_leading()

@@ -47,6 +47,7 @@ use reshuffle_wire::{
     control::{FromMaster, Order, ToMaster},
     message::{self, DecodeError},
     record::JobRecord,
+    status::Indexing,
     version,
 };
 
@@ -89,6 +90,8 @@ pub struct Master {
     turned_away: TurnedAway,
     /// What the corpus and the flags come to, once the corpus is indexed.
     settings_to_found: Option<JobSpec>,
+    /// Says how far that indexing has come.
+    indexing: fn() -> Option<Indexing>,
     keeping: ChangeKeeping,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
@@ -134,6 +137,7 @@ impl Master {
             launch: LaunchNotes::default(),
             turned_away: TurnedAway::default(),
             settings_to_found: None,
+            indexing: || None,
             keeping: ChangeKeeping::default(),
             proposed: None,
             is_listed_first: false,
@@ -261,6 +265,11 @@ impl Master {
         }
     }
 
+    /// Has `status` show how far the corpus is indexed, for as long as the master knows no job.
+    pub fn report_indexing_by(&mut self, latest: fn() -> Option<Indexing>) {
+        self.indexing = latest;
+    }
+
     fn decide(&mut self, now: Time, out: &mut Outbox) {
         // A master that was itself paused must not blame the silence on everybody else.
         let elapsed = now.saturating_sub(self.decided_at);
@@ -269,6 +278,7 @@ impl Master {
             self.woke_at = now;
         }
         self.director.watch_for_silence(now, out);
+        self.director.measure_the_fill(now);
         let corpus = self.spec().map(|spec| spec.corpus);
         let is_sure_of_the_job = self.has_quorum(now);
         self.director.check_new_nodes(now, corpus, is_sure_of_the_job, out);

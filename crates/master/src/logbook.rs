@@ -1,9 +1,9 @@
 //! All that a master keeps in its ledger. It grows with workers, never with samples.
 
 use reshuffle_node::Time;
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Epoch, Membership};
 use reshuffle_wire::{
-    control::{Course, JobState, LinkSettings, Release, Term},
+    control::{Course, JobState, LinkSettings, Release, Roster, Term},
     record::JobHolder,
     status::{CorpusPaths, EpochFigures, EventKind, JobEvent, Status},
 };
@@ -116,6 +116,11 @@ impl Logbook {
     }
 
     /// A status without the job's identity, and without what only a running master knows.
+    /// The status of a job that is to have these members, and has no master yet.
+    pub fn status_before_the_start(&self, members: Membership) -> Status {
+        self.status(&JobState::new(Roster::first(members), None), Term::default())
+    }
+
     pub(crate) fn status(&self, state: &JobState, term: Term) -> Status {
         let release = state.release.as_ref();
         Status {
@@ -145,6 +150,7 @@ impl Logbook {
             corpus: self.corpus.clone(),
             home: None,
             is_just_founded: false,
+            indexing: None,
         }
     }
 }

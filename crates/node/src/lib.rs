@@ -11,6 +11,7 @@ pub mod names;
 pub mod needs_pages;
 pub mod pacer;
 pub mod relay_links;
+pub mod speedometer;
 mod vitals;
 pub mod window_estimator;
 

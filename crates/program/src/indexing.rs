@@ -216,10 +216,10 @@ pub fn with_progress<T>(work: impl FnOnce(&(dyn Fn(IndexProgress) + Sync)) -> T)
     // What indexing skips must be seen. In a node this fails, and the warnings go to its log.
     let warnings = tracing_subscriber::fmt().with_writer(stderr).with_max_level(tracing::Level::WARN);
     _ = warnings.without_time().with_target(false).try_init();
-    let bar = progress_bar();
+    let (bar, began) = (progress_bar(), Instant::now());
     let (logged_at, meter) = (Mutex::new(Instant::now()), Mutex::new(IndexingMeter::default()));
     let outcome = work(&|progress| {
-        let report = meter.lock().expect("nothing panics under it").read(Instant::now(), progress);
+        let report = meter.lock().expect("nothing panics under it").read(began.elapsed(), progress);
         let text = describe_indexing(&report);
         if stderr().is_terminal() {
             bar.set_length(progress.total_bytes.max(1));

@@ -1,20 +1,12 @@
 //! How far long work has come, how fast it goes, and how long it still needs.
 
-use std::{
-    collections::VecDeque,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::{sync::Mutex, time::Duration};
 
 use reshuffle_corpus::{IndexProgress, IndexStage};
+use reshuffle_node::{Time, speedometer::Speedometer};
 use reshuffle_wire::status::Indexing;
 
 use crate::units::show_bytes;
-
-/// A rate is that of the last so many seconds, so that it follows a store that slows down.
-const RATE_OVER: Duration = Duration::from_secs(30);
-/// Work is counted in bursts, so a rate over less time than this would mislead.
-const RATE_OVER_AT_LEAST: Duration = Duration::from_secs(1);
 
 static LATEST: Mutex<Option<Indexing>> = Mutex::new(None);
 
@@ -27,26 +19,20 @@ pub fn latest_indexing() -> Option<Indexing> {
 #[derive(Default)]
 pub(crate) struct IndexingMeter {
     stage: IndexStage,
-    /// The bytes done at each recent report of this stage.
-    readings: VecDeque<(Instant, u64)>,
+    speedometer: Speedometer,
 }
 
 impl IndexingMeter {
     /// Also keeps the report for [`latest_indexing`].
-    pub fn read(&mut self, now: Instant, progress: IndexProgress) -> Indexing {
+    pub fn read(&mut self, now: Time, progress: IndexProgress) -> Indexing {
         let IndexProgress { stage, files, total_files, bytes, total_bytes } = progress;
-        let has_begun_again = self.readings.back().is_some_and(|&(_, before)| bytes < before);
-        if std::mem::replace(&mut self.stage, stage) != stage || has_begun_again {
-            self.readings.clear();
+        if std::mem::replace(&mut self.stage, stage) != stage {
+            self.speedometer = Speedometer::default();
         }
-        while self.readings.get(1).is_some_and(|&(then, _)| now - then >= RATE_OVER) {
-            self.readings.pop_front();
+        if total_bytes > 0 {
+            self.speedometer.note(now, bytes as f64 / total_bytes as f64, bytes);
         }
-        self.readings.push_back((now, bytes));
-        let (then, before) = self.readings[0];
-        let bytes_per_second = (now - then >= RATE_OVER_AT_LEAST && total_bytes > 0)
-            .then(|| ((bytes - before) as f64 / (now - then).as_secs_f64()) as u64);
-        let left_s = bytes_per_second.and_then(|rate| total_bytes.saturating_sub(bytes).checked_div(rate));
+        let (bytes_per_second, left_s) = (self.speedometer.bytes_per_second(), self.speedometer.left_s());
         let stage = match stage {
             IndexStage::Waiting => "waiting",
             IndexStage::Listing => "listing",
@@ -98,11 +84,11 @@ mod tests {
 
     #[test]
     fn the_time_left_follows_the_recent_rate_of_the_present_stage() {
-        let (mut meter, start) = (IndexingMeter::default(), Instant::now());
+        let mut meter = IndexingMeter::default();
         let mut line = |second, stage, megabytes: u64| {
             let (bytes, total_bytes) = (megabytes * 1_000_000, 9_000_000_000);
             let progress = IndexProgress { stage, files: 1, total_files: 9, bytes, total_bytes };
-            describe_indexing(&meter.read(start + Duration::from_secs(second), progress))
+            describe_indexing(&meter.read(Duration::from_secs(second), progress))
         };
         assert!(line(0, IndexStage::Hashing, 0).ends_with("GB"));
         assert!(line(10, IndexStage::Hashing, 1000).ends_with("100 MB/s, 1m 20s left"));

@@ -68,6 +68,9 @@ pub struct Status {
     /// Only in the answer to an `init`: the master has founded the job while that request waited.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_just_founded: bool,
+    /// Only while the master's machine indexes the corpus.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub indexing: Option<Indexing>,
 }
 
 impl Status {
@@ -120,7 +123,7 @@ pub fn with_run(advice: &str, run: &str) -> String {
 }
 
 /// What a master tells the `reshuffle run` of one worker's machine, which may have only a worker's credentials.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LaunchReport {
     /// Absent while the master has neither a record nor a manifest.
     pub job: Option<JobId>,
@@ -272,6 +275,12 @@ pub struct NextEpoch {
     #[serde(skip)]
     pub inherited: Option<Inherited>,
     pub elapsed_s: f64,
+    /// While the disks fill: the bytes that have lately come each second, over the link and from peers.
+    #[serde(default)]
+    pub bytes_per_second: Option<u64>,
+    /// How long the rest would take at that pace.
+    #[serde(default)]
+    pub left_s: Option<u64>,
     pub waiting_for: String,
     /// Why the job cannot go on until somebody acts, and what they can do.
     pub blocked: Option<String>,

@@ -31,8 +31,8 @@ pub fn run(args: Args) -> Result<()> {
     if args.watch {
         return crate::watch::watch(&args.run, args.every, args.json, args.all);
     }
-    let status = args.run.status()?;
-    if status.next.is_none() && args.run.has_outlived(&status)? {
+    let status = args.run.current_status()?;
+    if status.next.is_none() && status.indexing.is_none() && args.run.has_outlived(&status)? {
         logging::warning(
             "this is the record of an earlier launch than this machine's last; ask that one's master",
         );

@@ -23,6 +23,8 @@ pub const OLD_LOCK: &str = "launch.lock";
 
 /// Asks the `run` whose socket it names to make way, if no master is left to ask that.
 pub const MAKE_WAY: &str = "make-way";
+/// Has the address and the incarnation of what answers in the master's place, while the corpus is indexed.
+pub const PLACEHOLDER: &str = "indexing.json";
 
 /// A folder that neither another `run` nor any node holds, and what was in it.
 pub struct Claim {
@@ -105,6 +107,7 @@ impl Claim {
             )?;
         }
         _ = fs::remove_file(path.join(MAKE_WAY));
+        _ = fs::remove_file(path.join(PLACEHOLDER));
         Ok(Self { path: path.into(), contents: Contents::read(path), handle, _lock: lock })
     }
 }

@@ -3,16 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    net::SocketAddr,
     os::unix::net::UnixStream,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_folder::Folder;
+use reshuffle_folder::{Folder, read_input};
 use reshuffle_store::FolderDisk;
-use reshuffle_wire::{access::Role, control::LaunchId};
+use reshuffle_wire::{access::Role, control::LaunchId, frame::Incarnation};
 
-use super::{MachineFolder, claim::lock_in, contents::Contents, note::read_last_launch};
+use super::{MachineFolder, PLACEHOLDER, claim::lock_in, contents::Contents, note::read_last_launch};
 
 impl MachineFolder {
     /// The last launch that was begun in the folder which has this master's.
@@ -28,6 +29,14 @@ impl MachineFolder {
     /// Whether this master's folder is in that of a launch which no longer runs on this machine.
     pub fn has_ended_around(master_dir: &Path) -> bool {
         master_dir.parent().is_some_and(|run| lock_in(run).exists() && !has_a_running_worker(run))
+    }
+
+    /// What answers in a master's place for each launch that indexes under a `--dir`, or in one job's folder. A launch
+    /// that was killed leaves its note, so an answer counts only if it has the incarnation.
+    pub fn placeholders(root: &Path) -> Vec<(SocketAddr, Incarnation)> {
+        let runs = fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path());
+        let notes = runs.chain([root.to_owned()]).filter_map(|run| read_input(&run.join(PLACEHOLDER)).ok());
+        notes.filter_map(|note| serde_json::from_slice(&note).ok()).collect()
     }
 
     /// The masters' folders under a `--dir`, or in one job's folder. Of several launches, those of the only one

@@ -40,6 +40,7 @@ use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
 
+pub use self::claim::PLACEHOLDER;
 pub use self::clearing::Clearing;
 use self::{
     claim::{Claim, LOCK, MAKE_WAY, OLD_LOCK},

@@ -21,6 +21,7 @@ mod early_start;
 mod erasure;
 mod eviction;
 mod exchange;
+mod fill_speed;
 mod legs;
 mod namesakes;
 mod nodes;
@@ -131,6 +132,7 @@ pub struct Director {
     has_taken_work_back: bool,
     outage: TotalOutage,
     accounts: Accounts,
+    fill_speed: fill_speed::FillSpeed,
 }
 
 impl Director {
@@ -164,6 +166,7 @@ impl Director {
             has_taken_work_back: false,
             outage: TotalOutage::default(),
             accounts: Accounts::default(),
+            fill_speed: Default::default(),
         };
         director.update_slots(now);
         director

@@ -47,9 +47,13 @@ impl Director {
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
         let link_bytes = self.accounts.total(self.state.open_serial()).link_bytes;
+        let sent = self.fraction_delivered();
+        let filling = Some(&self.fill_speed.speedometer).filter(|_| sent < 1.0);
         status.next = Some(NextEpoch {
             epoch: goal.map(|goal| goal.epoch),
-            sent: self.fraction_delivered(),
+            sent,
+            bytes_per_second: filling.and_then(|it| it.bytes_per_second()),
+            left_s: filling.and_then(|it| it.left_s()),
             link_bytes: link_bytes.saturating_add(self.accounts.control_bytes),
             inherited: self.accounts.inherited,
             elapsed_s: last_release_s.map_or(0.0, |since| (now.as_secs_f64() - since).max(0.0)),
@@ -100,7 +104,7 @@ impl Director {
     }
 
     /// How much of the stream has been sent or, in an exchange, how much of their slices the workers hold.
-    fn fraction_delivered(&self) -> f64 {
+    pub(super) fn fraction_delivered(&self) -> f64 {
         if let Some(goal) = self.goal().filter(|goal| goal.stream == Stream::Exchange) {
             let (held, all) = self.exchange_progress(goal);
             return held as f64 / all.max(1) as f64;

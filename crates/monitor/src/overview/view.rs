@@ -2,6 +2,7 @@
 
 use reshuffle_program::{
     corpus::describe_validation,
+    progress::{describe_indexing, describe_pace},
     units::{show_bytes, show_gain, show_rate},
 };
 use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
@@ -60,6 +61,20 @@ impl<'a> View<'a> {
 
     fn summary(&self) -> Vec<String> {
         let status = self.status;
+        let indexing = status.indexing.as_ref().map(|it| {
+            format!(
+                "index   {} {}",
+                bar(it.bytes as f64 / it.total_bytes.max(1) as f64),
+                describe_indexing(it)
+            )
+        });
+        if let Some(indexing) = indexing.clone().filter(|_| status.next.is_none()) {
+            return vec![
+                format!("corpus  {}, {}", status.corpus.location, status.corpus.selection),
+                indexing,
+                "the job begins once the corpus is indexed".into(),
+            ];
+        }
         let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
         let steady = Steady::of(&status.epochs).map_or(
             String::new(),
@@ -95,6 +110,7 @@ impl<'a> View<'a> {
             let problem = node.problem.as_ref().filter(|it| !is_awaited(it))?;
             Some(format!("{:8}{}: {problem}", node.role, node.name))
         }));
+        lines.extend(indexing);
         lines.extend(self.trainers_waits());
         let Some(next) = &status.next else {
             let cause = match self.has_launch_ended {
@@ -106,7 +122,8 @@ impl<'a> View<'a> {
         };
         if let Some(epoch) = next.epoch {
             let (bar, percent, bytes) = (bar(next.sent), next.sent * 100.0, show_bytes(next.link_bytes));
-            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}"));
+            let pace = describe_pace(next.bytes_per_second, next.left_s);
+            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}{pace}"));
         }
         if let Some(speed) = self.bits_per_second {
             let rate = show_rate(Some(speed as u64));

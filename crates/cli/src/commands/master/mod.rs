@@ -227,6 +227,7 @@ impl MasterNode {
             Ok(master) => master,
             Err(exit) => return exit,
         };
+        master.report_indexing_by(reshuffle_program::progress::latest_indexing);
         // A line of `run` or `up` is the one that new machines are given.
         if self.is_supervised {
             master.move_the_home();
