@@ -68,6 +68,9 @@ pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 /// From here on, trainers keep making new process groups without some machines.
 pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
 
+/// From here on, workers that still answer their master can do no work for minutes.
+pub const FIRST_BREAKDOWN_SEED: u64 = 16_000_000_000;
+
 /// From here on, a job between peers loses one worker or its disk, and meets no other fault.
 pub const FIRST_REFILL_SEED: u64 = 20_000_000_000;
 
@@ -177,6 +180,7 @@ impl Scenario {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
+            FIRST_BREAKDOWN_SEED.. => return Self::breakdowns(random),
             FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),

@@ -290,6 +290,9 @@ pub struct WorkerReport {
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
     #[serde(default)]
     pub disk_tasks: u64,
+    /// It has stopped reading the stream until its disk has caught up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_behind: bool,
     /// Samples that failed their hash since the worker started.
     pub damaged_samples: u64,
     /// Why multicast does not reach it, so that it is served by unicast.
@@ -297,6 +300,9 @@ pub struct WorkerReport {
     pub problem: Option<String>,
     /// The problem will not pass until somebody acts.
     pub is_blocked: bool,
+    /// Present while it can do no work at all. `problem` has the words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     /// Its trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
@@ -317,6 +323,21 @@ pub struct WorkerReport {
     pub erasure: Option<ErasureReport>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakdown {
+    pub cause: BreakdownCause,
+    /// A trainer waits for a sample of the released slice.
+    pub stalls_reads: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BreakdownCause {
+    /// The worker's disk fails or hangs.
+    Disk,
+    /// The worker has long reached none of the senders or relays that the master hears.
+    Unreachable,
+}
+
 impl WorkerReport {
     /// Whether it has no news, but for figures that drift all the time.
     pub fn repeats(&self, last: &Self) -> bool {
@@ -334,6 +355,7 @@ impl WorkerReport {
                 disk_capacity_bytes,
                 disk_tasks,
                 disk_used_bytes,
+                is_disk_behind: last.is_disk_behind,
                 peer_bytes,
                 progress,
                 ..self.clone()

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `nodes`, `waiting_senders`, `namesakes`, `reports` | what comes in. It is kept in the types of `callers` |
 //! | `eviction` | who is heard, and who has been silent for too long |
+//! | `breakdowns` | who is heard but can do no work, and should leave |
 //! | `record` | following the job record as it changes |
 //! | `barrier`, `pace` | which epoch is the goal, how soon it is needed, and when it is due for release |
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
@@ -12,10 +13,11 @@
 //! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status`, `accounts`, `waits` | what goes out |
+//! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
 
 mod accounts;
 mod barrier;
+mod breakdowns;
 mod callers;
 mod delivery;
 mod early_start;
@@ -24,6 +26,7 @@ mod eviction;
 mod exchange;
 mod file_order;
 mod fill_speed;
+mod holdups;
 mod legs;
 mod namesakes;
 mod nodes;
@@ -57,6 +60,7 @@ use self::{
     delivery::Delivery,
     eviction::Eviction,
     exchange::Directory,
+    holdups::Holdups,
     outage::TotalOutage,
     record::Founded,
     relay_rates::RelayRates,
@@ -133,6 +137,7 @@ pub struct Director {
     fills_every_epoch: Cell<(u64, bool)>,
     has_taken_work_back: bool,
     outage: TotalOutage,
+    holdups: Holdups,
     accounts: Accounts,
     fill_speed: fill_speed::FillSpeed,
 }
@@ -167,6 +172,7 @@ impl Director {
             fills_every_epoch: Cell::default(),
             has_taken_work_back: false,
             outage: TotalOutage::default(),
+            holdups: Holdups::default(),
             accounts: Accounts::default(),
             fill_speed: Default::default(),
         };

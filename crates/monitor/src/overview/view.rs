@@ -5,7 +5,7 @@ use reshuffle_program::{
     progress::{describe_indexing, describe_pace},
     units::{show_bytes, show_gain, show_rate},
 };
-use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
+use reshuffle_wire::status::{EpochFigures, PersistentStraggler, Presence, Status, WorkerStatus};
 
 use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
@@ -112,6 +112,11 @@ impl<'a> View<'a> {
         }));
         lines.extend(indexing);
         lines.extend(self.trainers_waits());
+        lines.extend(status.persistent_straggler.as_ref().map(|it| {
+            let PersistentStraggler { worker, epochs, of_epochs, lost_s, share } = it;
+            let percent = share * 100.0;
+            format!("slow    {worker} alone held up {epochs} of the last {of_epochs} epochs, for {lost_s:.1} s: {percent:.0}% of their time")
+        }));
         let Some(next) = &status.next else {
             let cause = match self.has_launch_ended {
                 true => "the launch has ended on this machine",
@@ -206,6 +211,10 @@ fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> S
         (*presence != Presence::Live).then(|| format!("{presence:?}").to_lowercase()),
         (*slice_samples > 0).then(|| format!("holds {held_samples} of {slice_samples}")),
         problem.clone(),
+        worker
+            .should_leave
+            .as_ref()
+            .map(|_| "should leave: the others can go on without its machine".to_owned()),
     ];
     let notes: Vec<_> = notes.into_iter().flatten().collect();
     format!("  {name:name_width$} {} {}", bar(held_fraction(worker)), notes.join(", "))
