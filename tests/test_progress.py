@@ -36,7 +36,9 @@ def slow_store(folder, monkeypatch):
 
 
 def await_the_line_of_indexing(run):
-    wait_until(lambda: re.search(r"index .* hashing: \d+ of 12 files, .*" + PACE, status_of(run)), "it is shown")
+    wait_until(
+        lambda: re.search(r"index .* hashing: \d+ of 12 files, .*" + PACE, status_of(run)), "it is shown"
+    )
 
 
 @pytest.mark.parametrize("hosts", ["a", "ab"])
