@@ -716,3 +716,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A first pass in file order](a-first-pass-in-file-order.md)
 - [Reading on threads](reading-on-threads.md)
 - [A broken machine is told to leave](a-broken-machine-leaves.md)
+- [Status before there is a master](status-before-the-master.md)
