@@ -717,3 +717,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Reading on threads](reading-on-threads.md)
 - [A broken machine is told to leave](a-broken-machine-leaves.md)
 - [Status before there is a master](status-before-the-master.md)
+- [Naming a persistent straggler](naming-a-straggler.md)
