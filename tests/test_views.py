@@ -4,12 +4,14 @@ import collections
 import json
 import random
 import shutil
+import signal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import reshuffle
+import test_shares
 from cluster import Nodes, assert_whole, launch_port, output_of, wait_until, write_corpus
 from launches import assert_refused_by_all, finish, train
 from recipes import command, over, read, refusal
@@ -17,6 +19,7 @@ from reshuffle.torch import Dataset
 from test_corpus_changes import change, holders, under
 from test_corpus_lists import write
 from test_pinning import url  # noqa: F401
+from web_store import serving
 
 pytestmark = pytest.mark.usefixtures("folder")
 
@@ -249,6 +252,22 @@ def test_a_view_at_a_url_keeps_its_drops_on_machines_that_are_all_new(site, corp
         del chosen[key]
     train(machines := site.launch("cd", *flags), 1, chosen)
     finish(machines)
+
+
+@pytest.mark.parametrize("kind", ["rows", "tokens"])
+def test_senders_share_the_files_of_a_store_and_outlast_the_loss_of_one(site, folder, make_view, kind):
+    corpus = test_shares.write_rows(folder) if kind == "rows" else test_shares.write_tokens(folder)
+    chosen = some_of(corpus)
+    with serving(folder) as store:
+        ending, flags = ("jsonl.gz", []) if kind == "rows" else ("bin", test_shares.TOKENS)
+        place = test_shares.url_of(store, ending)
+        view = make_view("v", place, *flags, "--no-staging", select=chosen)
+        machines = test_shares.launch(site, place, *flags, *view)
+        train(machines, 0, chosen)
+        machines[1].nodes()["sender"].send_signal(signal.SIGKILL)
+        for epoch in 1, 2, 3:
+            train(machines, epoch, chosen)
+        finish(machines)
 
 
 def test_drops_take_only_chosen_keys_and_erase_the_right_staged_rows(up, folder, make_view, tmp_path):
