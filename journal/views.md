@@ -59,6 +59,8 @@ Carrying sizes through the sort would spare the third pass, at 16 bytes of memor
 Each read costs a sender one more `pread` of 328 bytes. With samples of 1 kB under `uncoded`, where that shows most, a sender took 4.7, 4.8 and 4.3 CPU s against 4.0, 4.6 and 4.2 without a view (alternated, on a shared machine).
 Holding the table in memory would remove that, for 500 MB at 100 million samples. It was left on the disk.
 
+A first epoch in file order scans the whole manifest, and needs each sample's id in the view. The first version walked the view's table beside that scan, as if it rose throughout. It rises only within a source, so with sources that alternate in the files it found only the first source. The sources' tables are now merged.
+
 `reshuffle.open` finds a key in the whole manifest as before, and then searches the view's table for that id. So all views of a manifest share its key index.
 
 ## Lists

@@ -13,11 +13,13 @@ import pytest
 import reshuffle
 import test_shares
 from cluster import Nodes, assert_whole, launch_port, output_of, wait_until, write_corpus
+from counted_bucket import counted_bucket
 from launches import assert_refused_by_all, finish, train
 from recipes import command, over, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import change, holders, under
 from test_corpus_lists import write
+from test_file_order import assert_delivered, tars
 from test_pinning import url  # noqa: F401
 from web_store import serving
 
@@ -268,6 +270,18 @@ def test_senders_share_the_files_of_a_store_and_outlast_the_loss_of_one(site, fo
         for epoch in 1, 2, 3:
             train(machines, epoch, chosen)
         finish(machines)
+
+
+def test_sources_that_alternate_in_a_stores_files_are_read_in_one_pass(up, make_view, monkeypatch):
+    objects, samples = tars([12, 9])
+    tiers = {key: "xyz"[number % 4] for number, key in enumerate(samples) if number % 4 < 3}
+    with counted_bucket(monkeypatch, objects) as store:
+        view = make_view("v", "s3://bucket", "--no-staging", select=tiers)
+        job = up(1, *view, "--readers", 1, "--transport", "peers", corpus="s3://bucket")
+        store.clear()
+        assert_delivered(job.epoch(0), {key: samples[key] for key in tiers})
+    assert store.requests <= 20
+    assert store.bytes <= sum(map(len, objects.values()))
 
 
 def test_drops_take_only_chosen_keys_and_erase_the_right_staged_rows(up, folder, make_view, tmp_path):

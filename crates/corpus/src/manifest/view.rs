@@ -148,7 +148,7 @@ impl Manifest {
         Ok(id_at(&page, id))
     }
 
-    /// As [`Self::id_in_whole`] for a range of this manifest's ids, in one read.
+    /// As [`Self::id_in_whole`] for a range of this manifest's ids, in one read. They rise only within each source.
     pub fn ids_in_whole(&self, ids: Range<u64>) -> Result<Vec<SampleId>, CorpusError> {
         let Some(view) = self.0.view.as_ref().filter(|_| !ids.is_empty()) else {
             return Ok(ids.map(SampleId).collect());
@@ -180,13 +180,19 @@ impl Manifest {
         self.ascending_ranges().into_iter().map(among).collect()
     }
 
-    /// Cuts this manifest's ids into ranges, in each of which the ids in the whole manifest rise.
-    fn ascending_ranges(&self) -> Vec<Range<u64>> {
+    /// The ids of each of a view's sources.
+    pub(crate) fn ids_of_sources(&self) -> Vec<Range<u64>> {
         let mut ranges = Vec::<Range<u64>>::new();
         for (_, count) in self.0.view.iter().flat_map(|view| &view.sources) {
             let start = ranges.last().map_or(0, |last| last.end);
             ranges.push(start..start + count);
         }
+        ranges
+    }
+
+    /// Cuts this manifest's ids into ranges, in each of which the ids in the whole manifest rise.
+    fn ascending_ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges = self.ids_of_sources();
         ranges.push(ranges.last().map_or(0, |last| last.end)..self.sizes().all_samples());
         ranges
     }
