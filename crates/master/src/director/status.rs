@@ -18,7 +18,7 @@ use super::{
 use crate::{HEARTBEAT_EVERY, logbook::Standstill, wording::clipped};
 
 /// A worker that still lacks its slice this long after the stream ended is a straggler.
-const STRAGGLING_AFTER: Duration = ms(500);
+pub(super) const STRAGGLING_AFTER: Duration = ms(500);
 
 impl Director {
     pub fn set_obstacle(&mut self, now: Time, obstacle: Option<String>) {
@@ -79,6 +79,7 @@ impl Director {
                     .then(|| CONTESTED.into())
                     .or(report.problem)
                     .or(problem_of(report.erasure.as_ref())),
+                should_leave: self.reason_to_leave(name),
                 unicast_cause: report.unicast_cause,
             });
         }

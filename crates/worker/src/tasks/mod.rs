@@ -16,7 +16,6 @@ mod decode;
 mod holders;
 mod keepers;
 mod list;
-mod plain;
 mod plan;
 mod serve;
 mod task;
@@ -28,7 +27,6 @@ pub use self::{
     decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
     holders::{Candidates, Deal, HoldersTask, RefillPlan},
     list::{ListCause, ListTask, Listed},
-    plain::PlainSamples,
     plan::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,
