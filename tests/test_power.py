@@ -292,3 +292,28 @@ def test_a_worker_outlives_a_power_cut_during_its_asynchronous_read_back(disks, 
         is_cut.set()
         cluster.restart("w1")
         assert_whole(cluster.epoch(training.result() + 1), corpus)
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_what_was_written_directly_is_durable_once_it_is_released(disks, up, tmp_path, transport):
+    corpus = write_corpus(tmp_path / "large", 96, 300_000)
+    flags = ["--spare", 1, "--transport", transport, "--direct-writes-from", 1]
+    cluster = up(4, *flags, corpus=tmp_path / "large", environment=disks.environment)
+    folder = Path(cluster.nodes["w1"]["dir"]).resolve()
+    for epoch in range(4):
+        assert_whole(cluster.epoch(epoch), corpus)
+        descriptors = Path(f"/proc/{cluster.nodes['w1']['pid']}/fd").iterdir()
+        # One is for cached I/O, one for direct reads, and one for direct writes.
+        assert sum(it.resolve() == folder / "reshuffle.data" for it in descriptors) == 3
+        with disks.power_cut([folder], random.Random(epoch) if epoch % 2 else None):
+            cluster.kill("w1")
+        # With no other node to turn to, only the disk can bring the slice back.
+        others = [name for name, node in cluster.nodes.items() if node["role"] == "sender"]
+        others += [name for name in cluster.workers if name != "w1"]
+        for name in others:
+            cluster.signal(name, signal.SIGSTOP)
+        cluster.restart("w1")
+        part = cluster.epoch(epoch, ["w1"])["w1"]
+        assert len(part) == 24 and list(part) == [corpus[key] for key in part.keys]
+        for name in others:
+            cluster.signal(name, signal.SIGCONT)

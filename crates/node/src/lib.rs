@@ -11,10 +11,13 @@ pub mod names;
 pub mod needs_pages;
 pub mod pacer;
 pub mod relay_links;
+pub mod speedometer;
 mod vitals;
 pub mod window_estimator;
 
-pub use machine::{Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Time};
+pub use machine::{
+    Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Prepare, Prepared, Time,
+};
 pub use memory::Memory;
 pub use reshuffle_wire::cadence::HEARTBEAT;
 pub use vitals::{Follower, Vitals};

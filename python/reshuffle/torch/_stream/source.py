@@ -15,8 +15,9 @@ from torch.utils.data import DataLoader
 from reshuffle._cuts import Cut
 from reshuffle._stream_mark import StreamMark
 from reshuffle.torch._bad_samples import Failed, too_many
+from reshuffle.torch._stream.coming import Sample
 from reshuffle.torch._stream.epochs import Epochs
-from reshuffle.torch._stream.share import Sample, Share
+from reshuffle.torch._stream.share import Share
 from reshuffle.torch._stream.state import Position
 
 log = logging.getLogger("reshuffle")
@@ -113,7 +114,9 @@ class Source:
         self.has_prefetcher |= threading.get_ident() != self.batching_thread
         if used_tokens:
             cut.divided.add(self.drawn - 1)
-        return StreamMark(self.issuer, self.drawn, key, used_tokens, _resumed_cut=cut, _samples=self._samples)
+        mark = StreamMark(self.issuer, self.drawn, key, used_tokens)  # keywords would double the cost
+        mark._resumed_cut, mark._samples = cut, self._samples
+        return mark
 
     def _pass_over(self, epoch: int, failed: Failed) -> None:
         """A bad sample keeps its draw, as a dropped one does. A stream of only such would never yield."""
