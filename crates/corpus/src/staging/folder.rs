@@ -64,6 +64,11 @@ impl StagingFolder {
         self.room.fits(bytes)
     }
 
+    /// The bytes that more mirrors could take. The folder need not exist.
+    pub fn room_for_mirrors(&self) -> u64 {
+        self.room.bytes_left()
+    }
+
     /// Keeps its mirrors from being replaced by another job's.
     pub fn note_in_use(&self) {
         room::note_in_use(&self.path);
@@ -110,6 +115,13 @@ impl StagingFolder {
         entries(&self.path)
             .filter(|it| is_unfinished(it) && is_abandoned(it, &lock))
             .try_for_each(fs::remove_file)
+    }
+
+    /// Frees the room that a killed process had reserved for mirrors. A folder in which nobody has staged is left alone.
+    pub fn free_abandoned_room(&self) {
+        if self.lock_path().exists() && entries(&self.path).any(|it| is_unfinished(&it)) {
+            _ = self.remove_abandoned();
+        }
     }
 
     fn lock_path(&self) -> PathBuf {

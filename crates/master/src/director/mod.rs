@@ -25,6 +25,7 @@ mod erasure;
 mod eviction;
 mod exchange;
 mod file_order;
+mod fill_speed;
 mod holdups;
 mod legs;
 mod namesakes;
@@ -138,6 +139,7 @@ pub struct Director {
     outage: TotalOutage,
     holdups: Holdups,
     accounts: Accounts,
+    fill_speed: fill_speed::FillSpeed,
 }
 
 impl Director {
@@ -172,6 +174,7 @@ impl Director {
             outage: TotalOutage::default(),
             holdups: Holdups::default(),
             accounts: Accounts::default(),
+            fill_speed: Default::default(),
         };
         director.update_slots(now);
         director
