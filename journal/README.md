@@ -718,3 +718,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A broken machine is told to leave](a-broken-machine-leaves.md)
 - [Status before there is a master](status-before-the-master.md)
 - [Naming a persistent straggler](naming-a-straggler.md)
+- [Fetches by backlog](fetches-by-backlog.md)
+- [Refill from peers](refill-from-peers.md)
