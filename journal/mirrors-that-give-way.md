@@ -40,6 +40,17 @@ A fault test found that a sender which is killed as it downloads leaves its draf
 
 `tests/test_store_passes.py` holds a job on four disks of 4.9 slices to 1.05 passes and 0.3 requests a MB, under `relay` and `peers`, with and without a manifest.
 
+`benchmarks/cold_start` ran three epochs under `relay`, with a manifest, four senders, 300 MB of 16 KB samples and disks of 4.9 slices. These are three runs in turn on a busy, shared machine.
+
+| | passes over the store | requests a MB | end of epoch 0 |
+|---|---|---|---|
+| 0.4.0 | 2.26, 2.05, 2.35 | 86, 75, 87 | 15.5, 15.3, 15.3 s |
+| now | 1.00, 1.00, 1.00 | 0.12, 0.12, 0.12 | 16.1, 15.1, 15.8 s |
+
+It gains no time here, and may lose a little: the one relay's port is the limit, and the stream now waits for the download.
+
+A run with a download of 35 s and `--launch-timeout 20s` was ended by `run`, since nothing reached the workers meanwhile. Bytes that senders get from the store now count as progress there.
+
 ## What is left
 
 - Shares are dealt by bytes and not by room. A sender with a smaller disk than the others mirrors less, though they may have room to spare.

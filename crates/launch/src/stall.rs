@@ -25,7 +25,8 @@ const REMOVED_AFTER: Duration = Duration::from_secs(10);
 const EVICTION_SLACK: Duration = Duration::from_secs(15);
 const REMEDY: &str = "launch again on the machines that you have";
 
-/// The share that has been sent, and how much each worker's disk has done. Reading a slice back may take hours.
+/// The share that has been sent, how much each worker's disk has done, and what each sender has had from a store. Reading
+/// a slice back may take hours, and so may downloading mirrors.
 type Delivered = (f64, Vec<u64>);
 
 pub struct Stalls {
@@ -107,7 +108,8 @@ impl Stalls {
         if !could_go_on {
             return None;
         }
-        let delivered = (next.sent, members().map(|it| it.disk_tasks).collect());
+        let downloads = status.nodes.iter().map(|node| node.store.map_or(0, |it| it.bytes));
+        let delivered = (next.sent, members().map(|it| it.disk_tasks).chain(downloads).collect());
         let since = before.filter(|(earlier, _)| *earlier == delivered).map_or(now, |(_, since)| since);
         self.standstill = Some((delivered, since));
         (now >= since + self.launch_timeout).then(|| {
