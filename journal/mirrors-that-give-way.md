@@ -27,10 +27,11 @@ Whether a missing mirror is worth making depends on the goal, so the sender says
 
 | goal | a read that finds no mirror |
 |---|---|
-| a coded stream, a round, or a first pass in the order of ids | begins the download, and waits for as long as bytes come at least every 10 s |
+| a coded stream, a round, or a first pass in the order of ids | begins the download, and waits for as long as bytes come at least every 60 s |
 | an early start of a job that will need the store again | begins the download, and reads the store meanwhile. This may read it twice |
 | under `peers`: a pass in file order, an early start, or fetches | reads the store. A few fetches would otherwise download every shard |
 
+The wait was 10 s at first. A test whose store serves one request at a time then starved a sender for that long, and its single reads swamped the store. A slow store is no better at single samples than at ranges.
 The asker decides, not the holder, which may not have the goal yet. A download waits out throttling and outages within its range, so it never begins again from the start.
 Askers used to spare a holder for 5 s once it had lacked all mirrors of one request. With partial mirrors that sent reads of mirrored files to the store, so it now holds only for loose objects.
 

@@ -215,6 +215,20 @@ def test_a_slow_senders_mirrors_are_waited_for(job):
     job.assert_read_once()
 
 
+def test_a_download_that_outlasts_the_launch_timeout_is_no_standstill(job):
+    flags, one_at_a_time = job.manifest(), threading.Lock()
+
+    def take_a_turn(*_):
+        with one_at_a_time:
+            time.sleep(1.6)
+        return 0
+
+    job.store.delay = take_a_turn
+    job.launch("--senders", 4, *RELAY, *flags, "--launch-timeout", "10s")
+    job.train(0)
+    job.assert_read_once()
+
+
 def test_a_store_that_throttles_is_read_once(job):
     flags, refused = job.manifest(), []
 

@@ -108,7 +108,7 @@ impl Stalls {
         if !could_go_on {
             return None;
         }
-        let downloads = status.nodes.iter().map(|node| node.store.map_or(0, |it| it.bytes));
+        let downloads = status.nodes.iter().map(|node| node.store.bytes);
         let delivered = (next.sent, members().map(|it| it.disk_tasks).chain(downloads).collect());
         let since = before.filter(|(earlier, _)| *earlier == delivered).map_or(now, |(_, since)| since);
         self.standstill = Some((delivered, since));

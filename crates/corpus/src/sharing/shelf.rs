@@ -24,8 +24,6 @@ use crate::{
 
 /// Far more than a sender reads at once.
 const MOST_BYTES_AN_ANSWER: u64 = 256 << 20;
-/// Readers wait for mirrors until no byte has come for so long. They then ask the store, and so learn what is wrong.
-const MIRROR_STALLS_AFTER: Duration = Duration::from_secs(10);
 const STAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MIRROR_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
@@ -142,7 +140,8 @@ impl Shelf {
                 }
             }
         }
-        let is_coming = is_staged || work.progress_at.elapsed() < MIRROR_STALLS_AFTER;
+        // Once no byte has come for long, readers ask the store themselves, and so learn what is wrong with it.
+        let is_coming = is_staged || work.progress_at.elapsed() < STUCK_AFTER;
         Ok(if is_coming { Supply::Later } else { Supply::Absent })
     }
 
