@@ -29,4 +29,6 @@ All broken members are told at once, if the job can do without all of them. If i
 ## How it is checked
 
 Seeds from 16,000,000,000 break one worker, two, half of them or the corpus, for up to 90 s. Nobody may be told early, or if the job could not spare it, and in a calm job a dead disk must be told.
-The round `breaks_down` of the check of promises does that to real workers.
+The round `breaks_down` of the check of promises does that to real workers, and passed under each transport.
+
+Of 60 seeds, 7 catch a master that tells a machine which the job cannot spare, 19 one that tells it after 5 s, and 1 a worker that reports no breakdown. The check of promises catches the second too.

@@ -25,8 +25,11 @@ The master takes the members that are heard and report one digest, and checks th
 |---|---|---|---|
 | a machine dies | 48 s | 0.3, 0.1, 0.1 s | 0.2 s |
 | the same, and it has the leading master and a sender | 44 to 49 s | 0.1, 0.1, 0.1 s | 0.1 to 0.2 s |
+| SIGTERM | 47 to 49 s | 0.1, 0.2, 0.1 s | 0.2 s |
+| a silent cut, with a process group's timeout of 60 s | 96 to 104 s | 0.1, 0.3, 0.1 s | 0.1 to 0.2 s |
+| a machine dies, and a spare waits | 16 to 22 s | 0.1, 0.1, 0.2 s | 0.2 s |
 
-The middle column was about 550 s. The 3 s of silence pass while torchrun waits, so what is left is two ballots.
+Under 0.4.0 the first row had its group after 45.9 s, and its batch 554.5 s later. Survivors that [go on in the same processes](../docs/survivors.md) had their next step 2.9 s after a death. The 3 s of silence pass while torchrun waits, so what is left is two ballots.
 
 ## What went wrong on the way
 
@@ -42,5 +45,5 @@ Ranks that wait in `set_epoch` make no collective call, so they do not notice a 
 
 ## How it is checked
 
-Seeds from 15,000,000,000 have trainers regroup without machines that are dead, paused, cut off or well, with all of them or all but one, amid other faults. 1,000 seeds passed. Of 200 seeds, 106 catch the eviction of a member that is heard, 12 one on the word of only some, 1 one of a name that has yet to start, and 3 a worker that ignores requests for validation.
+Seeds from 15,000,000,000 have trainers regroup without machines that are dead, paused, cut off or well, with all of them or all but one, amid other faults. 1,000 seeds passed. Of 200 seeds, 106 catch the eviction of a member that is heard, 12 one on the word of only some, 1 one of a name that has yet to start, 3 a worker that ignores requests for validation, and 6 a late quorum. The check of promises catches the first too.
 The round `left_out` of the check of promises does the same on real processes with `--evict-after 1h`. Its rule **fair_eviction** now also accepts 3 s of silence, but only where the record shows that word from every machine that stayed.
