@@ -75,7 +75,9 @@ impl World {
         }
         let is_minority = 2 * victims.len() < workers;
         mark!("half of the workers or more break down", !is_minority && lasts == OUTAGE);
-        let names = victims.iter().filter(|_| is_minority).map(|&it| Host::Worker(it).to_string());
+        // A blind worker that happens to have its slice is not known to be broken, so some of a majority may be told.
+        let names =
+            victims.iter().filter(|_| is_minority || is_blind).map(|&it| Host::Worker(it).to_string());
         let dispensable = BTreeSet::from_iter(names);
         // A blind worker may go on for as long as its disk happens to hold what it needs.
         let is_certain = self.scenario.faults.iter().all(|fault| *fault == Fault::Breakdown)
@@ -97,6 +99,10 @@ impl World {
         }
         let workers = self.statuses().flat_map(|(_, status)| status.workers);
         let told = Vec::from_iter(workers.filter(|it| it.should_leave.is_some()).map(|it| it.name));
+        ensure!(
+            2 * BTreeSet::from_iter(&told).len() < self.folders.len(),
+            "breakdown: {told:?} are told to leave, and the rest are no majority"
+        );
         let Breakdown { began, ends, dispensable, untold } = &mut self.injection.breakdown;
         for name in told {
             let has_lasted = self.now.min(*ends + NOTICES_A_REPAIR_WITHIN) >= *began + LEAVE_AFTER;
