@@ -720,3 +720,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Naming a persistent straggler](naming-a-straggler.md)
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
+- [The cold start, against WebDataset](the-cold-start.md)
