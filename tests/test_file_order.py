@@ -12,6 +12,7 @@ import pytest
 import reshuffle
 from cluster import PATIENCE_S, Nodes, free_port, in_parallel, output_of, wait_until
 from counted_bucket import ROW_BYTES, TOKENS, counted_bucket, random_rows, tar_of
+from launches import finish, train
 
 SENDERS, WORKERS = ("s0", "s1", "s2"), ("w0", "w1", "w2")
 # What one sender has read ahead, and loses with its work: up to four ranges of 8 MiB.
@@ -202,6 +203,41 @@ def test_a_mixture_with_an_addition_and_a_drop_is_read_once_by_new_disks(up, tmp
     assert store.requests <= 0.3 * corpus_bytes / 1e6 + 30
 
 
+def test_an_early_start_gets_its_first_samples_at_once_and_adds_under_a_tenth(job_on, large):
+    job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
+
+    def read_all(name):
+        part = job.connect(name).epoch(0, PATIENCE_S, early_start=True)
+        samples = [bytes(part[at]) for at in range(64)]
+        bytes_read_by_then = job.bytes_read()
+        samples += [bytes(part[at]) for at in range(64, len(part))]
+        return bytes_read_by_then, list(zip(part.keys, samples, strict=True))
+
+    results = in_parallel(read_all, WORKERS)
+    assert sorted(pair for _, pairs in results for pair in pairs) == sorted(large[1].items())
+    assert max(bytes_read for bytes_read, _ in results) < 0.7 * job.corpus_bytes
+    assert job.bytes_read() <= 1.1 * job.corpus_bytes
+    assert job.requests() <= len(large[1]) / 10
+
+
+@pytest.mark.parametrize("epoch", [0, 3])
+def test_a_launch_sends_its_copies_before_any_trainer_asks(site, monkeypatch, epoch):
+    objects, samples = token_files([3, 9, 5])
+    with counted_bucket(monkeypatch, objects) as store:
+        machines = site.launch("ab", "--senders", 2, *TOKENS, RESHUFFLE_CORPUS="s3://bucket")
+        for machine in machines:
+            machine.tell("hello")
+            machine.answer()
+
+        def held_bytes():
+            return sum(worker["disk_used_bytes"] for worker in machines[0].status()["workers"])
+
+        wait_until(lambda: held_bytes() >= ROW_BYTES * len(samples), "the workers hold the corpus")
+        train(machines, epoch, samples)
+        finish(machines)
+    assert store.bytes <= 1.05 * sum(map(len, objects.values()))
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_others_finish_the_pass_of_a_sender_that_is_lost(job_on, large, number):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
@@ -224,7 +260,7 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
 def test_a_new_master_goes_on_with_the_pass(job_on, large):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
     assert_delivered(job.first_epoch_with(job.start_master), large[1])
-    job.assert_one_pass(len(SENDERS) * READ_AHEAD_BYTES)
+    job.assert_one_pass()
 
 
 def test_a_store_that_throttles_is_still_read_once(job_on, large):

@@ -4,13 +4,14 @@ use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, SampleId, SizeProfile};
-use reshuffle_samples::{ReadError, ShardedCorpus};
+use reshuffle_samples::ReadError;
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES, multicast::Announcement, relay::Receivers, repair::SentBlock,
 };
 use smallvec::SmallVec;
 
 use super::{
+    file_order::LineUp,
     one_pass::OnePass,
     transport::{Burst, ChunkId, FetchId},
 };
@@ -80,7 +81,9 @@ pub struct Batch {
 }
 
 pub(super) struct ShardRange {
-    pub corpus: Arc<dyn ShardedCorpus>,
+    pub line_up: Arc<LineUp>,
+    /// The first position of the piece that has the samples.
+    pub piece: u64,
     /// From the start of the first sample to the end of the last.
     pub bytes: u64,
     /// After an error: what had been read for the items behind the one that failed.
@@ -149,6 +152,7 @@ impl Batch {
     pub(super) fn drop_reads(&mut self) {
         let mut reads = mem::take(&mut self.ahead);
         if let Some(range) = &mut self.range {
+            range.line_up.recent_reads.forget(range.piece);
             // A range's reads go on to its last item, unless one of them has failed.
             let failed = reads.len().checked_sub(self.items.len().saturating_sub(1));
             match failed.filter(|_| reads.iter().all(Result::is_ok)) {

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc};
 
-use reshuffle_plan::{Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, WorkerIx};
+use reshuffle_plan::{
+    Broadcast, JobSpec, Layout, Membership, Needs, SendingOrder, StorageMap, Stream, WorkerIx,
+};
 use reshuffle_samples::ReadError;
 use reshuffle_wire::{control::Goal, relay::AddressBook};
 
@@ -102,7 +104,7 @@ impl Planner {
         // Free the old map now, so that it does not take memory beside the new needs.
         if let Phase::Idle(Some(tables)) = &mut self.phase {
             tables.map = StorageMap::new(0, spec.sizes.clone());
-            tables.sample_lists.take_if(|_| goal.by_files.is_none());
+            tables.sample_lists.take_if(|_| goal.stream != Stream::Owners);
         }
     }
 

@@ -186,6 +186,12 @@ impl StreamSender {
         self.assignment.as_ref().is_some_and(|it| it.goal.early_start.is_some() && it.goal.by_files.is_none())
     }
 
+    /// Whether it has segments to send in file order, of an epoch that starts early.
+    pub fn is_busy_with_an_early_pass(&self) -> bool {
+        let is_early_by_files = |goal: Goal| goal.early_start.is_some() && goal.by_files.is_some();
+        self.assignment.as_ref().is_some_and(|it| is_early_by_files(it.goal) && !it.is_empty())
+    }
+
     pub fn is_encoding(&self) -> bool {
         self.queue.is_encoding()
     }

@@ -37,7 +37,19 @@ pub struct Store {
 impl Scenario {
     pub fn put_in_a_store(&mut self, random: &mut Random) {
         let samples = self.corpus.sources().iter().sum::<u64>();
-        let share_copied = random.pick(&[0, 0, 1, 2]);
+        let mut share_copied = random.pick(&[0, 0, 1, 2]);
+        // A long pass in reading order bounds every read's wait. One in file order bounds what trainers add to it, which
+        // only shows without faults.
+        if self.long_pass.is_some() && self.spec.rounds() == 1 {
+            if share_copied < 2 && self.is_one_pass() {
+                (self.fault_mix, self.faults, self.trainers_resume) = (FaultMix::None, Vec::new(), false);
+                (self.link.loss.rate, self.bad_peer, share_copied) = (0.0, None, 0);
+                // Without faults the cap is judged too, which takes samples that cross in a moment.
+                self.link.bits_per_second = self.link.bits_per_second.map(|rate| 32 * rate);
+            } else {
+                share_copied = 2;
+            }
+        }
         let mut shards =
             Vec::from_iter((0..random.scale(1..40)).map(|_| (0, random.below(2) < share_copied)));
         let place = |sample| {
@@ -60,6 +72,24 @@ impl Scenario {
                 Arc::new(StoredCorpus { corpus: self.corpus.clone(), store: store.clone(), sender })
             }
             None => self.corpus.clone(),
+        }
+    }
+
+    /// Whether trainers ask for an early start of an epoch that may go in file order.
+    pub fn starts_early_by_files(&self) -> bool {
+        let lacks_copies = |store: &Store| store.shards.iter().any(|&(_, is_copied)| !is_copied);
+        self.spec.rounds() == 1
+            && self.workers.iter().any(|worker| worker.early_ranks > 0)
+            && self.store.as_deref().is_some_and(lacks_copies)
+    }
+
+    /// What such trainers may fetch of the first epoch, beside the stream. Only a long pass leaves time to hold them back.
+    pub fn most_bytes_fetched_early(&self) -> u64 {
+        let (sizes, senders) = (&self.spec.sizes, self.senders as u64);
+        match self.long_pass {
+            _ if !self.starts_early_by_files() => 0,
+            Some(_) => sizes.bytes() / 10 + senders * sizes.largest(),
+            None => sizes.bytes(),
         }
     }
 

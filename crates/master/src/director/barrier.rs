@@ -233,7 +233,10 @@ impl Director {
         let state = &self.state;
         match asks.into_values().max_by_key(|&(_, asks)| asks) {
             Some((favourite, asks)) if asks * 2 > state.roster.members.count() => Some(favourite),
-            favourite => state.coming().or(favourite.map(|(portion, _)| portion)),
+            favourite => state
+                .coming()
+                .or(favourite.map(|(portion, _)| portion))
+                .or_else(|| self.unasked_first_epoch()),
         }
     }
 

@@ -126,8 +126,9 @@ impl Director {
             return;
         }
 
-        let awaited: Vec<_> =
-            self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.awaited_segment).collect();
+        // In file order, segments do not follow the slices.
+        let readers = self.members().filter(|_| goal.by_files.is_none());
+        let awaited = Vec::from_iter(readers.filter_map(|(_, slot)| slot.progress(goal.id)?.awaited_segment));
         self.follow_the_reads(now, &awaited);
         let skips_unreadable = self.decide_on_skipping();
         let all_lack_files = self.senders_lack_different_files();

@@ -58,6 +58,9 @@ impl Director {
 
     /// Without readers, each sender holds the reading order of the whole corpus. If one cannot, the start is a normal one.
     fn senders_can_start_early(&self, stream: Stream) -> bool {
+        if self.file_order(stream, true).is_some() {
+            return true;
+        }
         let (spec, workers) = (self.spec(), self.state.roster.members.count());
         let order_bytes = spec.reading_order_bytes(workers);
         let needed_bytes = spec.sender_memory_bytes(workers, stream).saturating_add(order_bytes);
@@ -192,7 +195,7 @@ impl Director {
     /// Tells each worker whose trainer waits for a segment that has already crossed the link.
     pub(super) fn tell_of_crossed_segments(&mut self, out: &mut Outbox) {
         let (Some(goal), Some(delivery)) = (self.goal(), &self.delivery) else { return };
-        if goal.early_start != Some(EarlyStart::Released) {
+        if goal.early_start != Some(EarlyStart::Released) || goal.by_files.is_some() {
             return;
         }
         let mut orders = Vec::new();

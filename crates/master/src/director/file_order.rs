@@ -6,8 +6,11 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use reshuffle_node::{LinkId, Time};
-use reshuffle_plan::Stream;
-use reshuffle_wire::file_order::{FileOrderOffer, LineUpId};
+use reshuffle_plan::{Portion, Stream};
+use reshuffle_wire::{
+    control::LaunchId,
+    file_order::{FileOrderOffer, LineUpId, RANGE_BYTES},
+};
 
 use super::Director;
 
@@ -15,12 +18,35 @@ impl Director {
     /// The line-up by which this stream should go, if every sender offers the same. While there is no sender, the stream
     /// stays as it is.
     pub(super) fn file_order(&self, stream: Stream, starts_early: bool) -> Option<LineUpId> {
-        if stream != Stream::Owners || self.log.link.peers.is_none() || self.has_rounds() || starts_early {
+        if stream != Stream::Owners || self.log.link.peers.is_none() || self.has_rounds() {
             return None;
         }
         let mut line_ups = self.offers().map(|offer| offer.map(|it| it.line_up));
         let Some(first) = line_ups.next() else { return self.goal()?.by_files };
-        first.filter(|_| line_ups.all(|other| other == first))
+        first.filter(|_| line_ups.all(|other| other == first) && !(starts_early && self.is_any_order_cheap()))
+    }
+
+    /// Whether reading order, which serves an early start best, would cost the store no more requests than file order.
+    fn is_any_order_cheap(&self) -> bool {
+        let sizes = &self.spec().sizes;
+        self.senders_have_all_copies() || sizes.bytes() / sizes.samples().max(1) >= RANGE_BYTES / 2
+    }
+
+    fn senders_have_all_copies(&self) -> bool {
+        self.offers().all(|offer| offer.is_some_and(|it| !it.lacks_copies))
+    }
+
+    /// Epoch 0, if the link should begin on it before any trainer has asked. Under `reshuffle run` they are still starting
+    /// when the corpus has been indexed. They may ask for another epoch, so it must cost the store nothing.
+    pub(super) fn unasked_first_epoch(&self) -> Option<Portion> {
+        let is_launched = self.state.roster.launch.id != LaunchId::default();
+        let may_begin = is_launched
+            && self.state.release.is_none()
+            && self.offers().next().is_some()
+            && self.senders_have_all_copies()
+            && self.members().all(|(_, slot)| slot.report.is_some());
+        let first = Portion::from(0);
+        (may_begin && self.file_order(self.stream_to(&first), false).is_some()).then_some(first)
     }
 
     /// What each sender that is ready to send has offered.

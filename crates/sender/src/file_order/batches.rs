@@ -1,6 +1,6 @@
 //! Cuts a segment's samples into batches. A batch that comes from an object store is one piece of a shard.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use reshuffle_plan::{MAX_PAYLOAD_BYTES, SizeProfile};
 
@@ -9,7 +9,7 @@ use crate::batch::{BatchMaker, Item, ShardRange};
 
 /// `items` have one sample each, and come in order with its position.
 pub fn cut_into_batches(
-    line_up: &LineUp,
+    line_up: &Arc<LineUp>,
     items: &[(u64, Item)],
     sizes: &SizeProfile,
     batches: &mut BatchMaker,
@@ -24,8 +24,12 @@ pub fn cut_into_batches(
         let ((start, first), (last_start, last)) = (&run[0], &run[run.len() - 1]);
         let items = run.iter().map(|(_, item)| item.clone());
         if is_one_block(first) && line_up.corpus.is_only_in_a_store(first.samples[0]) {
-            let (corpus, bytes) = (line_up.corpus.clone(), last_start + size(last) - start);
-            batches.add_range(items.collect(), ShardRange { corpus, bytes, later_reads: VecDeque::new() });
+            let (line_up, piece, bytes) =
+                (line_up.clone(), line_up.piece_at(*start), last_start + size(last) - start);
+            batches.add_range(
+                items.collect(),
+                ShardRange { line_up, piece, bytes, later_reads: VecDeque::new() },
+            );
         } else {
             items.for_each(|item| batches.add(item));
         }

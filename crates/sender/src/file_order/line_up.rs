@@ -10,9 +10,12 @@ use reshuffle_plan::SEGMENTS;
 use reshuffle_samples::{Shard, ShardedCorpus};
 use reshuffle_wire::file_order::{FileOrderOffer, LineUpId, RANGE_BYTES};
 
+use super::recent_reads::RecentReads;
+
 pub struct LineUp {
     pub corpus: Arc<dyn ShardedCorpus>,
     pub offer: FileOrderOffer,
+    pub recent_reads: RecentReads,
     /// Each shard's first position, by its index in the corpus.
     starts: Vec<u64>,
     /// The positions of each shard, in order.
@@ -63,7 +66,7 @@ impl LineUp {
             lacks_copies: shards.iter().filter(is_own).any(|shard| !shard.has_copy && shard.bytes > 0),
         };
         let row = order.iter().map(|&index| starts[index]..starts[index] + length(&shards[index])).collect();
-        Some(Self { corpus, offer, starts, row, segment_bytes })
+        Some(Self { corpus, offer, recent_reads: RecentReads::default(), starts, row, segment_bytes })
     }
 
     pub fn position(&self, shard: usize, offset: u64) -> u64 {

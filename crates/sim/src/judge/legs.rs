@@ -49,6 +49,7 @@ impl LegWatch {
         &mut self,
         release: &Release,
         sent_bytes: u64,
+        most_bytes_fetched_early: u64,
         has_peers: bool,
         slices: &mut Slices,
     ) -> Verdict {
@@ -68,6 +69,7 @@ impl LegWatch {
         let least_bytes = corpus.bytes_of(&self.read) + spec.sizes.validation_bytes();
         let due_bytes = if has_peers { self.unkept_bytes } else { self.planned.values().sum() };
         let most_bytes = due_bytes + due_bytes / FETCHED_DIVISOR + spec.sizes.validation_bytes();
+        let most_bytes = most_bytes + most_bytes_fetched_early;
         ensure!(
             (least_bytes..=most_bytes).contains(&sent_bytes),
             "legs: up to epoch {epoch} senders sent {sent_bytes} bytes of packets, not {least_bytes} to {most_bytes}"

@@ -31,6 +31,7 @@ pub struct LinkWatch {
     /// Absent if each epoch is one pass, in one leg.
     pub legs: Option<LegWatch>,
     has_peers: bool,
+    most_bytes_fetched_early: u64,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole.
     pub open: Option<Release>,
@@ -67,6 +68,7 @@ impl LinkWatch {
             is_faultless,
             legs: (is_faultless && !scenario.is_one_pass()).then(LegWatch::default),
             has_peers: scenario.link.peers.is_some(),
+            most_bytes_fetched_early: scenario.most_bytes_fetched_early(),
             last,
             open: None,
             link_bytes,
@@ -181,16 +183,25 @@ impl LinkWatch {
             return Ok(());
         }
         if let Some(legs) = &mut self.legs {
-            return legs.check(&release, self.payload_bytes, self.has_peers, slices);
+            return legs.check(
+                &release,
+                self.payload_bytes,
+                self.most_bytes_fetched_early,
+                self.has_peers,
+                slices,
+            );
         }
         let Some(last) = last else {
             let corpus_bytes = slices.spec.sizes.all_bytes();
             ensure!(
-                payload_bytes == corpus_bytes,
+                (corpus_bytes..=corpus_bytes + self.most_bytes_fetched_early).contains(&payload_bytes),
                 "the first epoch took {payload_bytes} bytes of packets, for a corpus of {corpus_bytes}"
             );
+            self.most_bytes_fetched_early -= payload_bytes - corpus_bytes;
             return Ok(());
         };
+        // The last of those fetches may be answered after the stream has made the slices whole.
+        let payload_bytes = payload_bytes.saturating_sub(std::mem::take(&mut self.most_bytes_fetched_early));
         let mut moved_bytes = 0;
         for name in release.members.names() {
             let before = slices.of(&last.portion(), &last.members, name)?;

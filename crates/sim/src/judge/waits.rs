@@ -21,6 +21,8 @@ pub struct WaitWatch {
     limits: Option<(Duration, u64)>,
     /// The same for one pass, if the job has rounds and the limits leave that out.
     fill: Option<(Duration, u64)>,
+    /// Only reads before this position are held to the limits. In file order, later ones may wait for the pass.
+    judged_positions: u32,
     /// When the last fault so far will have ended. Waits count from then.
     pub calm_at: Time,
     /// The reads that have no answer, each with the time and the link's count when it was first told to wait.
@@ -37,7 +39,8 @@ impl WaitWatch {
             _ => (pass / 4 + 2 * pass / rounds, bytes / 4 + 2 * spec.epoch_bytes() / u64::from(rounds)),
         });
         let fill = pass.filter(|_| rounds > 1);
-        Self { limits, fill, calm_at: Time::ZERO, reads: BTreeMap::new() }
+        let judged_positions = if scenario.starts_early_by_files() { 1 } else { u32::MAX };
+        Self { limits, fill, judged_positions, calm_at: Time::ZERO, reads: BTreeMap::new() }
     }
 
     /// After a jump, a first round comes with the whole layout. The job's reads may then wait for one pass more.
@@ -72,7 +75,7 @@ impl WaitWatch {
         else {
             return Ok(());
         };
-        if matches!(response, Response::Waiting(_)) {
+        if matches!(response, Response::Waiting(_)) && position < self.judged_positions {
             let is_ahead =
                 self.reads.iter().any(|(end, &(other, _))| end.host == from.host && other < position);
             let (since, bytes_then) = match since.filter(|_| !is_ahead) {

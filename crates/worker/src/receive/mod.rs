@@ -10,8 +10,10 @@
 //! | `labels` | asking for labels alone |
 //! | `peers` | copying samples from their last owners, where that takes the place of a stream |
 //! | `gaps` | what a stream in reading order has passed without bringing |
+//! | `ahead` | what is fetched for trainers while a stream goes in file order |
 //! | this one | when the stream has truly ended |
 
+mod ahead;
 mod backoff;
 mod fetch;
 mod gaps;
@@ -51,6 +53,7 @@ pub struct Receiver {
     labels: LabelFetcher,
     stream: StreamPhase,
     pub gaps: GapFinder,
+    pub ahead: ahead::FetchAhead,
     held_up_since: Option<Time>,
     repeat_awaited_since: Option<Time>,
 }
@@ -81,6 +84,7 @@ impl Receiver {
             labels: LabelFetcher::default(),
             stream: StreamPhase::Flowing,
             gaps: GapFinder::default(),
+            ahead: Default::default(),
             held_up_since: None,
             repeat_awaited_since: None,
         }
