@@ -713,3 +713,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
+- [A first pass in file order](a-first-pass-in-file-order.md)
+- [Reading on threads](reading-on-threads.md)
+- [A broken machine is told to leave](a-broken-machine-leaves.md)
+- [Status before there is a master](status-before-the-master.md)
+- [Naming a persistent straggler](naming-a-straggler.md)

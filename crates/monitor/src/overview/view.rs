@@ -2,9 +2,10 @@
 
 use reshuffle_program::{
     corpus::describe_validation,
+    progress::{describe_indexing, describe_pace},
     units::{show_bytes, show_gain, show_rate},
 };
-use reshuffle_wire::status::{EpochFigures, Presence, Status, WorkerStatus};
+use reshuffle_wire::status::{EpochFigures, PersistentStraggler, Presence, Status, WorkerStatus};
 
 use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
@@ -60,6 +61,20 @@ impl<'a> View<'a> {
 
     fn summary(&self) -> Vec<String> {
         let status = self.status;
+        let indexing = status.indexing.as_ref().map(|it| {
+            format!(
+                "index   {} {}",
+                bar(it.bytes as f64 / it.total_bytes.max(1) as f64),
+                describe_indexing(it)
+            )
+        });
+        if let Some(indexing) = indexing.clone().filter(|_| status.next.is_none()) {
+            return vec![
+                format!("corpus  {}, {}", status.corpus.location, status.corpus.selection),
+                indexing,
+                "the job begins once the corpus is indexed".into(),
+            ];
+        }
         let epoch = status.epoch.map_or("none released yet".into(), |epoch| epoch.to_string());
         let steady = Steady::of(&status.epochs).map_or(
             String::new(),
@@ -95,7 +110,13 @@ impl<'a> View<'a> {
             let problem = node.problem.as_ref().filter(|it| !is_awaited(it))?;
             Some(format!("{:8}{}: {problem}", node.role, node.name))
         }));
+        lines.extend(indexing);
         lines.extend(self.trainers_waits());
+        lines.extend(status.persistent_straggler.as_ref().map(|it| {
+            let PersistentStraggler { worker, epochs, of_epochs, lost_s, share } = it;
+            let percent = share * 100.0;
+            format!("slow    {worker} alone held up {epochs} of the last {of_epochs} epochs, for {lost_s:.1} s: {percent:.0}% of their time")
+        }));
         let Some(next) = &status.next else {
             let cause = match self.has_launch_ended {
                 true => "the launch has ended on this machine",
@@ -106,7 +127,8 @@ impl<'a> View<'a> {
         };
         if let Some(epoch) = next.epoch {
             let (bar, percent, bytes) = (bar(next.sent), next.sent * 100.0, show_bytes(next.link_bytes));
-            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}"));
+            let pace = describe_pace(next.bytes_per_second, next.left_s);
+            lines.push(format!("next    {bar} {percent:>3.0}% of epoch {epoch} sent, {bytes}{pace}"));
         }
         if let Some(speed) = self.bits_per_second {
             let rate = show_rate(Some(speed as u64));
@@ -189,6 +211,10 @@ fn worker_row(worker: &WorkerStatus, name_width: usize, is_straggler: bool) -> S
         (*presence != Presence::Live).then(|| format!("{presence:?}").to_lowercase()),
         (*slice_samples > 0).then(|| format!("holds {held_samples} of {slice_samples}")),
         problem.clone(),
+        worker
+            .should_leave
+            .as_ref()
+            .map(|_| "should leave: the others can go on without its machine".to_owned()),
     ];
     let notes: Vec<_> = notes.into_iter().flatten().collect();
     format!("  {name:name_width$} {} {}", bar(held_fraction(worker)), notes.join(", "))

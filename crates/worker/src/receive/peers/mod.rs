@@ -7,9 +7,11 @@
 //! | `refill` | which other peers to ask for a sample that the exchange will not bring |
 //! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
+//! | `opened` | how to parse and hash an owner's message, on any thread |
 //! | `quarantine` | what has come, until a sender has checked its labels |
 //! | this one | whom to visit next, and how much to ask for at once |
 
+mod opened;
 mod owner;
 mod quarantine;
 mod refill;
@@ -35,6 +37,7 @@ use reshuffle_wire::{
 };
 use rustc_hash::FxHashSet;
 
+pub use self::opened::Opened;
 use self::{
     owner::{Owner, Part},
     quarantine::{Answer, Quarantine},
@@ -256,6 +259,16 @@ impl PeerTransport {
         })
     }
 
+    /// The one peer that has samples left to give, if all the others have given theirs.
+    pub fn last_awaited_owner(&self) -> Option<&String> {
+        let exchange = self.exchange.as_ref()?;
+        let visited =
+            exchange.visits.values().filter(|it| it.awaits_owner() || it.owner.has_unbegun_samples());
+        let waiting = exchange.waiting.iter().filter(|owner| owner.has_unbegun_samples());
+        let mut names = visited.map(|visit| &visit.owner).chain(waiting).map(|owner| &owner.name);
+        names.next().filter(|first| names.all(|name| name == *first))
+    }
+
     pub fn lacks_room(&self) -> bool {
         self.exchange.as_ref().is_some_and(|exchange| exchange.lacks_room)
     }
@@ -321,9 +334,40 @@ impl Transport for PeerTransport {
     }
 
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, cache: &mut SampleCache, out: &mut Outbox) {
+        self.receive_opened(now, link, Opened::new(&body), cache, out);
+    }
+
+    fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
+        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
+            && let Some(visit) = visits.get(&link)
+        {
+            speeds.count_part(&visit.owner.name, bytes as u64);
+        }
+    }
+
+    fn closed(&mut self, now: Time, link: LinkId) {
+        let Some(exchange) = &mut self.exchange else { return };
+        let Some(mut visit) = exchange.visits.remove(&link) else { return };
+        if !visit.has_idled(now) {
+            visit.owner.put_off(now);
+        }
+        exchange.waiting.push_back(visit.end());
+    }
+}
+
+impl PeerTransport {
+    /// As [`Transport::receive`].
+    pub fn receive_opened(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        opened: Opened,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        match visit.receive(&body, exchange.quarantine.next_number(), cache) {
+        match visit.receive(opened, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
@@ -333,8 +377,8 @@ impl Transport for PeerTransport {
                 exchange.waiting.push_back(owner);
             }
             Ok(Heard::Answer(mut answer)) => {
-                self.received_bytes += body.len() as u64;
-                self.pacer.correct(now, answer.asked_bytes, body.len() as u64);
+                self.received_bytes += answer.message_bytes;
+                self.pacer.correct(now, answer.asked_bytes, answer.message_bytes);
                 let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
@@ -362,23 +406,6 @@ impl Transport for PeerTransport {
                 self.closed(now, link);
             }
         }
-    }
-
-    fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
-        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
-            && let Some(visit) = visits.get(&link)
-        {
-            speeds.count_part(&visit.owner.name, bytes as u64);
-        }
-    }
-
-    fn closed(&mut self, now: Time, link: LinkId) {
-        let Some(exchange) = &mut self.exchange else { return };
-        let Some(mut visit) = exchange.visits.remove(&link) else { return };
-        if !visit.has_idled(now) {
-            visit.owner.put_off(now);
-        }
-        exchange.waiting.push_back(visit.end());
     }
 }
 
