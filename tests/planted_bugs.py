@@ -395,7 +395,7 @@ BUGS = {
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
     "in file order, let early trainers fetch all that they want": [
-        ("sender/src/lib.rs", "&& !must_wait", "&& (!must_wait || true)"),
+        ("worker/src/receive/ahead.rs", "self.fetched_samples += 1;", ""),
     ],
     "in file order, let an early read wait for the stream": [
         ("worker/src/receive/ahead.rs", "cache.policy.stop_awaiting(sample);", ""),

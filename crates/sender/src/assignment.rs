@@ -80,10 +80,6 @@ impl Assignment {
         self.chunks.clear();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.chunks.is_empty()
-    }
-
     pub fn contains(&self, id: ChunkId) -> bool {
         self.chunks.contains_key(&id)
     }

@@ -65,7 +65,7 @@ pub use self::{
 use self::{
     batch::BatchKind,
     fetches::{Fetch, FetchServer},
-    file_order::{FetchBudget, Surveyor},
+    file_order::Surveyor,
     label_checks::LabelChecker,
     multicast::MulticastTransport,
     read_errors::ReadErrors,
@@ -129,9 +129,6 @@ pub struct Sender {
     pool: Box<dyn TaskPool>,
     stream: StreamSender,
     surveyor: Surveyor,
-    fetch_budget: FetchBudget,
-    /// How many senders the master lists.
-    senders: u32,
     partial_needs: PartialNeeds,
     fetches: FetchServer,
     labels: LabelChecker,
@@ -173,8 +170,6 @@ impl Sender {
             pool,
             stream: StreamSender::new(config.memory.bytes / 2),
             surveyor: Surveyor::default(),
-            fetch_budget: FetchBudget::default(),
-            senders: 1,
             partial_needs: PartialNeeds::default(),
             fetches: FetchServer::new(),
             labels: LabelChecker::new(),
@@ -310,7 +305,6 @@ impl Sender {
                 }
                 if goal.stream == Stream::Owners {
                     self.surveyor.look_again();
-                    self.fetch_budget = FetchBudget::default();
                 }
                 self.stream.begin_goal(goal, serial, spec, members, &mut *self.transport, out);
             }
@@ -328,7 +322,6 @@ impl Sender {
                 self.stream.assign(segments, is_urgent);
             }
             Order::RelayAssignment(assignment) => {
-                self.senders = assignment.relays.max(1);
                 self.has_a_share = assignment.bits_per_second.is_some();
                 self.transport.obey(order, out);
             }
@@ -423,22 +416,14 @@ impl Sender {
     /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
     fn send(&mut self, now: Time, out: &mut Outbox) {
         // In an early start trainers wait for what is fetched just as they do for the stream.
-        let starts_early = self.stream.is_in_reading_order() || self.stream.is_busy_with_an_early_pass();
-        let stream_share = if starts_early { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
+        let stream_share = if self.stream.starts_early() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
             // A read does not pay for a fetch that nobody waited for.
             let is_urgent = self.fetches.urgent_is_next();
             let is_fetches_turn = is_urgent && !self.was_fetch_urgent
                 || self.streamed_since_bytes >= stream_share * self.fetched_bytes
                 || !self.stream.has_ready();
-            let must_wait = self.stream.is_busy_with_an_early_pass()
-                && !self.read_errors.holds_stream()
-                && self.fetch_budget.is_spent(self.sizes.bytes() / u64::from(self.senders));
-            if is_fetches_turn
-                && !must_wait
-                && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out)
-            {
-                self.fetch_budget.count_fetched(bytes);
+            if is_fetches_turn && let Some(bytes) = self.fetches.send_next(now, &mut *self.transport, out) {
                 let bytes = if is_urgent { bytes / URGENT_BYTES_PER_STREAM_BYTE } else { bytes };
                 // The stream's turn is at least one block, so what it has had too much counts towards its next.
                 let excess = self.streamed_since_bytes.saturating_sub(stream_share * self.fetched_bytes);
@@ -446,7 +431,6 @@ impl Sender {
                 (self.fetched_bytes, self.was_fetch_urgent, self.streamed_since_bytes) =
                     (bytes, is_urgent, credit);
             } else if let Some(bytes) = self.stream.send_next(now, &mut *self.transport, out) {
-                self.fetch_budget.count_streamed(bytes);
                 self.streamed_since_bytes += bytes;
                 self.last_streamed_bytes = bytes;
                 self.stream_bytes += bytes as u64;

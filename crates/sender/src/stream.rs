@@ -95,7 +95,7 @@ impl StreamSender {
         line_up: Option<&Arc<LineUp>>,
         has_fetches: bool,
     ) {
-        let may_send = pool.can_send() && !has_fetches && !self.is_in_reading_order();
+        let may_send = pool.can_send() && !has_fetches && !self.starts_early();
         let serial = self.assignment.as_ref().filter(|_| may_send).map(|it| it.serial);
         let most_batches = ONE_PASS_WIDTHS * pool.width();
         self.queue.submit_while(pool, sizes, |batch, encoding| {
@@ -182,14 +182,8 @@ impl StreamSender {
         sent_bytes
     }
 
-    pub fn is_in_reading_order(&self) -> bool {
-        self.assignment.as_ref().is_some_and(|it| it.goal.early_start.is_some() && it.goal.by_files.is_none())
-    }
-
-    /// Whether it has segments to send in file order, of an epoch that starts early.
-    pub fn is_busy_with_an_early_pass(&self) -> bool {
-        let is_early_by_files = |goal: Goal| goal.early_start.is_some() && goal.by_files.is_some();
-        self.assignment.as_ref().is_some_and(|it| is_early_by_files(it.goal) && !it.is_empty())
+    pub fn starts_early(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| assignment.goal.early_start.is_some())
     }
 
     pub fn is_encoding(&self) -> bool {

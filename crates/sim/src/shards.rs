@@ -83,14 +83,10 @@ impl Scenario {
             && self.store.as_deref().is_some_and(lacks_copies)
     }
 
-    /// What such trainers may fetch of the first epoch, beside the stream. Only a long pass leaves time to hold them back.
+    /// What such trainers may fetch of the first epoch, beside the stream: a twelfth of their samples.
     pub fn most_bytes_fetched_early(&self) -> u64 {
-        let (sizes, senders) = (&self.spec.sizes, self.senders as u64);
-        match self.long_pass {
-            _ if !self.starts_early_by_files() => 0,
-            Some(_) => sizes.bytes() / 10 + senders * sizes.largest(),
-            None => sizes.bytes(),
-        }
+        let samples = self.spec.epoch_samples() / 12 + self.members as u64;
+        if self.starts_early_by_files() { samples * self.spec.sizes.largest() } else { 0 }
     }
 
     /// With no faults, the store serves each sample that no sender has a copy of once, in a range, and no other.

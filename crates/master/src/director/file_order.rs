@@ -67,7 +67,10 @@ impl Director {
         let mut offers = BTreeMap::from_iter(able.iter().filter_map(offer_of));
         offers.retain(|_, offer| Some(offer.line_up) == delivery.goal.by_files);
         let handed = delivery.segments.hand_out_by_files(now, &offers, ready, segment_limit);
-        let slow = delivery.segments.find_slow_senders(ready);
+        let slow = delivery.segments.find_slow_senders(now, ready);
+        for name in Vec::from_iter(slow.iter().filter_map(|link| Some(self.nodes.get(link)?.name.clone()))) {
+            self.note(now, format!("sender {name} is slow, so the others send the rest of its part"));
+        }
         self.take_work_back(|link| slow.contains(link));
         handed.into_iter().filter(|(link, _)| !slow.contains(link)).collect()
     }

@@ -8,10 +8,8 @@
 //! | `sample_lists` | which samples those hold |
 //! | `batches` | which of them are read in one request |
 //! | `recent_reads` | what need not be read again after a new goal |
-//! | `fetch_budget` | how much trainers that start early may fetch meanwhile |
 
 mod batches;
-mod fetch_budget;
 mod line_up;
 mod recent_reads;
 mod sample_lists;
@@ -21,9 +19,7 @@ use std::{sync::Arc, time::Duration};
 use reshuffle_node::{Time, machine::ms};
 use reshuffle_samples::{Corpus, ShardedCorpus};
 
-pub use self::{
-    batches::cut_into_batches, fetch_budget::FetchBudget, line_up::LineUp, sample_lists::SampleLists,
-};
+pub use self::{batches::cut_into_batches, line_up::LineUp, sample_lists::SampleLists};
 use super::pool::{Task, TaskPool};
 
 /// How often to look whether the sources that were added to the job have been opened.

@@ -184,8 +184,11 @@ impl Worker {
         if let Some(position) = awaited_position.or(waits_at.first().copied()) {
             self.receiver.peers.go_on_from(ExchangePlan::round_of(position, slice.len()));
         }
-        let is_out_of_order = state.is_filling() && state.goal.is_some_and(|goal| goal.by_files.is_some());
-        self.receiver.ahead.follow(if is_out_of_order { waits_at } else { &[] }, slice, cache);
+        if !state.is_filling() {
+            self.receiver.ahead = Default::default();
+        } else if state.goal.is_some_and(|goal| goal.by_files.is_some()) {
+            self.receiver.ahead.follow(waits_at, slice, cache);
+        }
         self.receiver.fetch_awaited_repeats(now, awaited, cache);
         let reading = Reading { slice, early_start: state.early_start(), awaited, waits_at };
         let due_at = self.receiver.poll(now, reading, cache, out);

@@ -22,7 +22,8 @@ use crate::director::stopwatch::Stopwatch;
 const WAIT_FOR_A_HOLDER: Duration = ms(3000);
 /// A sender's speed is taken over so much time in which it had work.
 const MEASURE_FOR: Duration = ms(2000);
-/// A sender loses its work to an idle one that was so many times as fast.
+/// A sender loses its work to an idle one that was so many times as fast. What it has read ahead is then read
+/// again, so it is first given one more measurement in which to finish.
 const TIMES_AS_FAST: f64 = 4.0;
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub struct ByFiles {
     slow: BTreeSet<LinkId>,
     /// Runs while fewer senders can send than share the corpus.
     short_of_holders: Stopwatch,
+    /// Runs while a sender has nothing to do.
+    one_is_idle: Stopwatch,
 }
 
 #[derive(Default)]
@@ -114,14 +117,19 @@ impl SegmentScheduler {
     }
 
     /// The senders whose work an idle one of those that are `ready` would do much sooner. They are given no more.
-    pub fn find_slow_senders(&mut self, ready: &[LinkId]) -> Vec<LinkId> {
-        let ByFiles { speeds, slow, .. } = &self.by_files;
-        let idle = ready.iter().filter(|&sender| !self.has_work_for(*sender) && !slow.contains(sender));
-        let idle_speeds =
-            idle.filter_map(|it| speeds.get(it)).map(|it| it.bytes_per_s.unwrap_or(it.so_far()));
-        let best = idle_speeds.fold(0.0, f64::max);
+    pub fn find_slow_senders(&mut self, now: Time, ready: &[LinkId]) -> Vec<LinkId> {
+        let is_idle = |sender: &&LinkId| !self.has_work_for(**sender) && !self.by_files.slow.contains(sender);
+        let idle = Vec::from_iter(ready.iter().filter(is_idle));
+        self.by_files.one_is_idle.run_while(now, !idle.is_empty());
+        if !self.by_files.one_is_idle.has_run_for(now, MEASURE_FOR) {
+            return Vec::new();
+        }
+        let speeds = &self.by_files.speeds;
+        let speed_of = |sender| speeds.get(sender).map(|it: &Speed| it.bytes_per_s.unwrap_or(it.so_far()));
+        let best = idle.into_iter().filter_map(speed_of).fold(0.0, f64::max);
         let is_slow = |(sender, speed): &(&LinkId, &Speed)| {
-            self.has_work_for(**sender) && speed.bytes_per_s.is_some_and(|it| it * TIMES_AS_FAST < best)
+            let lately = speed.bytes_per_s.map(|it| it.max(speed.bytes as f64 / MEASURE_FOR.as_secs_f64()));
+            self.has_work_for(**sender) && lately.is_some_and(|it| it * TIMES_AS_FAST < best)
         };
         let found = Vec::from_iter(speeds.iter().filter(is_slow).map(|(&sender, _)| sender));
         mark!("a slow sender loses its part of a stream in file order", !found.is_empty());
@@ -156,5 +164,57 @@ impl SegmentScheduler {
         let end = among.iter().next_back()? + 1;
         let run = (0..end).rev().take(self.chunk_segments as usize).take_while(|&it| among.contains(it));
         Some(end - run.count() as u32..end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_wire::file_order::LineUpId;
+
+    use super::*;
+
+    /// Two senders each finish a chunk every so many tenths of a second. Returns the tenths that the stream takes, and
+    /// the segments that each has sent.
+    fn run(own: [Range<u32>; 2], has_copies: bool, tenths_a_chunk: [u64; 2]) -> (u64, [usize; 2]) {
+        let offer = |own: Range<u32>| FileOrderOffer {
+            line_up: LineUpId(1),
+            holders: 2,
+            copies: own.clone().filter(|_| has_copies).collect(),
+            lacks_copies: !has_copies,
+            own,
+        };
+        let (senders, offers) = ([LinkId(0), LinkId(1)], own.map(offer));
+        let (mut scheduler, mut sent) = (SegmentScheduler::by_files(128 * RANGE_BYTES), [0; 2]);
+        for tenths in 1.. {
+            let now = ms(100 * tenths);
+            scheduler.hand_out_by_files(now, &senders.into_iter().zip(&offers).collect(), &senders, SEGMENTS);
+            scheduler.find_slow_senders(now, &senders).into_iter().for_each(|it| scheduler.take_back(it));
+            for (at, sender) in senders.into_iter().enumerate() {
+                let chunk = scheduler.out.get(&sender).and_then(|it| Some(it.first()?.segments.clone()));
+                if let Some(segments) = chunk.filter(|_| tenths % tenths_a_chunk[at] == 0) {
+                    sent[at] += segments.len();
+                    scheduler.count_bytes(sender, RANGE_BYTES);
+                    scheduler.sent(sender, segments);
+                }
+            }
+            if scheduler.is_over() {
+                return (tenths, sent);
+            }
+        }
+        unreachable!()
+    }
+
+    #[test]
+    fn unequal_shares_are_evened_out_unless_the_store_would_be_read_again() {
+        assert_eq!(run([0..960, 960..1024], false, [1, 1]), (64, [512, 512]));
+        assert_eq!(run([0..960, 960..1024], true, [2, 1]), (240, [960, 64]));
+    }
+
+    #[test]
+    fn a_sender_that_is_twenty_times_slower_is_not_waited_for() {
+        for has_copies in [false, true] {
+            let (tenths, _) = run([0..512, 512..1024], has_copies, [1, 20]);
+            assert!(tenths <= 150, "{tenths}");
+        }
     }
 }
