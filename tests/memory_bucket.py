@@ -1,6 +1,7 @@
 """An S3 bucket in memory, for keys that no folder can hold, such as `cat` beside `cat/1.jpg`."""
 
 import contextlib
+import functools
 import re
 import threading
 import zlib
@@ -9,6 +10,8 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
 KEYS_A_PAGE = 2
+# A large object is not hashed again for each range.
+_etag = functools.lru_cache(maxsize=16)(zlib.crc32)
 
 
 @contextlib.contextmanager
@@ -51,7 +54,7 @@ class _Handler(BaseHTTPRequestHandler):
         if key not in self.server.objects:
             return 404, b"", {}
         body = self.server.objects[key]
-        headers = {"ETag": f'"{zlib.crc32(body)}"', **self.server.headers.get(key, {})}
+        headers = {"ETag": f'"{_etag(body)}"', **self.server.headers.get(key, {})}
         if "Range" not in self.headers:
             return 200, body, headers
         first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
@@ -62,7 +65,7 @@ class _Handler(BaseHTTPRequestHandler):
         keys = [key for key in sorted(objects) if key.startswith(query.get("prefix", ""))][start:]
         page = "".join(
             f"<Contents><Key>{escape(key)}</Key><Size>{len(objects[key])}</Size>"
-            f"<ETag>{zlib.crc32(objects[key])}</ETag>"
+            f"<ETag>{_etag(objects[key])}</ETag>"
             "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
             for key in keys[:KEYS_A_PAGE]
         )
