@@ -143,6 +143,7 @@ impl World {
             Host::Sender(sender) => Box::new(InlineSender::new(
                 scenario.sender_config(identity),
                 scenario.corpus_of(sender),
+                scenario.slow_sender == Some(sender),
                 random,
             )),
             Host::Relay(_) => Box::new(scenario.relay(identity)),
