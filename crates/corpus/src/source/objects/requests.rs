@@ -14,6 +14,7 @@ use tokio::{
 };
 
 const MAX_READS: u64 = 512;
+const LARGE_READ_BYTES: u64 = 4 << 20;
 const READS_PER_HEDGE: usize = 8;
 /// How many latencies make one estimate of what is late.
 const LATENCIES: usize = 64;
@@ -25,7 +26,8 @@ pub struct RequestLimiter {
     reads: Semaphore,
     /// Apart from `reads`, so that a second try never queues behind first ones.
     hedges: Semaphore,
-    latencies: Mutex<Latencies>,
+    /// For small reads and for large ones. Some stores take longer to begin a large answer, which also costs more to repeat.
+    latencies: [Mutex<Latencies>; 2],
 }
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ impl RequestLimiter {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let max_reads = (descriptors / 4).clamp(1, MAX_READS) as usize;
         let (reads, hedges) = (Semaphore::new(max_reads), Semaphore::new(max_reads / READS_PER_HEDGE));
-        Self { max_reads, reads, hedges, latencies: Mutex::default() }
+        Self { max_reads, reads, hedges, latencies: Default::default() }
     }
 
     /// Waits until another read may start. Hold the permit until the reply has been read to its end.
@@ -50,10 +52,15 @@ impl RequestLimiter {
 
     /// Asks again if the answer is late, and takes whichever comes first. Among the thousands of requests of an
     /// epoch some are unlucky twice, so there is a third try.
-    pub async fn hedged<T, E, F: Future<Output = Result<T, E>>>(&self, ask: impl Fn() -> F) -> Result<T, E> {
+    pub async fn hedged<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        bytes: u64,
+        ask: impl Fn() -> F,
+    ) -> Result<T, E> {
+        let latencies = &self.latencies[usize::from(bytes >= LARGE_READ_BYTES)];
         let (began, ask) = (Instant::now(), &ask);
         let again = |times_late| async move {
-            self.until_late(began, times_late).await;
+            Self::until_late(latencies, began, times_late).await;
             let _permit = self.hedges.acquire().await;
             // Most requests never get here, and need no room for another.
             Box::pin(ask()).await
@@ -61,14 +68,14 @@ impl RequestLimiter {
         let (second, third) = (pin!(again(1)), pin!(again(2)));
         let hedges = select(second, third).map(|either| either.factor_first().0);
         let answer = select(pin!(ask()), hedges).await.factor_first().0?;
-        self.latencies.lock().unwrap().add(began.elapsed());
+        latencies.lock().unwrap().add(began.elapsed());
         Ok(answer)
     }
 
-    async fn until_late(&self, began: Instant, times: u32) {
+    async fn until_late(latencies: &Mutex<Latencies>, began: Instant, times: u32) {
         loop {
             // Nothing is late until we know what is usual.
-            let hedge_delay = self.latencies.lock().unwrap().hedge_delay;
+            let hedge_delay = latencies.lock().unwrap().hedge_delay;
             match hedge_delay.map(|hedge_delay| (hedge_delay * times).saturating_sub(began.elapsed())) {
                 Some(Duration::ZERO) => return,
                 left => sleep(left.unwrap_or(MIN_HEDGE_DELAY)).await,

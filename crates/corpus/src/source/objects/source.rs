@@ -356,11 +356,11 @@ impl Objects {
         Ok(None)
     }
 
-    async fn get(&self, object: &Path, options: &GetOptions) -> Result<GetResult, Failure> {
+    async fn get(&self, object: &Path, options: &GetOptions, bytes: u64) -> Result<GetResult, Failure> {
         let wanted = || Some(Wanted::object(object, options));
         self.retrier
             .ask_for(wanted, || {
-                self.requests.hedged(|| {
+                self.requests.hedged(bytes, || {
                     traffic::count_request();
                     self.client.objects.get_opts(object, options.clone())
                 })
@@ -401,7 +401,7 @@ impl Objects {
         loop {
             let began = Instant::now();
             let object = self.object(&file.path)?;
-            let reply = match self.get(&object, &options).await {
+            let reply = match self.get(&object, &options, into.len() as u64).await {
                 Err(failure) if failure.is_whole && self.has_a_stand_in(&object, file).await => {
                     self.wait_out_a_page().await.map_err(failed)?;
                     continue;
