@@ -5,7 +5,6 @@ use std::sync::{
     atomic::{AtomicU32, AtomicU64, Ordering},
 };
 
-use reshuffle_marks::mark;
 use reshuffle_multicast::framing::{header_digest, shard_limit};
 use reshuffle_plan::{Label, bits, hash::hash_each};
 use reshuffle_samples::{Corpus, RangeReads, ReadError, Reads, SampleReader};
@@ -141,22 +140,14 @@ impl Encoder {
     }
 
     /// Starts all the reads of the batch's next advance at once, and hands it to `then` when they are over.
-    /// Gives it back if there is nothing to gain: the corpus is near, the bytes are at hand, or the next block is a stripe of many.
+    /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
     pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
         let _in_a_call = Arc::downgrade(&self.in_a_call);
         if let Some(range) = &batch.range {
             let (line_up, piece, bytes) = (range.line_up.clone(), range.piece, range.bytes);
             let samples = Vec::from_iter(batch.items.iter().map(|item| item.samples[0]));
-            if let Some(reads) = line_up.recent_reads.find(piece, &samples) {
-                mark!("a sender finds a range among those that it has read");
-                return Some(Batch { ahead: reads.into(), ..batch });
-            }
-            let (corpus, asked) = (line_up.corpus.clone(), samples.clone());
-            let done = move |reads: RangeReads| {
-                line_up.recent_reads.keep(piece, bytes, &samples, &reads);
-                then(Batch { ahead: reads.into(), ..batch })
-            };
-            corpus.read_in_ranges(&asked, Box::new(done));
+            let done = move |reads: RangeReads| then(Batch { ahead: reads.into(), ..batch });
+            line_up.recent_reads.read(&*line_up.corpus, piece, bytes, samples, Box::new(done));
             self.reads_made.fetch_add(1, Ordering::Relaxed);
             return None;
         }
