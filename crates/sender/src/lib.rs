@@ -480,7 +480,7 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
-            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone()),
+            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone().into()),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),

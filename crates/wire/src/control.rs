@@ -422,7 +422,7 @@ pub struct SenderReport {
     pub memory_bytes: Option<u64>,
     /// Present if it can send a stream in file order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub file_order: Option<FileOrderOffer>,
+    pub file_order: Option<Box<FileOrderOffer>>,
     /// Of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,

@@ -51,7 +51,7 @@ impl Director {
 
     /// What each sender that is ready to send has offered.
     fn offers(&self) -> impl Iterator<Item = Option<&FileOrderOffer>> {
-        self.senders().filter(|(_, it)| it.reaches_a_relay).map(|(_, report)| report.file_order.as_ref())
+        self.senders().filter(|(_, it)| it.reaches_a_relay).map(|(_, report)| report.file_order.as_deref())
     }
 
     /// Returns the chunks to send. Of the senders that are `able` to, the `ready` ones know every worker's needs.
@@ -63,7 +63,7 @@ impl Director {
         segment_limit: u32,
     ) -> Vec<(LinkId, Range<u32>)> {
         let Some(delivery) = &mut self.delivery else { return Vec::new() };
-        let offer_of = |link: &LinkId| Some((*link, self.nodes[link].kind.report()?.file_order.as_ref()?));
+        let offer_of = |link: &LinkId| Some((*link, self.nodes[link].kind.report()?.file_order.as_deref()?));
         let mut offers = BTreeMap::from_iter(able.iter().filter_map(offer_of));
         offers.retain(|_, offer| Some(offer.line_up) == delivery.goal.by_files);
         let handed = delivery.segments.hand_out_by_files(now, &offers, ready, segment_limit);
