@@ -7,9 +7,11 @@
 //! | `line_up` | which shards make up each segment |
 //! | `sample_lists` | which samples those hold |
 //! | `batches` | which of them are read in one request |
+//! | `recent_reads` | what need not be read again after a new goal |
 
 mod batches;
 mod line_up;
+mod recent_reads;
 mod sample_lists;
 
 use std::{sync::Arc, time::Duration};
